@@ -1,0 +1,343 @@
+//! The values that callers pass to a [`crate::Space`] and get back.
+
+use std::{io, sync::Arc, time::Duration};
+
+use cranny_format::{
+    DeviceId, DocId, DocPath, Hash, MemberId, VersionId,
+    document::Attributes,
+    enrolment::{Profile, Role},
+    epoch::{EpochId, StoreSpec},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The settings of a new space.
+#[derive(Clone, Debug)]
+pub struct NewSpace {
+    /// Its stores, with distinct ids. The first three become the home stores.
+    pub stores: Vec<StoreSpec>,
+    /// The shortest read lease.
+    pub lease: Duration,
+    /// How long superseded versions are kept.
+    pub history: Duration,
+}
+
+/// What an invite offers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InviteTerms {
+    /// The joiner's role, at most the sponsor's.
+    pub role: Role,
+    /// Whether the joiner belongs to the sponsor's owner. Only admins may invite others.
+    pub mine: bool,
+    /// How long the invite can be used.
+    pub valid_for: Duration,
+}
+
+/// What a path shows: a pure function of the manifests seen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where it appears.
+    pub path: DocPath,
+    /// The version that it shows.
+    pub version: VersionRef,
+    /// Other live versions with the same path and content. A change supersedes them too.
+    pub twins: Vec<VersionRef>,
+    /// The file's details, or `None` for a folder.
+    pub file: Option<FileInfo>,
+    /// Who wrote it.
+    pub author: DeviceId,
+    /// For a conflict copy, the path that its author gave it.
+    pub conflict_of: Option<DocPath>,
+}
+
+/// Names one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VersionRef {
+    /// The document.
+    pub doc: DocId,
+    /// The version.
+    pub id: VersionId,
+}
+
+/// A file, without its chunk list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    /// The size in bytes.
+    pub size: u64,
+    /// The hash of its bytes under [`crate::Space::content_key`].
+    pub hash: Hash,
+    /// Its time and permissions.
+    pub attributes: Attributes,
+}
+
+/// One kept version of a document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The version.
+    pub version: VersionRef,
+    /// The versions that it supersedes.
+    pub parents: Vec<VersionId>,
+    /// Its path, or `None` for a deletion.
+    pub path: Option<DocPath>,
+    /// The file's details, or `None` for a folder or a deletion.
+    pub file: Option<FileInfo>,
+    /// Who wrote it.
+    pub author: DeviceId,
+    /// The sequence number of the author's manifest.
+    pub sequence: u64,
+    /// When, by the author's clock, in seconds from 1970.
+    pub time: u64,
+    /// When another device first saw it, as far as this one knows.
+    pub seen_at: u64,
+    /// Whether nothing supersedes it.
+    pub live: bool,
+}
+
+/// One change to save.
+#[derive(Clone)]
+pub struct Change {
+    /// What the user was looking at: an entry's version and then its twins. Empty for a new
+    /// document. It need not be live any more, in which case both sides survive.
+    pub base: Vec<VersionRef>,
+    /// What the document becomes.
+    pub target: Target,
+}
+
+/// What a document becomes.
+#[derive(Clone)]
+pub enum Target {
+    /// A file. Chunks that the base already has are not uploaded again.
+    File {
+        /// Its path.
+        path: DocPath,
+        /// Its time and permissions.
+        attributes: Attributes,
+        /// Its bytes.
+        source: Arc<dyn Source>,
+    },
+    /// A folder that exists even if it is empty.
+    Folder(DocPath),
+    /// Nothing.
+    Deleted,
+}
+
+/// The bytes of a file to save. Its methods may block, and run on any thread.
+pub trait Source: Send + Sync {
+    /// The size in bytes. It must not change.
+    fn size(&self) -> u64;
+
+    /// Fills `buffer` from `offset`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Called after the last read. An error, as when the file changed meanwhile, drops this one
+    /// change.
+    fn finish(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Source for Vec<u8> {
+    fn size(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let bytes = self.get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+}
+
+/// Receives the bytes of a fetched file. Its methods may block, and run on any thread.
+pub trait Sink: Send + Sync {
+    /// Takes one verified chunk. Chunks come in any order.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Offers a chance to supply `buffer` from `offset` of a local copy of [`Fetch::have`], which
+    /// saves a download. The engine checks the bytes.
+    fn read_old_at(&self, _offset: u64, _buffer: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Called once, after every chunk was written. It is not called if the fetch fails.
+    fn finish(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// One file to fetch.
+#[derive(Clone)]
+pub struct Fetch {
+    /// The version.
+    pub version: VersionRef,
+    /// A version of which the sink has a local copy.
+    pub have: Option<VersionRef>,
+    /// Where the bytes go.
+    pub sink: Arc<dyn Sink>,
+}
+
+/// A change that is now in this device's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    /// The new version.
+    pub version: VersionRef,
+    /// The file's details, or `None` for a folder or a deletion.
+    pub file: Option<FileInfo>,
+}
+
+/// What became of one change: written, or dropped because its source failed.
+pub type Outcome = Result<Written, Error>;
+
+/// Something that happened in a space.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Manifests were accepted and durably recorded.
+    Accepted {
+        /// Each author's new highest sequence.
+        heads: Vec<(DeviceId, u64)>,
+        /// The new versions, live or not.
+        versions: Arc<[VersionRef]>,
+        /// The paths whose [`crate::Space::entries_at`] may have changed.
+        paths: Arc<[DocPath]>,
+    },
+    /// The stores acknowledged this device's chain up to this sequence.
+    Saved(u64),
+    /// The roster, an epoch, a revocation or a store's health changed.
+    StatusChanged,
+    /// A store served bytes that failed authentication. They were stepped past.
+    Tampering(String),
+    /// Content went to or came from the stores.
+    Transferred {
+        /// Bytes of content uploaded.
+        up: u64,
+        /// Bytes of content downloaded.
+        down: u64,
+        /// Bytes of content moved under new keys.
+        moved: u64,
+    },
+    /// The engine took the named uncommon path. Simulators count these.
+    Rare(&'static str),
+}
+
+/// A device in a space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    /// Its id in this space.
+    pub id: DeviceId,
+    /// Its names.
+    pub profile: Profile,
+    /// Its owner.
+    pub member: MemberId,
+    /// Its present role.
+    pub role: Role,
+    /// Who enrolled it.
+    pub sponsor: Option<DeviceId>,
+    /// When its enrolment was first seen, in seconds from 1970.
+    pub enrolled_at: u64,
+    /// When its latest manifest was first seen, in seconds from 1970.
+    pub active_at: Option<u64>,
+    /// Its highest sequence number.
+    pub sequence: u64,
+    /// Whether it is revoked, or being revoked.
+    pub revoked: bool,
+}
+
+/// How far a revocation has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Nothing holds yet.
+    Pending,
+    /// The stock client and a copy of its disk fetch nothing more.
+    CutOff,
+    /// Nor does someone who took its live keys.
+    Done,
+}
+
+/// The state of one device's revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The device.
+    pub device: DeviceId,
+    /// What holds.
+    pub stage: Stage,
+    /// What the next stage waits for, in words for people.
+    pub waiting_for: Option<String>,
+    /// Devices that it enrolled recently. `done` waits until the user says since when it is lost.
+    pub undecided: Vec<DeviceId>,
+}
+
+/// A space at a glance. Making it touches no store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// This device.
+    pub device: DeviceId,
+    /// Its role.
+    pub role: Role,
+    /// The epoch that it writes in.
+    pub epoch: EpochId,
+    /// The end of its chain.
+    pub written: u64,
+    /// How much of its chain the stores have acknowledged.
+    pub saved: u64,
+    /// How old the newest news may be, or `None` if the stores have not been read in this run.
+    pub news_age: Option<Duration>,
+    /// Why writes are queued, or why news may be late.
+    pub warnings: Vec<String>,
+    /// The stores in use.
+    pub stores: Vec<StoreStatus>,
+    /// Revocations that this device made, and others that are not done.
+    pub revocations: Vec<Revocation>,
+    /// The move under way.
+    pub moving: Option<MoveProgress>,
+}
+
+/// What this device has seen of a store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// Its URL.
+    pub url: String,
+    /// Whether it is a home store.
+    pub home: bool,
+    /// Why its latest request failed, if it did.
+    pub trouble: Option<String>,
+}
+
+/// How far a move has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveProgress {
+    /// Bytes of content still to move, roughly.
+    pub bytes_left: u64,
+    /// The time left at the rate so far.
+    pub time_left: Option<Duration>,
+    /// The devices that share the work.
+    pub helpers: usize,
+}
+
+/// What a compaction did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// Versions that are no longer kept.
+    pub versions_dropped: u64,
+    /// Blobs deleted.
+    pub blobs_freed: u64,
+    /// Their content in bytes.
+    pub bytes_freed: u64,
+    /// Devices that have not seen some garbage superseded, with the bytes that each holds back.
+    pub held: Vec<(DeviceId, u64)>,
+}
+
+/// What a check found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// Objects looked at.
+    pub objects: u64,
+    /// Copies that were absent or corrupt.
+    pub bad_copies: u64,
+    /// Copies put back.
+    pub repaired: u64,
+    /// Copies on stores that did not answer.
+    pub unchecked: u64,
+    /// Versions that need a blob of which no store has a good copy.
+    pub damaged: Vec<(DocPath, VersionRef)>,
+}

@@ -1,0 +1,204 @@
+//! What the engine is handed: a clock, randomness, a scheduler, stores and a disk.
+//!
+//! The engine does no I/O of its own, so a simulator can run the code that users run.
+
+use std::{ops::Bound, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cranny_format::{Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
+use futures::future::BoxFuture;
+
+/// Everything outside the engine, for one space on one device.
+#[derive(Clone)]
+pub struct Env {
+    /// Time and concurrency.
+    pub runtime: Arc<dyn Runtime>,
+    /// Reaches stores.
+    pub connector: Arc<dyn Connector>,
+    /// This space's local state.
+    pub disk: Arc<dyn Disk>,
+    /// A safeguard to leave out, so that a test can show that a checker notices.
+    #[cfg(feature = "sabotage")]
+    pub sabotage: Option<Safeguard>,
+}
+
+impl Env {
+    /// Gathers the parts.
+    pub fn new(
+        runtime: Arc<dyn Runtime>,
+        connector: Arc<dyn Connector>,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
+        Self {
+            runtime,
+            connector,
+            disk,
+            #[cfg(feature = "sabotage")]
+            sabotage: None,
+        }
+    }
+
+    /// Whether a safeguard is in place. Outside test builds, always.
+    #[cfg_attr(not(feature = "sabotage"), allow(unused_variables))]
+    pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
+        #[cfg(feature = "sabotage")]
+        if self.sabotage == Some(safeguard) {
+            return false;
+        }
+        true
+    }
+}
+
+/// A step that some promise depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// A device touches a space only soon after seeing its pickup.
+    ReadLease,
+    /// `cut off` and `done` wait until deleted objects can no longer be served.
+    StalenessWait,
+    /// A write counts as saved only if no newer epoch had begun.
+    EpochLease,
+    /// An epoch closes only after every lease on it has run out.
+    Drain,
+    /// A device's head never goes down.
+    HighWaterMark,
+    /// Compaction keeps what an absent device has not seen superseded.
+    ViewPins,
+    /// Manifests that a closing missed are published again.
+    Forwarding,
+    /// A manifest found on too few stores is copied to the rest.
+    WriteBack,
+    /// Old copies are deleted wherever an outage may have put them.
+    DeleteSpares,
+    /// A writer rings the bell before its manifest.
+    Bell,
+}
+
+/// Time, randomness and concurrency.
+pub trait Runtime: Send + Sync {
+    /// Time since some fixed moment of this run. It never goes back, and it counts suspend.
+    fn now(&self) -> Duration;
+
+    /// Wall time since 1970. It serves display and the history period, never order or safety.
+    fn wall(&self) -> Duration;
+
+    /// Finishes once [`Self::now`] has advanced by `duration`.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Unpredictable bytes.
+    fn seed(&self) -> [u8; 32];
+
+    /// Runs a task that nothing waits for.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs heavy or blocking work off the caller's thread. A simulator may run it at once.
+    fn offload(&self, work: Box<dyn FnOnce() + Send>);
+}
+
+/// Makes clients for stores.
+pub trait Connector: Send + Sync {
+    /// A client for one store. It must not block: a bad URL fails each request instead.
+    fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store>;
+}
+
+/// A store that offers put, get and delete, and nothing more.
+///
+/// Each call must end within a bounded time. A put or delete that failed may still take effect
+/// later. A get must send nothing while its future is not being polled, nor after it is dropped:
+/// that is how a lapsed read lease stops a device.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Stores an object durably. It must never send the bytes again once they may have landed.
+    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError>;
+
+    /// Fetches an object of at most `limit` bytes.
+    ///
+    /// The answer may be stale, so `None` does not prove deletion.
+    async fn get(
+        &self,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>, StoreError>;
+
+    /// Removes an object, whether or not it is there.
+    async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError>;
+}
+
+/// What a request is for, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Traffic {
+    /// Leases, grants, logs and news. It must never queue behind content.
+    Control,
+    /// Documents' bytes.
+    Content,
+    /// Moving, deleting, checking and repairing old data.
+    Move,
+}
+
+/// A request that got no usable answer. It proves nothing about the object.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct StoreError {
+    /// What sort of failure.
+    pub kind: StoreErrorKind,
+    /// The cause, for people. It holds no credential and no object name.
+    pub message: String,
+}
+
+/// What sort of failure a [`StoreError`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreErrorKind {
+    /// No answer, or one that did not come from the store.
+    Unreachable,
+    /// The store asks for fewer requests.
+    Throttled,
+    /// The store is out of space or over quota.
+    Full,
+    /// The store refused the credential.
+    Refused,
+    /// The object is past the caller's limit.
+    TooLarge,
+}
+
+/// One space's state on this device's disk.
+pub trait Disk: Send + Sync {
+    /// Replaces the space's part of the device file, atomically and durably.
+    fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError>;
+
+    /// Opens the encrypted database, creating it if need be.
+    fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError>;
+
+    /// Removes the anchor and the database, and remembers that this device is revoked. The user's
+    /// files stay.
+    fn mark_revoked(&self) -> Result<(), DiskError>;
+}
+
+/// An ordered map of bytes with atomic writes.
+///
+/// The engine's keys start with a byte below `0x80`. The rest are for its callers.
+pub trait Db: Send + Sync {
+    /// The value at a key.
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError>;
+
+    /// Up to `limit` rows in key order, from `start` to before `end`.
+    fn scan(&self, start: Bound<&[u8]>, end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError>;
+
+    /// Applies a batch, wholly or not at all.
+    ///
+    /// With `durable`, this and all earlier batches survive a power loss. Otherwise a crash may
+    /// lose some of the latest batches, but never an earlier one while keeping a later.
+    fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError>;
+}
+
+/// A key and its value.
+pub type Row = (Vec<u8>, Vec<u8>);
+
+/// Keys with their new values. `None` removes a key.
+pub type Batch = std::collections::BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// A failure of the local disk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DiskError(pub String);

@@ -1,0 +1,63 @@
+//! Why an operation did not finish.
+
+use cranny_format::FormatError;
+
+use crate::env::{DiskError, StoreError};
+
+/// The engine's result type.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation did not finish. Nothing is lost in any of these cases.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Too few stores answered.
+    #[error("the store {url} is unavailable: {cause}")]
+    Unavailable {
+        /// One store that failed.
+        url: String,
+        /// How it failed.
+        cause: StoreError,
+    },
+    /// Something else has to happen first, as the text says.
+    #[error("{0}")]
+    Waiting(&'static str),
+    /// This device is revoked, and has wiped its keys.
+    #[error("this device has been revoked")]
+    Revoked,
+    /// The home stores no longer hold this device's keys, and no notice says why.
+    #[error("the home stores no longer hold this device's keys")]
+    PickupLost,
+    /// Another running device holds the same keys.
+    #[error("a copy of this device's disk is in use elsewhere")]
+    Cloned,
+    /// The space was closed.
+    #[error("the space is closed")]
+    Closed,
+    /// No store holds a good copy of some content.
+    #[error("no store holds a good copy of this content")]
+    Missing,
+    /// This device's role does not allow it.
+    #[error("{0}")]
+    Forbidden(&'static str),
+    /// The request cannot be met as given.
+    #[error("{0}")]
+    Invalid(String),
+    /// The local disk failed.
+    #[error("the local disk failed: {0}")]
+    Disk(#[from] DiskError),
+    /// Authentic bytes did not parse.
+    #[error("a stored object cannot be used: {0}")]
+    Format(#[from] FormatError),
+}
+
+impl Error {
+    /// Whether trying again later can succeed with no action from the user.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable { .. } | Self::Waiting(_))
+    }
+
+    /// Whether the space has stopped on this device.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Revoked | Self::Cloned | Self::Closed)
+    }
+}

@@ -1,0 +1,78 @@
+//! Checkpoints: what an admin found in the logs of closed epochs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, Hash,
+    document::{Content, Upload},
+    epoch::EpochId,
+    manifest::{Fact, Vector},
+};
+
+/// The end of a device's chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The highest sequence number.
+    pub sequence: u64,
+    /// That manifest's hash.
+    pub hash: Hash,
+}
+
+/// Closes every ancestor of one epoch, and stands in for their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// The epoch whose ancestors are closed.
+    pub below: EpochId,
+    /// The chains that the layers hold.
+    pub heads: BTreeMap<DeviceId, Head>,
+    /// The archive, oldest first. A closing adds one layer to those of the closings before it.
+    pub layers: Vec<Layer>,
+    /// The length of each closed log that may still be stored.
+    pub logs: BTreeMap<EpochId, Vector>,
+    /// The closings that this one replaces.
+    pub replaces: Vec<Hash>,
+}
+
+/// A run of pages, stored like a document's content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layer {
+    /// The upload that holds the pages.
+    pub upload: Upload,
+    /// The pages, in the order in which they apply.
+    pub pages: Vec<Page>,
+}
+
+/// An encoded list of [`Record`]s.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Its bytes.
+    pub content: Content,
+    /// The highest sequence of each device in it. A reader that has these skips the page.
+    pub covers: Vector,
+}
+
+/// A manifest in an archive. The closing's signature stands in for its author's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Who signed it.
+    pub author: DeviceId,
+    /// Its sequence number and hash.
+    pub head: Head,
+    /// The author's wall time in seconds from 1970.
+    pub time: u64,
+    /// When the closing admin first saw it, by that admin's wall clock.
+    pub seen_at: u64,
+    /// What it says, less what compaction has since made moot.
+    pub facts: Vec<Fact>,
+}
+
+impl Closing {
+    /// Whether every size in it is within the format's limits.
+    pub fn is_valid(&self) -> bool {
+        self.layers.iter().all(|layer| {
+            layer.upload.is_valid() && layer.pages.iter().all(|page| page.content.is_valid())
+        })
+    }
+}

@@ -1,0 +1,118 @@
+//! Codes that people copy: invites and recovery kits.
+//!
+//! A code is `cranny-KIND-` and then base32 of `version | record | checksum`. Parsing forgives what
+//! mail programs and paper do to text: letter case, line breaks, quoting marks and stray words.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use data_encoding::BASE32_NOPAD;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    DeviceId, FORMAT_VERSION, FormatError, SpaceId, decode, encode,
+    envelope::after_version,
+    epoch::StoreSpec,
+    keys::{Identity, Secret},
+    limits::CODE_BYTES_MAX,
+};
+
+const CHECKSUM_BYTES: usize = 5;
+const LENGTH_BYTES: usize = 2;
+
+/// Lets one device ask one sponsor for entry, once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The space.
+    pub space: SpaceId,
+    /// Names and seals the request and the answer.
+    pub secret: Secret,
+    /// The device that must sign the welcome.
+    pub sponsor: DeviceId,
+    /// The home stores.
+    pub homes: Vec<StoreSpec>,
+    /// The space's shortest read lease.
+    pub lease: Duration,
+    /// When the sponsor stops honouring it, in seconds from 1970 by the sponsor's clock.
+    pub expires: u64,
+}
+
+/// Restores a space with no device left, and outranks its admins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kit {
+    /// The space.
+    pub space: SpaceId,
+    /// The root of the kit's keys.
+    pub secret: Secret,
+    /// The issuer of the first grant.
+    pub founder: Identity,
+    /// The first home stores.
+    pub homes: Vec<StoreSpec>,
+}
+
+/// Writes a record as a code of the given kind.
+pub fn write_code(kind: &str, record: &impl Serialize) -> String {
+    let body = encode(&(FORMAT_VERSION, record));
+    let length = u16::try_from(body.len()).unwrap_or(u16::MAX).to_be_bytes();
+    let bytes = [&length[..], &body, &checksum(kind, &body)].concat();
+    format!("cranny-{kind}-{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
+}
+
+/// Finds a code of the given kind in text, and parses it.
+pub fn read_code<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, FormatError> {
+    const DAMAGED: FormatError = FormatError::Code("a character is wrong or missing");
+    if text.len() > CODE_BYTES_MAX {
+        return Err(FormatError::TooLarge);
+    }
+    let letters: String = text
+        .chars()
+        .filter(char::is_ascii_alphanumeric)
+        .map(|letter| match letter.to_ascii_uppercase() {
+            // Base32 has no such digits, so they are misread letters.
+            '0' => 'O',
+            '1' => 'L',
+            '8' => 'B',
+            other => other,
+        })
+        .collect();
+    let prefix = format!("CRANNY{}", kind.to_ascii_uppercase());
+    let mut starts = letters.match_indices(&prefix).peekable();
+    starts.peek().ok_or(FormatError::Code("it does not start as such a code does"))?;
+    let mut bodies = starts.filter_map(|(at, _)| checked_body(kind, &letters[at + prefix.len()..]));
+    decode(after_version(&bodies.next().ok_or(DAMAGED)?)?)
+}
+
+/// Reads a length, that many bytes and their checksum from the start of `letters`.
+fn checked_body(kind: &str, letters: &str) -> Option<Vec<u8>> {
+    let start = BASE32_NOPAD.decode(letters.get(..8)?.as_bytes()).ok()?;
+    let length = usize::from(u16::from_be_bytes([start[0], start[1]]));
+    let letters = letters.get(..BASE32_NOPAD.encode_len(LENGTH_BYTES + length + CHECKSUM_BYTES))?;
+    let bytes = BASE32_NOPAD.decode(letters.as_bytes()).ok()?;
+    let (body, sum) = bytes[LENGTH_BYTES..].split_at(length);
+    (sum == checksum(kind, body)).then(|| body.to_vec())
+}
+
+fn checksum(kind: &str, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::hash(&encode(&(kind, body)));
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+macro_rules! code {
+    ($record:ty, $kind:literal) => {
+        impl fmt::Display for $record {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&write_code($kind, self))
+            }
+        }
+
+        impl FromStr for $record {
+            type Err = FormatError;
+
+            fn from_str(text: &str) -> Result<Self, FormatError> {
+                read_code($kind, text)
+            }
+        }
+    };
+}
+
+code!(Invite, "invite");
+code!(Kit, "kit");

@@ -1,0 +1,102 @@
+//! How a device enters a space.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, DeviceTag, MemberId, Signable,
+    epoch::{Epoch, EpochId},
+    keys::{Identity, MemberKey, Secret, WrapKey},
+    manifest::Vector,
+    pickup::{SealedTicket, Ticket},
+};
+
+/// What a device may do. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Reads, and enrols and revokes its owner's devices.
+    ReadOnly,
+    /// Also changes documents and compacts.
+    Writer,
+    /// Also enrols and revokes anyone, and rotates keys.
+    Admin,
+}
+
+/// What a device calls itself. The names are for people, and prove nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The device's name.
+    pub device: String,
+    /// Its owner's name.
+    pub member: String,
+    /// The same in every space of this device.
+    pub tag: DeviceTag,
+}
+
+/// A device's entry in the roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Its public keys.
+    pub identity: Identity,
+    /// The key to which its grants are wrapped.
+    pub wrap_key: WrapKey,
+    /// Its names.
+    pub profile: Profile,
+    /// Its owner.
+    pub member: MemberId,
+    /// Its first role.
+    pub role: Role,
+    /// Its first pickup.
+    pub ticket: SealedTicket,
+    /// Its read lease under that pickup.
+    pub lease: Duration,
+    /// The epoch in which it was enrolled.
+    pub epoch: EpochId,
+    /// The rotations that it was handed. It looks for grants after these.
+    pub rotations: BTreeMap<DeviceId, u32>,
+}
+
+/// A joiner's request, sealed under the invite's secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The joiner's public keys.
+    pub identity: Identity,
+    /// The key to which the welcome is wrapped.
+    pub wrap_key: WrapKey,
+    /// Its names.
+    pub profile: Profile,
+    /// Its pickup.
+    pub ticket: Ticket,
+}
+
+/// The sponsor's answer, sealed under the invite's secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The sponsor, whose id the invite names.
+    pub sponsor: Identity,
+    /// The one device that the invite admitted.
+    pub admitted: DeviceId,
+    /// The signed [`Welcome`], wrapped to that device.
+    pub welcome: Bytes,
+}
+
+/// The keys that a joiner starts with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The joiner.
+    pub to: DeviceId,
+    /// The latest epochs.
+    pub tips: Vec<Epoch>,
+    /// The key that the joiner shares with its owner's other devices.
+    pub member_key: MemberKey,
+    /// For admins, the secret that opens every device's ticket.
+    pub warden: Option<Secret>,
+    /// What the sponsor had seen. The joiner reads this far before it writes.
+    pub seen: Vector,
+}
+
+impl Signable for Welcome {
+    const KIND: &'static str = "welcome";
+}

@@ -1,0 +1,207 @@
+//! Epochs, and the grants that hand out their keys.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, Signable, SpaceId, StoreId,
+    enrolment::{Enrolment, Role},
+    keys::{ContentKey, Identity, Secret, WrapKey},
+    names::EpochKey,
+    pickup::WardenKey,
+};
+
+/// An epoch. Ids sort by depth, so an epoch sorts above all its ancestors.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct EpochId {
+    /// One more than the deepest parent.
+    pub depth: u32,
+    /// Derived from the epoch key.
+    pub tag: [u8; 8],
+}
+
+/// The record that commits an epoch, signed by the admin that issued it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The epoch itself.
+    pub stratum: Stratum,
+    /// Every epoch before it, with its key.
+    pub ancestors: Vec<Stratum>,
+    /// Who issued it.
+    pub issuer: DeviceId,
+    /// How many rotations each issuer has made, up to and including this one.
+    pub rotations: BTreeMap<DeviceId, u32>,
+    /// Who may issue the next epoch, apart from the recovery kit.
+    pub admins: Vec<Identity>,
+    /// The devices that were given a grant.
+    pub recipients: BTreeSet<DeviceId>,
+    /// Every revocation so far.
+    pub revocations: Revocations,
+    /// Devices that have no sponsor: the founder, and those that the recovery kit let in.
+    pub roots: Vec<Enrolment>,
+    /// Every store that the space has used.
+    pub stores: Vec<StoreSpec>,
+    /// The space's settings.
+    pub settings: Settings,
+}
+
+/// What is needed to find and open the objects of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stratum {
+    /// The epoch.
+    pub id: EpochId,
+    /// Its key.
+    pub key: EpochKey,
+    /// The epochs that it directly follows.
+    pub parents: Vec<EpochId>,
+    /// The stores of its control objects.
+    pub homes: Vec<StoreId>,
+    /// The stores of its blobs.
+    pub stores: Vec<StoreId>,
+    /// Roles that differ from those given at enrolment.
+    pub roles: BTreeMap<DeviceId, Role>,
+    /// The revoked devices that never held its key. Left empty once it is emptied.
+    pub excluded: BTreeSet<DeviceId>,
+    /// The longest that a device's lease on it may last.
+    pub lease: Duration,
+    /// The staleness bound that its devices assume.
+    pub staleness: Duration,
+    /// Whether a move may put older blobs here.
+    pub receives_moves: bool,
+    /// Whether all its objects are known to be gone.
+    pub emptied: bool,
+}
+
+/// For each revoked device, those that it enrolled and that stay. All others that it enrolled,
+/// known or not, are revoked with it.
+pub type Revocations = BTreeMap<DeviceId, BTreeSet<DeviceId>>;
+
+/// The settings of a space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The space.
+    pub space: SpaceId,
+    /// The key for content hashes.
+    pub content_key: ContentKey,
+    /// The public key to which devices seal their tickets for the admins.
+    pub warden: WardenKey,
+    /// The recovery kit's public keys.
+    pub kit: (Identity, WrapKey),
+    /// The shortest read lease. A device on a slow link declares a longer one.
+    pub lease: Duration,
+    /// How long superseded versions are kept.
+    pub history: Duration,
+}
+
+/// A store, and how to reach it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreSpec {
+    /// Its id in the space.
+    pub id: StoreId,
+    /// Its URL, which holds no secret.
+    pub url: String,
+    /// The credential, in a form that the back end defines.
+    pub credential: String,
+    /// How old an answer to a get may be.
+    pub staleness: Duration,
+    /// Whether the credential can list names.
+    pub can_list: bool,
+    /// Whether the credential can bring back deleted objects.
+    pub can_undelete: bool,
+    /// Whether it is in use.
+    pub state: StoreState,
+}
+
+/// Whether a store is in use. States only advance, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StoreState {
+    /// It takes new objects.
+    Active,
+    /// Its objects are moved off it, and then it is left alone.
+    Retired,
+    /// An admin declared that nobody can read it again. Nothing waits for it.
+    Destroyed,
+}
+
+/// An epoch key for one device. It is signed, then wrapped to that device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The device.
+    pub to: DeviceId,
+    /// The issuer's rotation number.
+    pub number: u32,
+    /// The epoch, or `None` to say that this rotation missed the device: look at the next.
+    pub offer: Option<Offer>,
+}
+
+/// What a grant holds. It lets a device walk on even after the epoch's commit has been deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The epoch key.
+    pub key: EpochKey,
+    /// The epoch's admins.
+    pub admins: Vec<Identity>,
+    /// The epoch's count of rotations by each issuer.
+    pub rotations: BTreeMap<DeviceId, u32>,
+    /// The epoch's home stores.
+    pub homes: Vec<StoreSpec>,
+    /// For admins, the secret that opens every device's ticket.
+    pub warden: Option<Secret>,
+}
+
+impl EpochId {
+    /// The id of the epoch with this key and these parents.
+    pub fn new(key: &EpochKey, parents: &[EpochId]) -> Self {
+        let digest = key.0.digest("epoch id", &());
+        Self {
+            depth: parents.iter().map(|parent| parent.depth.saturating_add(1)).max().unwrap_or(0),
+            tag: std::array::from_fn(|index| digest[index]),
+        }
+    }
+}
+
+impl Epoch {
+    /// The epoch's id.
+    pub fn id(&self) -> EpochId {
+        self.stratum.id
+    }
+
+    /// The epoch and its ancestors.
+    pub fn strata(&self) -> impl Iterator<Item = &Stratum> {
+        self.ancestors.iter().chain([&self.stratum])
+    }
+
+    /// Whether every id matches its key, and every parent and store is described.
+    pub fn is_valid(&self) -> bool {
+        let epochs: BTreeSet<_> = self.ancestors.iter().map(|stratum| stratum.id).collect();
+        let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
+        self.strata().all(|stratum| {
+            stratum.id == EpochId::new(&stratum.key, &stratum.parents)
+                && stratum.parents.iter().all(|parent| epochs.contains(parent))
+                && (1..=3).contains(&stratum.homes.len())
+                && !stratum.stores.is_empty()
+                && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
+        })
+    }
+}
+
+impl fmt::Debug for StoreSpec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "StoreSpec({}, {:?})", self.url, self.state)
+    }
+}
+
+impl Signable for Epoch {
+    const KIND: &'static str = "epoch";
+}
+
+impl Signable for Grant {
+    const KIND: &'static str = "grant";
+}

@@ -1,0 +1,96 @@
+//! Fixed-size identifiers.
+
+use std::{fmt, str::FromStr};
+
+use data_encoding::HEXLOWER_PERMISSIVE as HEX;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::FormatError;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub [u8; $len]);
+
+        impl $name {
+            /// Draws a random value.
+            pub fn random(rng: &mut impl CryptoRng) -> Self {
+                let mut bytes = [0; $len];
+                rng.fill_bytes(&mut bytes);
+                Self(bytes)
+            }
+
+            /// Takes the leading bytes of a hash.
+            pub fn from_digest(digest: &[u8; 32]) -> Self {
+                Self(std::array::from_fn(|index| digest[index]))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&HEX.encode(&self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{self:.8}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = FormatError;
+
+            fn from_str(text: &str) -> Result<Self, FormatError> {
+                let bytes = HEX.decode(text.as_bytes()).map_err(|_| FormatError::Malformed)?;
+                bytes.try_into().map(Self).map_err(|_| FormatError::Malformed)
+            }
+        }
+    };
+}
+
+id!(
+    /// A shared folder.
+    SpaceId, 16
+);
+id!(
+    /// A device within one space: the hash of its public keys there.
+    DeviceId, 16
+);
+id!(
+    /// A device across spaces, so that one revocation can find it in each.
+    DeviceTag, 8
+);
+id!(
+    /// A person within one space: derived from the key that their devices share.
+    MemberId, 8
+);
+id!(
+    /// A store within one space.
+    StoreId, 4
+);
+id!(
+    /// A document. It survives renames.
+    DocId, 12
+);
+id!(
+    /// One version of one document.
+    VersionId, 12
+);
+id!(
+    /// A truncated BLAKE3 hash, keyed wherever it covers a user's content.
+    Hash, 20
+);
+id!(
+    /// The name of an object in a store. It displays as lower-case hex.
+    Name, 20
+);
+
+impl Hash {
+    /// Hashes bytes without a key.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self::from_digest(blake3::hash(bytes).as_bytes())
+    }
+}

@@ -1,0 +1,202 @@
+//! Secrets and the public keys made from them.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use hpke::{Kem, Serializable, kem::XWing};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use crate::{DeviceId, FORMAT_VERSION, FormatError, Hash, MemberId, encode};
+
+/// 32 secret bytes. Clones share one copy, which is wiped when the last is dropped.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret(Arc<SecretBytes>);
+
+#[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+struct SecretBytes([u8; 32]);
+
+impl Secret {
+    /// Draws a fresh secret.
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = [0; 32];
+        rng.fill_bytes(&mut bytes);
+        Self::from_bytes(bytes)
+    }
+
+    /// Wraps bytes that are already secret.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Arc::new(SecretBytes(bytes)))
+    }
+
+    /// The bytes themselves.
+    pub fn expose(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
+    /// Derives an independent secret for a purpose and a context.
+    pub fn derive(&self, label: &str, context: &impl Serialize) -> Self {
+        Self::from_bytes(self.digest(label, context))
+    }
+
+    /// The keyed hash behind every derivation.
+    pub(crate) fn digest(&self, label: &str, context: &impl Serialize) -> [u8; 32] {
+        let input = encode(&(FORMAT_VERSION, label, context));
+        blake3::keyed_hash(self.expose(), &input).into()
+    }
+}
+
+impl PartialEq for Secret {
+    fn eq(&self, other: &Self) -> bool {
+        // `blake3::Hash` compares in constant time.
+        blake3::Hash::from(*self.expose()) == *other.expose()
+    }
+}
+
+impl Eq for Secret {}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret")
+    }
+}
+
+/// The key under which a space hashes content. It lasts as long as the space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentKey(pub Secret);
+
+impl ContentKey {
+    /// Hashes a chunk or a whole file.
+    pub fn hash(&self, bytes: &[u8]) -> Hash {
+        self.hasher().update(bytes).finish()
+    }
+
+    /// Starts the same hash over bytes that arrive in pieces.
+    pub fn hasher(&self) -> ContentHasher {
+        ContentHasher(blake3::Hasher::new_keyed(&self.0.digest("content hash", &())))
+    }
+}
+
+/// A content hash in progress.
+#[derive(Clone)]
+pub struct ContentHasher(blake3::Hasher);
+
+impl ContentHasher {
+    /// Adds the next bytes.
+    pub fn update(&mut self, bytes: &[u8]) -> &mut Self {
+        self.0.update(bytes);
+        self
+    }
+
+    /// The hash of the bytes so far.
+    pub fn finish(&self) -> Hash {
+        Hash::from_digest(self.0.finalize().as_bytes())
+    }
+}
+
+/// The key that one person's devices share within a space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberKey(pub Secret);
+
+impl MemberKey {
+    /// The public name of the person.
+    pub fn id(&self) -> MemberId {
+        MemberId::from_digest(&self.0.digest("member id", &()))
+    }
+}
+
+/// A device's public keys for signing and for agreeing on a pair secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Identity {
+    /// The Ed25519 key.
+    pub signing: [u8; 32],
+    /// The X25519 key.
+    pub pairing: [u8; 32],
+}
+
+impl Identity {
+    /// The id of the device that holds these keys.
+    pub fn id(&self) -> DeviceId {
+        DeviceId::from_digest(&blake3::derive_key("cranny device id", &encode(self)))
+    }
+
+    pub(crate) fn verify(&self, message: &[u8], signature: &[u8]) -> Result<(), FormatError> {
+        // Only strict verification gives every reader the same answer for weak keys.
+        VerifyingKey::from_bytes(&self.signing)
+            .and_then(|key| key.verify_strict(message, &Signature::from_slice(signature)?))
+            .map_err(|_| FormatError::Forged)
+    }
+}
+
+/// A public X-Wing (ML-KEM-768 with X25519) key, to which grants are wrapped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrapKey(pub Bytes);
+
+/// A device's private keys in one space, all derived from the secret in its pickup.
+#[derive(Clone)]
+pub struct DeviceKeys {
+    root: Secret,
+    signing: SigningKey,
+    pairing: x25519_dalek::StaticSecret,
+    identity: Identity,
+    id: DeviceId,
+}
+
+impl DeviceKeys {
+    /// Derives the keys.
+    pub fn new(root: Secret) -> Self {
+        let signing = SigningKey::from_bytes(&root.digest("signing key", &()));
+        let pairing = x25519_dalek::StaticSecret::from(root.digest("pairing key", &()));
+        let identity = Identity {
+            signing: signing.verifying_key().to_bytes(),
+            pairing: x25519_dalek::PublicKey::from(&pairing).to_bytes(),
+        };
+        Self { root, signing, pairing, id: identity.id(), identity }
+    }
+
+    /// The secret that the pickup holds.
+    pub fn root(&self) -> &Secret {
+        &self.root
+    }
+
+    /// The public keys.
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// The device's id.
+    pub fn id(&self) -> DeviceId {
+        self.id
+    }
+
+    /// The public key to which others wrap grants.
+    pub fn wrap_key(&self) -> WrapKey {
+        let (_, public) = XWing::derive_keypair(self.unwrap_seed().expose());
+        WrapKey(Bytes::copy_from_slice(&public.to_bytes()))
+    }
+
+    /// The key to the device's local database.
+    pub fn database_key(&self) -> Secret {
+        self.root.derive("database key", &())
+    }
+
+    /// The secret that only this device and `other` can compute.
+    pub fn pair(&self, other: &Identity) -> PairSecret {
+        let shared = self.pairing.diffie_hellman(&other.pairing.into());
+        PairSecret(Secret::from_bytes(blake3::derive_key("cranny pair", shared.as_bytes())))
+    }
+
+    pub(crate) fn unwrap_seed(&self) -> Secret {
+        self.root.derive("unwrap key", &())
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(&self.signing.sign(message).to_bytes())
+    }
+}
+
+/// A secret between two devices. It names the grants that one issues to the other.
+#[derive(Clone, Debug)]
+pub struct PairSecret(pub(crate) Secret);

@@ -1,0 +1,32 @@
+//! Cranny's keys, store names and stored formats.
+//!
+//! Everything here is a pure function of its arguments: randomness is passed in, and nothing
+//! touches a clock, a disk or a network. `docs/protocol.md` describes the same formats in prose.
+
+pub mod checkpoint;
+pub mod code;
+pub mod document;
+pub mod enrolment;
+pub mod envelope;
+pub mod epoch;
+pub mod keys;
+pub mod limits;
+pub mod manifest;
+pub mod names;
+pub mod news;
+pub mod pickup;
+
+mod encoding;
+mod error;
+mod ids;
+mod path;
+mod signed;
+
+pub use encoding::{decode, encode};
+pub use error::FormatError;
+pub use ids::{DeviceId, DeviceTag, DocId, Hash, MemberId, Name, SpaceId, StoreId, VersionId};
+pub use path::DocPath;
+pub use signed::{Signable, Signed};
+
+/// The first byte of every stored object and of every code that a user types.
+pub const FORMAT_VERSION: u8 = 1;

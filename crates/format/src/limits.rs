@@ -1,0 +1,29 @@
+//! Size limits, each with its reason.
+
+/// The largest control object, sealed or opened. It bounds what a hostile store can make a reader
+/// allocate.
+pub const RECORD_BYTES_MAX: usize = 64 << 20;
+
+/// The largest pickup share, notice or bell. These are read constantly and hold a few fields.
+pub const SMALL_RECORD_BYTES_MAX: usize = 4 << 10;
+
+/// The largest file. Its chunk list must fit in one manifest.
+pub const FILE_BYTES_MAX: u64 = 256 << 30;
+
+/// The largest chunk before compression. It bounds the cost of a small edit to a large file.
+pub const CHUNK_BYTES_MAX: usize = 2 << 20;
+
+/// The largest blob is `1 << BLOB_SHIFT_MAX` bytes. Stores offer no ranges, so it is read whole.
+pub const BLOB_SHIFT_MAX: u8 = 24;
+
+/// The most blobs in one upload. It bounds the names that a reservation makes others sweep.
+pub const UPLOAD_BLOBS_MAX: u32 = 1 << 18;
+
+/// The longest document path in bytes, as on Linux.
+pub const PATH_BYTES_MAX: usize = 4096;
+
+/// The longest part of a path in bytes, as on common file systems.
+pub const PATH_PART_BYTES_MAX: usize = 255;
+
+/// The longest invite, kit or link that is parsed, in bytes.
+pub const CODE_BYTES_MAX: usize = 64 << 10;

@@ -1,0 +1,192 @@
+//! Manifests: the signed, numbered statements from which all shared state is computed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, DocId, Hash, Signable, Signed, VersionId,
+    checkpoint::Closing,
+    document::{Upload, UploadId, Version},
+    enrolment::{Enrolment, Role},
+    epoch::{EpochId, Revocations},
+    limits::UPLOAD_BLOBS_MAX,
+    pickup::SealedTicket,
+};
+
+/// For each device, the highest sequence number seen. A device that is absent counts as 0.
+pub type Vector = BTreeMap<DeviceId, u64>;
+
+/// What is stored at one position of a device's log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The device's own manifest.
+    pub manifest: Signed<Manifest>,
+    /// Manifests from older epochs that a closing missed, by any device.
+    pub carried: Vec<Signed<Manifest>>,
+}
+
+/// One link of a device's chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Who signed it.
+    pub author: DeviceId,
+    /// Its number in the author's chain, from 1. It runs on across epochs.
+    pub sequence: u64,
+    /// The hash of the manifest before it.
+    pub previous: Hash,
+    /// The epoch of the log that it was written to.
+    pub epoch: EpochId,
+    /// Its position in that log, from 0.
+    pub position: u64,
+    /// The author's wall time in seconds from 1970, for display.
+    pub time: u64,
+    /// The hashes of the manifests that its log entry carries.
+    pub carried: Vec<Hash>,
+    /// What it says.
+    pub facts: Vec<Fact>,
+    /// A checkpoint. Readers act on it even if they lack the manifests before this one.
+    pub closing: Option<Box<Closing>>,
+}
+
+/// One statement in a manifest. Facts from different devices may be applied in any order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A document changed.
+    Version(Version),
+    /// The author may put up to `blobs` blobs, in `epoch` or later. With no listing, this record
+    /// is the only way to find them if the author dies.
+    Reserve {
+        /// The upload.
+        upload: UploadId,
+        /// The most blobs that it will have.
+        blobs: u32,
+        /// The lowest epoch that it will use.
+        epoch: EpochId,
+    },
+    /// A reserved upload is complete.
+    Upload(Upload),
+    /// A reserved upload is abandoned.
+    Release(UploadId),
+    /// A device joined, with the author as its sponsor.
+    Enrol(Box<Enrolment>),
+    /// The author has a new pickup.
+    Pickup {
+        /// Its names.
+        ticket: SealedTicket,
+        /// Its read lease.
+        lease: Duration,
+    },
+    /// The author revokes devices. An admin makes this final by rotating.
+    Revoke(Revocations),
+    /// The author has seen this much, and will not build on what it saw superseded.
+    View {
+        /// A closing that it has read, whose heads count as seen.
+        base: Option<Hash>,
+        /// What it has seen beyond that.
+        beyond: Vector,
+    },
+    /// These superseded versions are no longer kept.
+    Drop {
+        /// The versions.
+        versions: Vec<(DocId, VersionId)>,
+        /// What the author had seen. A later compactor must have seen as much.
+        seen: Vector,
+    },
+    /// These blobs were deleted as garbage.
+    Freed {
+        /// Their upload.
+        upload: UploadId,
+        /// Their positions in it.
+        blobs: Vec<u32>,
+        /// The highest epoch when they were deleted.
+        epoch: EpochId,
+    },
+    /// The author offers to help clear what lies below an epoch.
+    Volunteer(EpochId),
+    /// An admin starts clearing the closed epochs below one.
+    Clear(Job),
+    /// The author finished some pieces of a job.
+    Progress {
+        /// The job's [`Job::below`].
+        below: EpochId,
+        /// Whether the job moves blobs.
+        moves: bool,
+        /// The pieces, each less than [`JOB_PIECES`].
+        pieces: Vec<u16>,
+    },
+    /// An admin found every piece of a job finished.
+    Cleared {
+        /// The job's [`Job::below`].
+        below: EpochId,
+        /// Whether blobs were moved too, which leaves those epochs empty.
+        moves: bool,
+    },
+}
+
+/// The number of pieces into which a job is split by hashing.
+pub const JOB_PIECES: u16 = 256;
+
+/// The work of deleting closed epochs' logs and, if need be, moving their blobs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// The job covers every ancestor of this epoch.
+    pub below: EpochId,
+    /// Whether blobs move too.
+    pub moves: bool,
+    /// The devices that share the work.
+    pub helpers: Vec<DeviceId>,
+}
+
+impl Manifest {
+    /// The least role that may sign this manifest.
+    pub fn role_needed(&self) -> Role {
+        let closing = self.closing.as_ref().map(|_| Role::Admin);
+        self.facts.iter().map(Fact::role_needed).chain(closing).max().unwrap_or(Role::ReadOnly)
+    }
+
+    /// Whether every size in it is within the format's limits.
+    pub fn is_valid(&self) -> bool {
+        self.sequence > 0
+            && self.facts.iter().all(Fact::is_valid)
+            && self.closing.as_ref().is_none_or(|closing| closing.is_valid())
+    }
+}
+
+impl Fact {
+    /// The least role that may state this. Enrolments and revocations are also checked against the
+    /// devices that they name.
+    pub fn role_needed(&self) -> Role {
+        match self {
+            Self::Clear(_) | Self::Cleared { .. } => Role::Admin,
+            Self::Version(_)
+            | Self::Reserve { .. }
+            | Self::Upload(_)
+            | Self::Drop { .. }
+            | Self::Freed { .. }
+            | Self::Volunteer(_)
+            | Self::Progress { .. } => Role::Writer,
+            Self::Release(_)
+            | Self::Enrol(_)
+            | Self::Pickup { .. }
+            | Self::Revoke(_)
+            | Self::View { .. } => Role::ReadOnly,
+        }
+    }
+
+    /// Whether every size in it is within the format's limits.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Version(version) => version.content().is_none_or(|content| content.is_valid()),
+            Self::Reserve { upload, blobs, .. } => upload.is_valid() && *blobs <= UPLOAD_BLOBS_MAX,
+            Self::Upload(upload) => upload.is_valid(),
+            Self::Release(upload) | Self::Freed { upload, .. } => upload.is_valid(),
+            Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
+            _ => true,
+        }
+    }
+}
+
+impl Signable for Manifest {
+    const KIND: &'static str = "manifest";
+}

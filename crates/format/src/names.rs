@@ -1,0 +1,114 @@
+//! Every place in a store, and the secret that it derives from.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, Name, SpaceId,
+    code::Invite,
+    document::{BlobId, UploadId},
+    envelope::Place,
+    keys::{DeviceKeys, PairSecret, Secret},
+    pickup::Ticket,
+};
+
+/// The secret of one epoch. Every name and read key in the epoch derives from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochKey(pub Secret);
+
+impl EpochKey {
+    /// The epoch's own record. Its presence commits the epoch.
+    pub fn commit(&self) -> Place {
+        Place::derive(&self.0, "commit", &())
+    }
+
+    /// The entry at `position` in a device's log.
+    pub fn log(&self, device: DeviceId, position: u64) -> Place {
+        Place::derive(&self.0, "log", &(device, position))
+    }
+
+    /// The object that writers overwrite to wake readers.
+    pub fn bell(&self) -> Place {
+        Place::derive(&self.0, "bell", &())
+    }
+
+    /// The object that says who relays in a lane, and how far they are.
+    pub fn board(&self, lane: u8) -> Place {
+        Place::derive(&self.0, "board", &lane)
+    }
+
+    /// One slot of a lane's ring of digests.
+    pub fn digest(&self, lane: u8, slot: u32) -> Place {
+        Place::derive(&self.0, "digest", &(lane, slot))
+    }
+
+    /// The object that each store holds while the epoch has data. Its loss or return shows that a
+    /// store was wiped or restored.
+    pub fn marker(&self) -> Place {
+        Place::derive(&self.0, "marker", &())
+    }
+
+    /// The key that names the blobs of one upload: a large document, or a pack of small ones.
+    pub fn name_key(&self, upload: UploadId) -> NameKey {
+        NameKey(self.0.derive("upload name key", &upload))
+    }
+
+    /// The key that opens the blobs of one upload.
+    pub fn read_key(&self, upload: UploadId) -> ReadKey {
+        ReadKey(self.0.derive("upload read key", &upload))
+    }
+
+    /// A blob of content.
+    pub fn blob(&self, blob: BlobId) -> Place {
+        let name = self.name_key(blob.upload).0.digest("blob", &blob.index);
+        Place::new(Name::from_digest(&name), self.read_key(blob.upload).0)
+    }
+}
+
+/// Names one upload's blobs in one epoch, and opens none.
+pub struct NameKey(Secret);
+
+/// Opens one upload's blobs in one epoch, and names none.
+pub struct ReadKey(Secret);
+
+impl PairSecret {
+    /// The grant for the issuer's rotation `number`, counted from 1.
+    pub fn grant(&self, space: SpaceId, issuer: DeviceId, number: u32) -> Name {
+        Name::from_digest(&self.0.digest("grant", &(space, issuer, number)))
+    }
+}
+
+impl DeviceKeys {
+    /// Where an admin keeps rotation `number` until it is committed, so that it can resume.
+    pub fn draft(&self, number: u32) -> Place {
+        Place::derive(self.root(), "draft", &number)
+    }
+}
+
+impl Ticket {
+    /// The pickup share on the home store at `index` in this ticket.
+    pub fn share_name(&self, index: usize) -> Name {
+        Name::from_digest(&self.seed.digest("share", &index))
+    }
+
+    /// The same share, with the key that the device file's `unwrap_key` gives for it.
+    pub fn share(&self, index: usize, unwrap_key: &Secret) -> Place {
+        Place::new(self.share_name(index), unwrap_key.derive("share key", &()))
+    }
+
+    /// The notice that tells the device that it is revoked.
+    pub fn notice(&self) -> Place {
+        Place::derive(&self.seed, "notice", &())
+    }
+}
+
+impl Invite {
+    /// The joiner's request.
+    pub fn request(&self) -> Place {
+        Place::derive(&self.secret, "request", &())
+    }
+
+    /// The sponsor's answer.
+    pub fn answer(&self) -> Place {
+        Place::derive(&self.secret, "answer", &())
+    }
+}
