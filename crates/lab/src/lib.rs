@@ -1,0 +1,1 @@
+//! Cranny's test bench. Each subcommand of `cranny-lab` is one module.
