@@ -1,0 +1,97 @@
+//! A disk that loses unsynced writes in a crash.
+
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+
+use cranny_engine::{Batch, Db, Disk, DiskError, Row};
+use cranny_format::{keys::Secret, pickup::Anchor};
+use rand::RngExt;
+
+use super::{Process, SimRng};
+
+/// The contents of a machine's disk.
+#[derive(Clone, Debug, Default)]
+pub struct DiskImage {
+    /// The space's part of the device file.
+    pub anchor: Option<Anchor>,
+    /// Whether the engine has marked the device as revoked.
+    pub revoked: bool,
+    /// The key under which a real disk would encrypt [`Self::rows`].
+    pub key: Option<Secret>,
+    /// The database.
+    pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// For each batch since the last durable one, the batch that undoes it.
+    undo: Vec<Batch>,
+}
+
+impl DiskImage {
+    /// Loses some of the latest unsynced batches.
+    pub(super) fn lose_power(&mut self, rng: &mut SimRng) {
+        let mut undo = std::mem::take(&mut self.undo);
+        let kept = if rng.random() { 0 } else { rng.random_range(0..=undo.len()) };
+        for batch in undo.drain(kept..).rev() {
+            self.apply(batch);
+        }
+    }
+
+    /// Applies a batch, and returns the one that undoes it.
+    fn apply(&mut self, mut batch: Batch) -> Batch {
+        for (key, value) in &mut batch {
+            *value = match value.take() {
+                Some(value) => self.rows.insert(key.clone(), value),
+                None => self.rows.remove(key),
+            };
+        }
+        batch
+    }
+}
+
+impl Process {
+    /// Touches the disk, unless this process has died.
+    fn disk<T>(&self, act: impl FnOnce(&mut DiskImage) -> T) -> Result<T, DiskError> {
+        if !self.is_alive() {
+            return Err(DiskError("the process has died".into()));
+        }
+        Ok(self.machine().with_disk(act))
+    }
+}
+
+impl Disk for Process {
+    fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| disk.anchor = Some(anchor.clone()))
+    }
+
+    fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {
+        if self.disk(|disk| disk.key.get_or_insert_with(|| key.clone()) != key)? {
+            return Err(DiskError("the database is encrypted under another key".into()));
+        }
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn mark_revoked(&self) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| *disk = DiskImage { revoked: true, ..DiskImage::default() })
+    }
+}
+
+impl Db for Process {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.disk(|disk| disk.rows.get(key).cloned())
+    }
+
+    fn scan(&self, start: Bound<&[u8]>, end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        self.disk(|disk| {
+            let rows = disk.rows.range::<[u8], _>((start, Bound::Unbounded));
+            let rows = rows.take_while(|(key, _)| &key[..] < end).take(limit);
+            rows.map(|(key, value)| (key.clone(), value.clone())).collect()
+        })
+    }
+
+    fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| {
+            let undo = disk.apply(batch);
+            if durable { disk.undo.clear() } else { disk.undo.push(undo) }
+        })
+    }
+}

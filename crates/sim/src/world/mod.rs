@@ -1,0 +1,114 @@
+//! Stores, machines and a network, on virtual time.
+
+mod disk;
+mod machine;
+mod network;
+mod rules;
+mod store;
+
+use std::{any::Any, sync::Arc, time::Duration};
+
+pub use disk::DiskImage;
+pub use machine::{Fault, Machine, MachineId, Process};
+pub use network::{Exchange, Request, Verb};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+pub use rules::{Action, Rule};
+pub use store::{Backup, SimStore, StoreProfile};
+use tokio::{sync::Notify, time::Instant};
+
+/// The simulator's random number generator. Its output is the same on every platform.
+pub type SimRng = Xoshiro256PlusPlus;
+
+/// Runs `test` in a new world. Time moves only when every task is waiting.
+///
+/// # Panics
+///
+/// If `test` or any simulated task panics.
+pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .expect("a runtime without I/O always starts");
+    runtime.block_on(async {
+        let world = World::new(seed);
+        tokio::select! {
+            biased;
+            () = world.0.panicked.notified() => {
+                let payload = world.0.panic.lock().take();
+                std::panic::resume_unwind(payload.expect("the payload is stored first"))
+            }
+            result = test(world.clone()) => result,
+        }
+    })
+}
+
+/// Everything that a set of engines can observe. Clones share one world.
+#[derive(Clone)]
+pub struct World(Arc<Shared>);
+
+struct Shared {
+    began: Instant,
+    rng: Mutex<SimRng>,
+    stores: Mutex<Vec<store::State>>,
+    machines: Mutex<usize>,
+    rules: Mutex<Vec<Rule>>,
+    log: Mutex<Vec<Exchange>>,
+    panic: Mutex<Option<Box<dyn Any + Send>>>,
+    panicked: Notify,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        Self(Arc::new(Shared {
+            began: Instant::now(),
+            rng: Mutex::new(SimRng::seed_from_u64(seed)),
+            stores: Mutex::default(),
+            machines: Mutex::default(),
+            rules: Mutex::default(),
+            log: Mutex::default(),
+            panic: Mutex::default(),
+            panicked: Notify::new(),
+        }))
+    }
+
+    /// Virtual time since the world began.
+    pub fn now(&self) -> Duration {
+        self.0.began.elapsed()
+    }
+
+    /// Lets virtual time pass.
+    pub async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
+    /// Lets time pass until `condition` holds, for at most `limit`. Returns whether it held.
+    #[must_use]
+    pub async fn until(&self, limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+        let deadline = self.now() + limit;
+        while !condition() {
+            if self.now() >= deadline {
+                return false;
+            }
+            self.sleep(Duration::from_millis(50)).await;
+        }
+        true
+    }
+
+    /// A generator of its own for one part of a test, seeded from the world's.
+    pub fn fork_rng(&self) -> SimRng {
+        SimRng::seed_from_u64(self.0.rng.lock().random())
+    }
+
+    /// Looks at every request that has reached a store, in order of arrival.
+    pub fn with_log<T>(&self, look: impl FnOnce(&[Exchange]) -> T) -> T {
+        look(&self.0.log.lock())
+    }
+
+    /// Ends the simulation with a task's panic, which tokio would otherwise swallow.
+    fn abort(&self, payload: Box<dyn Any + Send>) {
+        self.0.panic.lock().get_or_insert(payload);
+        self.0.panicked.notify_one();
+    }
+}

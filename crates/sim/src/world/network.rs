@@ -1,0 +1,214 @@
+//! Carries requests from a process to a store and back.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cranny_engine::{Connector, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_format::{Name, epoch::StoreSpec};
+use rand::RngExt;
+use tokio::{sync::oneshot, time::sleep};
+
+use super::{Action, MachineId, Process, Rule, World};
+
+/// How long a sender waits for a held request.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a request takes to fail when it cannot leave its machine.
+const NO_ROUTE_DELAY: Duration = Duration::from_millis(50);
+
+/// What a request asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Verb {
+    /// Store an object.
+    Put,
+    /// Fetch an object.
+    Get,
+    /// Remove an object.
+    Delete,
+}
+
+/// One request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Who sent it.
+    pub from: MachineId,
+    /// The number of the store.
+    pub store: usize,
+    /// What it asks for.
+    pub verb: Verb,
+    /// The object.
+    pub name: Name,
+    /// What it is for.
+    pub traffic: Traffic,
+    /// When the sender committed to it.
+    pub sent_at: Duration,
+}
+
+/// A request that a store acted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exchange {
+    /// The request.
+    pub request: Request,
+    /// When the store acted.
+    pub at: Duration,
+    /// The size of the object that was stored or served, if any.
+    pub size: Option<usize>,
+}
+
+type Reply = Result<Option<Bytes>, StoreErrorKind>;
+
+impl Connector for Process {
+    fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        let store = self.world().resolve(&spec.url);
+        Arc::new(Client { process: self.clone(), store, credential: spec.credential[..].into() })
+    }
+}
+
+struct Client {
+    process: Process,
+    store: Option<usize>,
+    credential: Arc<str>,
+}
+
+#[async_trait]
+impl Store for Client {
+    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
+        self.send(Verb::Put, name, Some(bytes), traffic).await.map(drop).map_err(describe)
+    }
+
+    async fn get(
+        &self,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>, StoreError> {
+        match self.send(Verb::Get, name, None, traffic).await.map_err(describe)? {
+            Some(bytes) if bytes.len() > limit => Err(describe(StoreErrorKind::TooLarge)),
+            found => Ok(found),
+        }
+    }
+
+    async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
+        self.send(Verb::Delete, name, None, traffic).await.map(drop).map_err(describe)
+    }
+}
+
+impl Client {
+    async fn send(&self, verb: Verb, name: Name, body: Option<Bytes>, traffic: Traffic) -> Reply {
+        let (world, machine) = (self.process.world(), self.process.machine());
+        let sent_at = world.now();
+        if verb != Verb::Get {
+            self.process.step();
+        }
+        self.process.running().await;
+        let Some(store) = self.store.filter(|_| machine.is_online()) else {
+            sleep(NO_ROUTE_DELAY).await;
+            return Err(StoreErrorKind::Unreachable);
+        };
+        let request = Request { from: machine.id(), store, verb, name, traffic, sent_at };
+        let (reply, answer) = oneshot::channel();
+        let flight = Flight {
+            rule: world.catch(&request),
+            world: world.clone(),
+            request,
+            body,
+            credential: self.credential.clone(),
+            reply: Some(reply),
+        };
+        // A task of its own, because a request on the wire outlives its sender.
+        tokio::spawn(flight.run());
+        let answer = answer.await.ok().filter(|_| machine.is_online());
+        answer.unwrap_or(Err(StoreErrorKind::Unreachable))
+    }
+}
+
+fn describe(kind: StoreErrorKind) -> StoreError {
+    StoreError { kind, message: format!("simulated failure ({kind:?})") }
+}
+
+/// A request on its way.
+struct Flight {
+    world: World,
+    request: Request,
+    body: Option<Bytes>,
+    credential: Arc<str>,
+    rule: Option<Rule>,
+    reply: Option<oneshot::Sender<Reply>>,
+}
+
+impl Flight {
+    async fn run(mut self) {
+        let profile = self.world.0.stores.lock()[self.request.store].profile;
+        let (out, back, fails, lands_after) = {
+            let rng = &mut *self.world.0.rng.lock();
+            let fails = rng.random_bool(profile.failure_chance);
+            let lands = fails && self.request.verb != Verb::Get && rng.random();
+            let lands_after = lands.then(|| profile.lateness.mul_f64(rng.random()));
+            (profile.one_way(rng), profile.one_way(rng), fails, lands_after)
+        };
+        sleep(out).await;
+        let action = self.rule.as_ref().map(Rule::action);
+        match action {
+            Some(Action::Fail(kind)) => return self.answer(Err(kind)),
+            Some(Action::Hold) => self.hold(TIMEOUT).await,
+            Some(Action::Late) => self.hold(Duration::ZERO).await,
+            _ if fails => {
+                self.answer(Err(StoreErrorKind::Unreachable));
+                let Some(delay) = lands_after else { return };
+                sleep(delay).await;
+            }
+            _ => {}
+        }
+        let reply = self.serve(action == Some(Action::Stale));
+        if action == Some(Action::HoldReply) {
+            self.hold(TIMEOUT).await;
+        }
+        sleep(back).await;
+        self.answer(reply);
+    }
+
+    /// Waits for the rule's release, and fails the sender if that takes longer than `patience`.
+    async fn hold(&mut self, patience: Duration) {
+        let Some(rule) = self.rule.clone() else { return };
+        if tokio::time::timeout(patience, rule.released()).await.is_err() {
+            self.answer(Err(StoreErrorKind::Unreachable));
+            rule.released().await;
+        }
+    }
+
+    fn answer(&mut self, reply: Reply) {
+        if let Some(sender) = self.reply.take() {
+            // The sender may have died, or lost interest.
+            drop(sender.send(reply));
+        }
+    }
+
+    fn serve(&mut self, oldest: bool) -> Reply {
+        let Request { store, verb, name, .. } = self.request;
+        let now = self.world.now();
+        let store = &mut self.world.0.stores.lock()[store];
+        match store.outage {
+            Some(StoreErrorKind::Full) if verb != Verb::Put => {}
+            Some(kind) => return Err(kind),
+            None => {}
+        }
+        if store.cancelled.contains(&*self.credential) {
+            return Err(StoreErrorKind::Refused);
+        }
+        let found = if verb == Verb::Get {
+            let chance = store.profile.stale_chance;
+            store.read(now, name, |states| {
+                let mut rng = self.world.0.rng.lock();
+                let drawn = rng.random_bool(chance).then(|| rng.random_range(0..states));
+                if oldest { Some(0) } else { drawn }
+            })
+        } else {
+            store.write(now, name, self.body.clone());
+            None
+        };
+        let size = found.as_ref().or(self.body.as_ref()).map(Bytes::len);
+        self.world.0.log.lock().push(Exchange { request: self.request, at: now, size });
+        Ok(found)
+    }
+}

@@ -1,0 +1,229 @@
+//! A store that does everything that the protocol lets a store do.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cranny_engine::StoreErrorKind;
+use cranny_format::{
+    Name, StoreId,
+    epoch::{StoreSpec, StoreState},
+};
+use rand::RngExt;
+
+use super::{SimRng, World};
+
+/// How a store behaves while it is up.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreProfile {
+    /// The usual round trip. Each is drawn from half to one and a half times this.
+    pub latency: Duration,
+    /// The longest round trip. One in a hundred is drawn from up to this.
+    pub latency_tail: Duration,
+    /// The staleness bound S.
+    pub staleness: Duration,
+    /// The chance that a get is answered with an older state, if the name had one within S.
+    pub stale_chance: f64,
+    /// The chance that a request fails. Half of the puts and deletes that do still take effect.
+    pub failure_chance: f64,
+    /// How long after failing such a put or delete may take effect.
+    pub lateness: Duration,
+}
+
+impl Default for StoreProfile {
+    /// A store that never fails, and is stale half of the time for a second.
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_millis(20),
+            latency_tail: Duration::from_millis(100),
+            staleness: Duration::from_secs(1),
+            stale_chance: 0.5,
+            failure_chance: 0.0,
+            lateness: Duration::ZERO,
+        }
+    }
+}
+
+impl StoreProfile {
+    /// Draws the time that a message takes in one direction.
+    pub(super) fn one_way(&self, rng: &mut SimRng) -> Duration {
+        if rng.random_ratio(1, 200) {
+            self.latency_tail.mul_f64(rng.random_range(0.0..0.5))
+        } else {
+            self.latency.mul_f64(rng.random_range(0.25..0.75))
+        }
+    }
+}
+
+/// What a store held at one moment.
+pub type Backup = BTreeMap<Name, Bytes>;
+
+pub(super) struct State {
+    pub profile: StoreProfile,
+    pub outage: Option<StoreErrorKind>,
+    pub cancelled: BTreeSet<String>,
+    pub objects: Backup,
+    /// States that were replaced within the last S, oldest first.
+    replaced: VecDeque<(Duration, Name, Option<Bytes>)>,
+}
+
+impl State {
+    pub fn write(&mut self, now: Duration, name: Name, value: Option<Bytes>) {
+        let old = match value {
+            Some(bytes) => self.objects.insert(name, bytes),
+            None => self.objects.remove(&name),
+        };
+        self.replaced.push_back((now, name, old));
+    }
+
+    /// Answers a get with the present state or, if `stale` says so, the replaced one that it picks.
+    pub fn read(
+        &mut self,
+        now: Duration,
+        name: Name,
+        stale: impl FnOnce(usize) -> Option<usize>,
+    ) -> Option<Bytes> {
+        while self.replaced.front().is_some_and(|(at, ..)| *at + self.profile.staleness <= now) {
+            self.replaced.pop_front();
+        }
+        let mut older = self.replaced.iter().filter(|(_, replaced, _)| *replaced == name);
+        let count = older.clone().count();
+        match (count > 0).then(|| stale(count)).flatten().and_then(|index| older.nth(index)) {
+            Some((.., old)) => old.clone(),
+            None => self.objects.get(&name).cloned(),
+        }
+    }
+}
+
+/// The operator's handle on one store.
+#[derive(Clone)]
+pub struct SimStore {
+    world: World,
+    index: usize,
+}
+
+impl World {
+    /// Starts an empty store.
+    pub fn add_store(&self, profile: StoreProfile) -> SimStore {
+        let mut stores = self.0.stores.lock();
+        stores.push(State {
+            profile,
+            outage: None,
+            cancelled: BTreeSet::new(),
+            objects: Backup::new(),
+            replaced: VecDeque::new(),
+        });
+        self.store(stores.len() - 1)
+    }
+
+    /// The store with this number, counted from 0 in order of starting.
+    pub fn store(&self, index: usize) -> SimStore {
+        SimStore { world: self.clone(), index }
+    }
+
+    /// Every store.
+    pub fn stores(&self) -> Vec<SimStore> {
+        (0..self.0.stores.lock().len()).map(|index| self.store(index)).collect()
+    }
+
+    /// The number of the store that a URL names.
+    pub(super) fn resolve(&self, url: &str) -> Option<usize> {
+        let index = url.strip_prefix("sim://")?.parse().ok()?;
+        (index < self.0.stores.lock().len()).then_some(index)
+    }
+}
+
+impl SimStore {
+    /// Its number in the world.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// What an engine needs to use it.
+    pub fn spec(&self) -> StoreSpec {
+        StoreSpec {
+            id: StoreId((self.index as u32).to_be_bytes()),
+            url: format!("sim://{}", self.index),
+            credential: "token".into(),
+            staleness: self.with(|state| state.profile.staleness),
+            can_list: false,
+            can_undelete: false,
+            state: StoreState::Active,
+        }
+    }
+
+    /// Changes how it behaves.
+    pub fn tune(&self, change: impl FnOnce(&mut StoreProfile)) {
+        self.with(|state| change(&mut state.profile));
+    }
+
+    /// Makes every request fail as unreachable.
+    pub fn stop(&self) {
+        self.fail_with(StoreErrorKind::Unreachable);
+    }
+
+    /// Makes every request fail in this way. A full store fails only puts.
+    pub fn fail_with(&self, kind: StoreErrorKind) {
+        self.with(|state| state.outage = Some(kind));
+    }
+
+    /// Ends an outage.
+    pub fn start(&self) {
+        self.with(|state| state.outage = None);
+    }
+
+    /// Whether it has no outage.
+    pub fn is_up(&self) -> bool {
+        self.with(|state| state.outage.is_none())
+    }
+
+    /// Refuses a credential from now on. All others are accepted.
+    pub fn cancel_credential(&self, credential: &str) {
+        self.with(|state| state.cancelled.insert(credential.into()));
+    }
+
+    /// Copies what it holds now.
+    pub fn backup(&self) -> Backup {
+        self.with(|state| state.objects.clone())
+    }
+
+    /// Replaces its disk with a backup.
+    pub fn restore(&self, backup: Backup) {
+        self.with(|state| {
+            state.objects = backup;
+            state.replaced.clear();
+        });
+    }
+
+    /// Replaces its disk with an empty one.
+    pub fn wipe(&self) {
+        self.restore(Backup::new());
+    }
+
+    /// The present state of a name.
+    pub fn peek(&self, name: Name) -> Option<Bytes> {
+        self.with(|state| state.objects.get(&name).cloned())
+    }
+
+    /// Sets or removes an object directly, with no request.
+    pub fn poke(&self, name: Name, value: Option<Bytes>) {
+        let now = self.world.now();
+        self.with(|state| state.write(now, name, value));
+    }
+
+    /// Flips one bit of an object, if the store holds it.
+    pub fn corrupt(&self, name: Name) {
+        let Some(mut bytes) = self.peek(name).map(Vec::from).filter(|b| !b.is_empty()) else {
+            return;
+        };
+        let at = self.world.0.rng.lock().random_range(0..bytes.len());
+        bytes[at] ^= 1;
+        self.poke(name, Some(bytes.into()));
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
+        act(&mut self.world.0.stores.lock()[self.index])
+    }
+}

@@ -1,0 +1,9 @@
+//! The engine's tests on virtual time, gathered in one binary.
+
+mod world;
+
+use std::time::Duration;
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
