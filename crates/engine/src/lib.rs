@@ -2,6 +2,8 @@
 
 mod api;
 #[allow(dead_code)]
+mod content;
+#[allow(dead_code)]
 mod env;
 mod error;
 

@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use blake3::hazmat::{self, HasherExt};
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use hpke::{Kem, Serializable, kem::XWing};
@@ -9,7 +10,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-use crate::{DeviceId, FORMAT_VERSION, FormatError, Hash, MemberId, encode};
+use crate::{DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, encode};
 
 /// 32 secret bytes. Clones share one copy, which is wiped when the last is dropped.
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,8 +76,56 @@ impl ContentKey {
 
     /// Starts the same hash over bytes that arrive in pieces.
     pub fn hasher(&self) -> ContentHasher {
-        ContentHasher(blake3::Hasher::new_keyed(&self.0.digest("content hash", &())))
+        ContentHasher(blake3::Hasher::new_keyed(&self.hash_key()))
     }
+
+    /// Hashes the segment at `offset` of a file, so that segments can be hashed in parallel.
+    ///
+    /// Every segment but the last must have the same size: a power of two, at least 1 KiB.
+    pub fn hash_segment(&self, offset: u64, bytes: &[u8]) -> SegmentHash {
+        SegmentHash(self.hasher().0.set_input_offset(offset).update(bytes).finalize_non_root())
+    }
+
+    /// What [`Self::hash`] gives for a whole file, from its two or more segments in order.
+    pub fn join_segments(&self, segments: &[SegmentHash]) -> Hash {
+        let key = self.hash_key();
+        let mode = hazmat::Mode::KeyedHash(&key);
+        let (left, right) = halves(segments, mode);
+        Hash::from_digest(hazmat::merge_subtrees_root(&left, &right, mode).as_bytes())
+    }
+
+    /// The table that decides where a document is cut into chunks.
+    ///
+    /// Each document has its own, so what a planted file reveals says nothing about another.
+    pub fn cut_table(&self, doc: DocId) -> [u64; 256] {
+        let mut stream =
+            blake3::Hasher::new_keyed(&self.0.digest("cut table", &doc)).finalize_xof();
+        let mut words = [[0; 8]; 256];
+        stream.fill(words.as_flattened_mut());
+        words.map(u64::from_le_bytes)
+    }
+
+    fn hash_key(&self) -> [u8; 32] {
+        self.0.digest("content hash", &())
+    }
+}
+
+/// One segment's share of a file's content hash.
+#[derive(Clone, Copy)]
+pub struct SegmentHash(hazmat::ChainingValue);
+
+/// The two children of the BLAKE3 tree node over `segments`.
+fn halves(segments: &[SegmentHash], mode: hazmat::Mode) -> ([u8; 32], [u8; 32]) {
+    let node = |segments: &[SegmentHash]| match segments {
+        [only] => only.0,
+        _ => {
+            let (left, right) = halves(segments, mode);
+            hazmat::merge_subtrees_non_root(&left, &right, mode)
+        }
+    };
+    assert!(segments.len() >= 2, "a lone segment is hashed whole");
+    let (left, right) = segments.split_at(segments.len().next_power_of_two() / 2);
+    (node(left), node(right))
 }
 
 /// A content hash in progress.

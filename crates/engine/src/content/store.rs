@@ -1,0 +1,281 @@
+//! The way up: read, cut, encode, pack, put.
+//!
+//! All five stages run at once. Cutting and packing need the order of the bytes, and do little
+//! work; the other three run many steps in parallel.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cranny_format::{
+    Hash,
+    document::{BlobId, Chunk, Content, Upload, UploadId},
+    epoch::EpochId,
+    keys::{ContentKey, SegmentHash},
+    limits::FILE_BYTES_MAX,
+};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::{
+    Blobs, Item, Stored, WINDOW_BLOBS, Window,
+    codec::Encoder,
+    cut::{CHUNK_BYTES_MIN, Cutter},
+    local_error, offload,
+    pack::{Packed, Packer},
+    plan::{self, Group, Span},
+};
+use crate::{Error, Result, Runtime};
+
+/// Steps being read at once, and steps being encoded at once. Each holds up to a segment.
+const READ_STEPS: usize = 6;
+const ENCODE_STEPS: usize = 8;
+
+/// Stores files, and returns once every blob is put. A source that fails spoils only its own item.
+pub(crate) async fn store(
+    runtime: &Arc<dyn Runtime>,
+    key: &ContentKey,
+    blobs: &dyn Blobs,
+    mut items: Vec<Item>,
+) -> Result<Stored> {
+    items.iter_mut().for_each(|item| item.reusable.sort_by_key(|chunk| chunk.id));
+    let sizes: Vec<u64> = items.iter().map(|item| item.source.size()).collect();
+    let contents: Vec<_> = sizes.iter().map(|size| blank_content(*size)).collect();
+    let groups =
+        plan::groups(sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()));
+    let job = Arc::new(Job { key: key.clone(), items, cutting: Mutex::default() });
+
+    let (sender, receiver) = mpsc::channel(1);
+    let packing = pack(blobs, &groups, job.encoded(runtime, &groups), contents, sender);
+    let ((contents, reserved), puts) =
+        futures::try_join!(packing.boxed(), put_all(runtime, key, blobs, receiver).boxed())?;
+    Ok(Stored { contents, uploads: reserved.into_iter().map(|id| record(id, &puts)).collect() })
+}
+
+/// What the workers share.
+struct Job {
+    key: ContentKey,
+    /// Each one's reusable chunks are sorted by id.
+    items: Vec<Item>,
+    /// The file in the middle of being cut, with its segments' hashes so far.
+    cutting: Mutex<Option<(Cutter, Vec<SegmentHash>)>>,
+}
+
+/// One step's segments, each at some stage or failed.
+type Step<T> = Vec<(Span, Result<T>)>;
+
+enum Segment {
+    /// A whole file, which needs nothing from the steps before it.
+    Whole(Run<Bytes>),
+    Part(Bytes, SegmentHash),
+}
+
+/// Consecutive chunks of a file, with the file's hash if they end it.
+struct Run<T> {
+    chunks: Vec<T>,
+    file_hash: Option<Hash>,
+}
+
+enum Encoded {
+    Reused(Chunk),
+    Fresh { id: Hash, size: u32, bytes: Bytes },
+}
+
+/// A blob that enough stores hold.
+struct Put {
+    hash: Hash,
+    size: u64,
+    epoch: EpochId,
+}
+
+impl Job {
+    /// Every file's chunks, in upload order.
+    fn encoded<'a>(
+        self: Arc<Self>,
+        runtime: &'a Arc<dyn Runtime>,
+        groups: &[Group],
+    ) -> BoxStream<'a, Step<Run<Encoded>>> {
+        let (reader, cutter, encoder) = (self.clone(), self.clone(), self);
+        stream::iter(plan::batches(groups))
+            .map(move |spans| {
+                let job = reader.clone();
+                offload(runtime, move || spans.into_iter().map(|at| (at, job.read(at))).collect())
+            })
+            .buffered(READ_STEPS)
+            .then(move |step: Step<Segment>| {
+                let job = cutter.clone();
+                offload(runtime, move || advance(step, |span, segment| job.cut(span, segment)))
+            })
+            .map(move |step| {
+                let job = encoder.clone();
+                offload(runtime, move || {
+                    let mut encoder = Encoder::new();
+                    advance(step, |span, run| Ok(job.encode(span, run, &mut encoder)))
+                })
+            })
+            .buffered(ENCODE_STEPS)
+            .boxed()
+    }
+
+    fn read(&self, span: Span) -> Result<Segment> {
+        let item = &self.items[span.item];
+        let mut bytes = vec![0; span.length];
+        item.source.read_at(span.offset, &mut bytes).map_err(local_error)?;
+        if !span.is_whole() {
+            let hash = self.key.hash_segment(span.offset, &bytes);
+            return Ok(Segment::Part(bytes.into(), hash));
+        }
+        item.source.finish().map_err(local_error)?;
+        let file_hash = Some(self.key.hash(&bytes));
+        let chunks = match bytes.len() {
+            0 => Vec::new(),
+            1..=CHUNK_BYTES_MIN => vec![bytes.into()],
+            _ => Cutter::new(&self.key, item.doc).push(bytes.into(), true),
+        };
+        Ok(Segment::Whole(Run { chunks, file_hash }))
+    }
+
+    fn cut(&self, span: Span, segment: Segment) -> Result<Run<Bytes>> {
+        let (bytes, hash) = match segment {
+            Segment::Whole(run) => return Ok(run),
+            Segment::Part(bytes, hash) => (bytes, hash),
+        };
+        let item = &self.items[span.item];
+        let mut cutting = self.cutting.lock();
+        if span.offset == 0 {
+            *cutting = Some((Cutter::new(&self.key, item.doc), Vec::new()));
+        }
+        let follows = |hashes: &[_]| hashes.len() as u64 * plan::SEGMENT_BYTES == span.offset;
+        let Some((cutter, hashes)) = cutting.as_mut().filter(|(_, hashes)| follows(hashes)) else {
+            return Err(Error::Invalid("an earlier part of the file could not be read".into()));
+        };
+        hashes.push(hash);
+        let chunks = cutter.push(bytes, span.last);
+        if !span.last {
+            return Ok(Run { chunks, file_hash: None });
+        }
+        item.source.finish().map_err(local_error)?;
+        Ok(Run { chunks, file_hash: Some(self.key.join_segments(hashes)) })
+    }
+
+    fn encode(&self, span: Span, run: Run<Bytes>, encoder: &mut Encoder) -> Run<Encoded> {
+        let reusable = &self.items[span.item].reusable;
+        let only_id = run.file_hash.filter(|_| span.is_whole() && run.chunks.len() == 1);
+        let chunks = run.chunks.into_iter().map(|plain| {
+            let id = only_id.unwrap_or_else(|| self.key.hash(&plain));
+            let size = plain.len() as u32;
+            match reusable.binary_search_by_key(&id, |chunk| chunk.id) {
+                Ok(at) if reusable[at].size == size => Encoded::Reused(reusable[at]),
+                _ => Encoded::Fresh { id, size, bytes: encoder.encode(plain) },
+            }
+        });
+        Run { chunks: chunks.collect(), file_hash: run.file_hash }
+    }
+}
+
+fn advance<A, B>(step: Step<A>, mut stage: impl FnMut(Span, A) -> Result<B>) -> Step<B> {
+    step.into_iter().map(|(span, value)| (span, value.and_then(|it| stage(span, it)))).collect()
+}
+
+fn blank_content(size: u64) -> Result<Content> {
+    if size > FILE_BYTES_MAX {
+        let limit = FILE_BYTES_MAX >> 30;
+        return Err(Error::Invalid(format!("the file is larger than {limit} GiB; split it")));
+    }
+    Ok(Content { hash: Hash::default(), chunks: Vec::new() })
+}
+
+/// Fills in `contents` and sends out blobs. It reserves uploads only once a chunk needs one.
+async fn pack(
+    blobs: &dyn Blobs,
+    groups: &[Group],
+    mut steps: BoxStream<'_, Step<Run<Encoded>>>,
+    mut contents: Vec<Result<Content>>,
+    out: mpsc::Sender<Packed>,
+) -> Result<(Vec<Result<Content>>, Vec<UploadId>)> {
+    let mut reserved = Vec::new();
+    let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
+    let mut full = Vec::new();
+    while let Some(step) = steps.next().await {
+        for (span, run) in step {
+            // Groups come one after another, so any earlier one is complete.
+            while let Some(done) = packers.first_entry().filter(|it| *it.key() < span.group) {
+                done.remove().finish(&mut full);
+            }
+            let Ok(content) = &mut contents[span.item] else { continue };
+            let run = match run {
+                Ok(run) => run,
+                Err(error) => {
+                    contents[span.item] = Err(error);
+                    continue;
+                }
+            };
+            content.hash = run.file_hash.unwrap_or_default();
+            for chunk in run.chunks {
+                content.chunks.push(match chunk {
+                    Encoded::Reused(chunk) => chunk,
+                    Encoded::Fresh { id, size, bytes } => {
+                        if reserved.is_empty() {
+                            let wanted = groups.iter().map(Group::reservation).collect();
+                            reserved = blobs.reserve(wanted).await?;
+                        }
+                        let start = || Packer::new(reserved[span.group]);
+                        let packer = packers.entry(span.group).or_insert_with(start);
+                        packer.add(id, size, bytes, &mut full)
+                    }
+                });
+            }
+        }
+        send(&out, &mut full).await;
+    }
+    packers.into_values().for_each(|packer| packer.finish(&mut full));
+    send(&out, &mut full).await;
+    Ok((contents, reserved))
+}
+
+async fn send(out: &mpsc::Sender<Packed>, full: &mut Vec<Packed>) {
+    for blob in full.drain(..) {
+        // The receiver stops early only on an error, which ends the whole job.
+        let _ = out.send(blob).await;
+    }
+}
+
+async fn put_all(
+    runtime: &Arc<dyn Runtime>,
+    key: &ContentKey,
+    blobs: &dyn Blobs,
+    mut packed: mpsc::Receiver<Packed>,
+) -> Result<BTreeMap<BlobId, Put>> {
+    let window = &Window::new();
+    stream::poll_fn(|context| packed.poll_recv(context))
+        .then(|blob: Packed| async move { (window.admit(blob.id).await, blob) })
+        .boxed()
+        .map(|(room, Packed { id, parts })| async move {
+            let key = key.clone();
+            let (hash, plain) = offload(runtime, move || {
+                let plain = parts.concat();
+                (key.hash(&plain), plain)
+            })
+            .await;
+            let size = plain.len() as u64;
+            let epoch = blobs.put(id, plain.into()).await?;
+            drop(room);
+            Ok((id, Put { hash, size, epoch }))
+        })
+        .buffer_unordered(WINDOW_BLOBS)
+        .try_collect()
+        .await
+}
+
+fn record(id: UploadId, puts: &BTreeMap<BlobId, Put>) -> Upload {
+    let mut upload = Upload { id, epochs: Vec::new(), size: 0, blobs: Vec::new() };
+    for (_, put) in puts.range(id.blob(0)..=id.blob(u32::MAX)) {
+        upload.size += put.size;
+        upload.blobs.push(put.hash);
+        if !upload.epochs.contains(&put.epoch) {
+            upload.epochs.push(put.epoch);
+        }
+    }
+    upload.epochs.sort();
+    upload
+}
