@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DeviceId, Hash,
     document::{Content, Upload},
+    encoding::at_most,
     epoch::EpochId,
+    limits::MANIFEST_FACTS_MAX,
     manifest::{Fact, Vector},
 };
 
@@ -65,6 +67,7 @@ pub struct Record {
     /// When the closing admin first saw it, by that admin's wall clock.
     pub seen_at: u64,
     /// What it says, less what compaction has since made moot.
+    #[serde(deserialize_with = "at_most::<MANIFEST_FACTS_MAX, _, _>")]
     pub facts: Vec<Fact>,
 }
 

@@ -4,6 +4,8 @@
 //! read key, the object's name and the salt, so no key meets two messages and a store cannot serve
 //! one object in place of another. A wrapped object is `version | HPKE(record)`, bound to its name.
 
+use std::ops::Range;
+
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use hpke::{
@@ -64,16 +66,19 @@ impl Place {
 
     /// Reverses [`Self::seal`].
     pub fn open<T: DeserializeOwned>(&self, sealed: Bytes) -> Result<T, FormatError> {
-        let (payload, compressed) = self.open_payload(sealed)?;
+        let (buffer, span, compressed) = self.open_payload(sealed)?;
+        // Records hold keys.
+        let buffer = Zeroizing::new(buffer);
+        let payload = &buffer[span];
         if !compressed {
-            return decode(&payload);
+            return decode(payload);
         }
-        let size = zstd::zstd_safe::get_frame_content_size(&payload);
+        let size = zstd::zstd_safe::get_frame_content_size(payload);
         let size = size.ok().flatten().ok_or(FormatError::Malformed)?;
         if size > RECORD_BYTES_MAX as u64 {
             return Err(FormatError::TooLarge);
         }
-        let plain = zstd::bulk::decompress(&payload, size as usize);
+        let plain = zstd::bulk::decompress(payload, size as usize);
         decode(&Zeroizing::new(plain.map_err(|_| FormatError::Malformed)?))
     }
 
@@ -85,8 +90,8 @@ impl Place {
     /// Reverses [`Self::seal_bytes`], in place when `sealed` is not shared.
     pub fn open_bytes(&self, sealed: Bytes) -> Result<Bytes, FormatError> {
         match self.open_payload(sealed)? {
-            (payload, false) => Ok(payload),
-            (_, true) => Err(FormatError::Malformed),
+            (buffer, span, false) => Ok(Bytes::from(buffer).slice(span)),
+            (.., true) => Err(FormatError::Malformed),
         }
     }
 
@@ -110,7 +115,8 @@ impl Place {
         sealed.into()
     }
 
-    fn open_payload(&self, sealed: Bytes) -> Result<(Bytes, bool), FormatError> {
+    /// Returns the decrypted buffer, the payload's span in it, and whether that is compressed.
+    fn open_payload(&self, sealed: Bytes) -> Result<(Vec<u8>, Range<usize>, bool), FormatError> {
         if after_version(&sealed)?.len() < SALT_BYTES + FRAME_BYTES + TAG_BYTES {
             return Err(FormatError::Forged);
         }
@@ -125,7 +131,7 @@ impl Place {
             return Err(FormatError::Malformed);
         }
         let start = HEADER_BYTES + FRAME_BYTES;
-        Ok((Bytes::from(buffer).slice(start..start + length), compressed))
+        Ok((buffer, start..start + length, compressed))
     }
 
     fn cipher(&self, salt: &[u8]) -> LessSafeKey {

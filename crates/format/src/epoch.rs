@@ -12,6 +12,7 @@ use crate::{
     DeviceId, Signable, SpaceId, StoreId,
     enrolment::{Enrolment, Role},
     keys::{ContentKey, Identity, Secret, WrapKey},
+    limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
 };
@@ -178,17 +179,21 @@ impl Epoch {
         self.ancestors.iter().chain([&self.stratum])
     }
 
-    /// Whether every id matches its key, and every parent and store is described.
+    /// Whether every id matches its key, every parent and store is described, and every wait is
+    /// within the format's limits.
     pub fn is_valid(&self) -> bool {
         let epochs: BTreeSet<_> = self.ancestors.iter().map(|stratum| stratum.id).collect();
         let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
-        self.strata().all(|stratum| {
-            stratum.id == EpochId::new(&stratum.key, &stratum.parents)
-                && stratum.parents.iter().all(|parent| epochs.contains(parent))
-                && (1..=3).contains(&stratum.homes.len())
-                && !stratum.stores.is_empty()
-                && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
-        })
+        self.settings.lease <= LEASE_MAX
+            && self.stores.iter().all(|store| store.staleness <= WAIT_MAX)
+            && self.strata().all(|stratum| {
+                stratum.id == EpochId::new(&stratum.key, &stratum.parents)
+                    && stratum.parents.iter().all(|parent| epochs.contains(parent))
+                    && (1..=HOMES_MAX).contains(&stratum.homes.len())
+                    && stratum.lease.max(stratum.staleness) <= WAIT_MAX
+                    && !stratum.stores.is_empty()
+                    && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
+            })
     }
 }
 

@@ -7,34 +7,36 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use hpke::{Kem, Serializable, kem::XWing};
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use serde::{Deserialize, Serialize, Serializer};
+use x25519_dalek::StaticSecret;
+use zeroize::Zeroize;
 
-use crate::{DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, encode};
+use crate::{DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, arena::Slot, encode};
 
-/// 32 secret bytes. Clones share one copy, which is wiped when the last is dropped.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Secret(Arc<SecretBytes>);
-
-#[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
-struct SecretBytes([u8; 32]);
+/// 32 secret bytes in locked memory. Clones share one copy, which is wiped when the last is dropped.
+#[derive(Clone, Deserialize)]
+#[serde(from = "[u8; 32]")]
+pub struct Secret(Arc<Slot>);
 
 impl Secret {
     /// Draws a fresh secret.
     pub fn random(rng: &mut impl CryptoRng) -> Self {
-        let mut bytes = [0; 32];
-        rng.fill_bytes(&mut bytes);
-        Self::from_bytes(bytes)
+        let mut slot = Slot::new();
+        rng.fill_bytes(slot.bytes_mut());
+        Self(Arc::new(slot))
     }
 
     /// Wraps bytes that are already secret.
-    pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(Arc::new(SecretBytes(bytes)))
+    pub fn from_bytes(mut bytes: [u8; 32]) -> Self {
+        let mut slot = Slot::new();
+        *slot.bytes_mut() = bytes;
+        bytes.zeroize();
+        Self(Arc::new(slot))
     }
 
     /// The bytes themselves.
     pub fn expose(&self) -> &[u8; 32] {
-        &self.0.0
+        self.0.bytes()
     }
 
     /// Derives an independent secret for a purpose and a context.
@@ -46,6 +48,18 @@ impl Secret {
     pub(crate) fn digest(&self, label: &str, context: &impl Serialize) -> [u8; 32] {
         let input = encode(&(FORMAT_VERSION, label, context));
         blake3::keyed_hash(self.expose(), &input).into()
+    }
+}
+
+impl From<[u8; 32]> for Secret {
+    fn from(bytes: [u8; 32]) -> Self {
+        Self::from_bytes(bytes)
+    }
+}
+
+impl Serialize for Secret {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.expose().serialize(serializer)
     }
 }
 
@@ -187,8 +201,6 @@ pub struct WrapKey(pub Bytes);
 #[derive(Clone)]
 pub struct DeviceKeys {
     root: Secret,
-    signing: SigningKey,
-    pairing: x25519_dalek::StaticSecret,
     identity: Identity,
     id: DeviceId,
 }
@@ -196,13 +208,11 @@ pub struct DeviceKeys {
 impl DeviceKeys {
     /// Derives the keys.
     pub fn new(root: Secret) -> Self {
-        let signing = SigningKey::from_bytes(&root.digest("signing key", &()));
-        let pairing = x25519_dalek::StaticSecret::from(root.digest("pairing key", &()));
         let identity = Identity {
-            signing: signing.verifying_key().to_bytes(),
-            pairing: x25519_dalek::PublicKey::from(&pairing).to_bytes(),
+            signing: signing_key(&root).verifying_key().to_bytes(),
+            pairing: x25519_dalek::PublicKey::from(&pairing_key(&root)).to_bytes(),
         };
-        Self { root, signing, pairing, id: identity.id(), identity }
+        Self { root, id: identity.id(), identity }
     }
 
     /// The secret that the pickup holds.
@@ -233,7 +243,7 @@ impl DeviceKeys {
 
     /// The secret that only this device and `other` can compute.
     pub fn pair(&self, other: &Identity) -> PairSecret {
-        let shared = self.pairing.diffie_hellman(&other.pairing.into());
+        let shared = pairing_key(&self.root).diffie_hellman(&other.pairing.into());
         PairSecret(Secret::from_bytes(blake3::derive_key("cranny pair", shared.as_bytes())))
     }
 
@@ -242,8 +252,17 @@ impl DeviceKeys {
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(&self.signing.sign(message).to_bytes())
+        Bytes::copy_from_slice(&signing_key(&self.root).sign(message).to_bytes())
     }
+}
+
+// These keys are derived for each use, since their types would keep them outside locked memory.
+fn signing_key(root: &Secret) -> SigningKey {
+    SigningKey::from_bytes(root.derive("signing key", &()).expose())
+}
+
+fn pairing_key(root: &Secret) -> StaticSecret {
+    StaticSecret::from(*root.derive("pairing key", &()).expose())
 }
 
 /// A secret between two devices. It names the grants that one issues to the other.

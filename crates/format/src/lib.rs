@@ -16,12 +16,14 @@ pub mod names;
 pub mod news;
 pub mod pickup;
 
+mod arena;
 mod encoding;
 mod error;
 mod ids;
 mod path;
 mod signed;
 
+pub use arena::secrets_are_locked;
 pub use encoding::{decode, encode};
 pub use error::FormatError;
 pub use ids::{DeviceId, DeviceTag, DocId, Hash, MemberId, Name, SpaceId, StoreId, VersionId};

@@ -1,5 +1,7 @@
 //! Size limits, each with its reason.
 
+use std::time::Duration;
+
 /// The largest control object, sealed or opened. It bounds what a hostile store can make a reader
 /// allocate.
 pub const RECORD_BYTES_MAX: usize = 64 << 20;
@@ -18,6 +20,20 @@ pub const BLOB_SHIFT_MAX: u8 = 24;
 
 /// The most blobs in one upload. It bounds the names that a reservation makes others sweep.
 pub const UPLOAD_BLOBS_MAX: u32 = 1 << 18;
+
+/// The most facts in one manifest. A fact can take 2 bytes stored and over 100 in memory, so the
+/// size of a record does not bound them well enough.
+pub const MANIFEST_FACTS_MAX: usize = 1 << 18;
+
+/// The most home stores. Quorums and pickup shares are built for one to three.
+pub const HOMES_MAX: usize = 3;
+
+/// The longest read lease. A cut-off waits out the lease that its target declared, so without a
+/// limit a thief could put it off for ever.
+pub const LEASE_MAX: Duration = Duration::from_secs(120);
+
+/// The longest staleness bound or epoch lease. It keeps sums of waits from overflowing.
+pub const WAIT_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The longest document path in bytes, as on Linux.
 pub const PATH_BYTES_MAX: usize = 4096;

@@ -8,9 +8,10 @@ use crate::{
     DeviceId, DocId, Hash, Signable, Signed, VersionId,
     checkpoint::Closing,
     document::{Upload, UploadId, Version},
+    encoding::at_most,
     enrolment::{Enrolment, Role},
     epoch::{EpochId, Revocations},
-    limits::UPLOAD_BLOBS_MAX,
+    limits::{LEASE_MAX, MANIFEST_FACTS_MAX, UPLOAD_BLOBS_MAX},
     pickup::SealedTicket,
 };
 
@@ -44,6 +45,7 @@ pub struct Manifest {
     /// The hashes of the manifests that its log entry carries.
     pub carried: Vec<Hash>,
     /// What it says.
+    #[serde(deserialize_with = "at_most::<MANIFEST_FACTS_MAX, _, _>")]
     pub facts: Vec<Fact>,
     /// A checkpoint. Readers act on it even if they lack the manifests before this one.
     pub closing: Option<Box<Closing>>,
@@ -181,6 +183,8 @@ impl Fact {
             Self::Reserve { upload, blobs, .. } => upload.is_valid() && *blobs <= UPLOAD_BLOBS_MAX,
             Self::Upload(upload) => upload.is_valid(),
             Self::Release(upload) | Self::Freed { upload, .. } => upload.is_valid(),
+            Self::Enrol(enrolment) => enrolment.lease <= LEASE_MAX,
+            Self::Pickup { lease, .. } => *lease <= LEASE_MAX,
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
             _ => true,
         }

@@ -7,7 +7,7 @@ use hpke::{Kem, Serializable, kem::X25519HkdfSha256};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use vsss_rs::Gf256;
-use zeroize::Zeroizing;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     DeviceId, FormatError, SpaceId, StoreId,
@@ -15,6 +15,7 @@ use crate::{
     envelope::{Place, unwrap_with, wrap_with},
     epoch::StoreSpec,
     keys::{MemberKey, Secret},
+    limits::{HOMES_MAX, LEASE_MAX},
 };
 
 /// All that a device's disk holds of a space in the clear. Without the pickup it opens nothing.
@@ -55,7 +56,7 @@ pub struct SealedTicket {
 pub struct WardenKey(Bytes);
 
 /// One share of a pickup.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
 pub struct Share(Vec<u8>);
 
 /// Tells a device that it is revoked.
@@ -70,6 +71,17 @@ pub const fn write_quorum(homes: usize) -> usize {
 /// How many of `homes` stores must answer for one of them to have seen every confirmed write.
 pub const fn read_quorum(homes: usize) -> usize {
     homes + 1 - write_quorum(homes)
+}
+
+impl Ticket {
+    /// Whether its homes and lease are within the format's limits. A thief can announce any ticket.
+    pub fn is_valid(&self) -> bool {
+        (1..=HOMES_MAX).contains(&self.homes.len()) && self.lease <= LEASE_MAX
+    }
+
+    fn checked(self) -> Result<Self, FormatError> {
+        if self.is_valid() { Ok(self) } else { Err(FormatError::Malformed) }
+    }
 }
 
 impl Share {
@@ -123,12 +135,12 @@ impl SealedTicket {
 
     /// Opens it with the warden secret.
     pub fn open_as_admin(&self, device: DeviceId, warden: &Secret) -> Result<Ticket, FormatError> {
-        unwrap_with::<X25519HkdfSha256, _>(warden, &device.0, &self.for_admins)
+        unwrap_with::<X25519HkdfSha256, Ticket>(warden, &device.0, &self.for_admins)?.checked()
     }
 
     /// Opens it with the owner's key.
     pub fn open_as_owner(&self, device: DeviceId, key: &MemberKey) -> Result<Ticket, FormatError> {
-        owner_place(key, device).open(self.for_owner.clone())
+        owner_place(key, device).open::<Ticket>(self.for_owner.clone())?.checked()
     }
 }
 

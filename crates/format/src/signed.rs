@@ -3,7 +3,11 @@
 use std::marker::PhantomData;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use ed25519_dalek::SIGNATURE_LENGTH;
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{DeserializeOwned, Error},
+};
 
 use crate::{
     FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode,
@@ -21,6 +25,7 @@ pub trait Signable: Serialize + DeserializeOwned {
 #[serde(bound = "")]
 pub struct Signed<T> {
     body: Bytes,
+    #[serde(deserialize_with = "whole_signature")]
     signature: Bytes,
     #[serde(skip)]
     kind: PhantomData<fn() -> T>,
@@ -74,5 +79,15 @@ impl<T> Clone for Signed<T> {
 impl<T> PartialEq for Signed<T> {
     fn eq(&self, other: &Self) -> bool {
         self.body == other.body && self.signature == other.signature
+    }
+}
+
+/// Refuses a signature of the wrong length at once, so that a list of empty records cannot take far
+/// more memory than it took bytes.
+fn whole_signature<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let signature = Bytes::deserialize(deserializer)?;
+    match signature.len() {
+        SIGNATURE_LENGTH => Ok(signature),
+        length => Err(D::Error::invalid_length(length, &"an Ed25519 signature")),
     }
 }
