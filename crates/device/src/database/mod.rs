@@ -1,0 +1,174 @@
+//! A space's encrypted local database.
+//!
+//! Keys are mostly random, so writing a batch straight into a B-tree would re-encrypt a page for
+//! every row. Instead a batch is appended to a journal and applied to a sorted overlay in memory,
+//! and the overlay is folded into the tree in key order once it has grown.
+
+mod tables;
+
+use std::{fs, io, ops::Bound, path::Path};
+
+use cranny_engine::{Batch, Db, DiskError, Row};
+use cranny_format::keys::Secret;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use self::tables::Tables;
+
+/// What a row costs the overlay beside its bytes: two vectors, their allocations and tree slack.
+const ROW_OVERHEAD_BYTES: usize = 104;
+
+/// The overlay may always grow to this. It is what a quiet database keeps in memory.
+const OVERLAY_BYTES_MIN: usize = 2 << 20;
+
+/// The overlay never grows past this, which bounds memory and the replay after a crash.
+const OVERLAY_BYTES_MAX: usize = 96 << 20;
+
+/// Between those, it may hold this many of its largest batch. A fold rewrites most pages of the
+/// tree, so a bulk load must fold seldom.
+const BATCHES_PER_FOLD: usize = 24;
+
+/// An ordered map of bytes in one SQLCipher file and its write-ahead log.
+pub struct Database {
+    /// `None` once closed.
+    open: Mutex<Option<Open>>,
+}
+
+struct Open {
+    tables: Tables,
+    overlay: Overlay,
+    /// Whether anything was written since [`Database::settle`] last looked.
+    written: bool,
+}
+
+/// The journal's batches, merged.
+#[derive(Default)]
+struct Overlay {
+    rows: Batch,
+    /// The weight of every batch, overwritten rows included, since the journal still holds those.
+    bytes: usize,
+    largest_batch_bytes: usize,
+}
+
+impl Database {
+    /// Opens or creates a database. Fails if the key is not the one that it was created with.
+    pub fn open(path: &Path, key: &Secret) -> Result<Self, DiskError> {
+        let tables = Tables::open(path, key)?;
+        let mut overlay = Overlay::default();
+        tables.replay(|batch| overlay.apply(batch))?;
+        Ok(Self { open: Mutex::new(Some(Open { tables, overlay, written: false })) })
+    }
+
+    /// Removes a closed database's files.
+    pub fn remove(path: &Path) -> io::Result<()> {
+        [path.with_extension("db-wal"), path.to_owned()].iter().try_for_each(|file| {
+            match fs::remove_file(file) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                removed => removed,
+            }
+        })
+    }
+
+    /// Gives back the memory of a bulk load, if nothing was written since the previous call.
+    pub fn settle(&self) -> Result<(), DiskError> {
+        let mut open = self.lock()?;
+        if std::mem::take(&mut open.written) { Ok(()) } else { open.fold_past(OVERLAY_BYTES_MIN) }
+    }
+
+    /// Closes the files and wipes the key. Later calls fail.
+    pub fn close(&self) {
+        if let Some(mut open) = self.open.lock().take() {
+            // This only makes the next open quick. If it fails, the journal still holds everything.
+            let _ = open.fold_past(OVERLAY_BYTES_MIN);
+        }
+    }
+
+    fn lock(&self) -> Result<MappedMutexGuard<'_, Open>, DiskError> {
+        MutexGuard::try_map(self.open.lock(), Option::as_mut)
+            .map_err(|_| DiskError("the database is closed".to_owned()))
+    }
+}
+
+impl Db for Database {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        let open = self.lock()?;
+        match open.overlay.rows.get(key) {
+            Some(value) => Ok(value.clone()),
+            None => open.tables.get(key),
+        }
+    }
+
+    fn scan(&self, start: Bound<&[u8]>, end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        // The next key after any key is itself followed by a zero.
+        let start = match start {
+            Bound::Included(key) => key.to_vec(),
+            Bound::Excluded(key) => [key, &[0]].concat(),
+            Bound::Unbounded => Vec::new(),
+        };
+        if &start[..] >= end || limit == 0 {
+            return Ok(Vec::new());
+        }
+        let open = self.lock()?;
+        let range = (Bound::Included(&start[..]), Bound::Excluded(end));
+        let mut newer = open.overlay.rows.range::<[u8], _>(range).peekable();
+        let live = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| Some((key.clone(), value.clone()?));
+        let mut rows = Vec::new();
+        open.tables.scan(&start, end, |older| {
+            while rows.len() < limit
+                && let Some(row) = newer.next_if(|(key, _)| **key <= older.0)
+            {
+                rows.extend(live(row));
+                if *row.0 == older.0 {
+                    return rows.len() < limit;
+                }
+            }
+            if rows.len() < limit {
+                rows.push(older);
+            }
+            rows.len() < limit
+        })?;
+        let room = limit - rows.len();
+        rows.extend(newer.filter_map(live).take(room));
+        Ok(rows)
+    }
+
+    fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
+        let mut open = self.lock()?;
+        // Folding comes first, so that an error always means that the batch was not applied.
+        let allowance = open.overlay.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
+        open.fold_past(allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX))?;
+        open.tables.append(&batch, durable)?;
+        open.overlay.apply(batch);
+        open.written = true;
+        Ok(())
+    }
+}
+
+impl Open {
+    fn fold_past(&mut self, bytes: usize) -> Result<(), DiskError> {
+        if self.overlay.bytes > bytes {
+            self.tables.fold(&self.overlay.rows)?;
+            self.overlay = Overlay::default();
+        }
+        Ok(())
+    }
+}
+
+impl Overlay {
+    fn apply(&mut self, batch: Batch) {
+        let weight = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| {
+            key.len() + value.as_ref().map_or(0, Vec::len) + ROW_OVERHEAD_BYTES
+        };
+        let bytes = batch.iter().map(weight).sum();
+        self.bytes += bytes;
+        self.largest_batch_bytes = self.largest_batch_bytes.max(bytes);
+        // Callers grow their buffers by doubling, and the slack would outweigh the rows.
+        self.rows.extend(batch.into_iter().map(|(mut key, mut value)| {
+            key.shrink_to_fit();
+            value.iter_mut().for_each(Vec::shrink_to_fit);
+            (key, value)
+        }));
+    }
+}
+
+#[cfg(test)]
+mod tests;

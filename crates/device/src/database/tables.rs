@@ -1,0 +1,195 @@
+//! The SQL behind a [`super::Database`].
+
+use std::path::Path;
+
+use bytes::Bytes;
+use cranny_engine::{Batch, DiskError, Row};
+use cranny_format::{decode, encode, keys::Secret};
+use data_encoding::HEXLOWER;
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use zeroize::Zeroizing;
+
+use crate::platform;
+
+/// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
+/// its key, so one manifest in the tree would slow every lookup that passes it.
+const INLINE_BYTES_MAX: usize = 800;
+
+/// The order matters: the cipher settings precede the first read, and exclusive locking precedes
+/// the log so that SQLite needs no shared-memory file.
+const SETUP: &str = "
+    PRAGMA cipher_log_level = NONE;
+    PRAGMA cipher_hmac_algorithm = HMAC_SHA256;
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA synchronous = NORMAL;
+    PRAGMA journal_mode = WAL;
+    PRAGMA wal_autocheckpoint = 256;
+    PRAGMA journal_size_limit = 1500000;
+    PRAGMA temp_store = MEMORY;
+    PRAGMA secure_delete = OFF;
+    BEGIN;
+    CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS large (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, batch BLOB NOT NULL);
+    COMMIT;
+";
+
+/// The page cache is this share of the file: enough for the tree's inner pages, so that a lookup
+/// decrypts one leaf at most.
+const PAGES_PER_CACHED_PAGE: i64 = 16;
+
+/// The least and most pages to cache, of 4 KiB each.
+const CACHED_PAGES: (i64, i64) = (128, 8192);
+
+/// The tree of rows and the journal of batches that it does not hold yet.
+pub(super) struct Tables {
+    connection: Connection,
+    /// Whether SQLite is set to sync each commit.
+    syncing: bool,
+}
+
+impl Tables {
+    pub(super) fn open(path: &Path, key: &Secret) -> Result<Self, DiskError> {
+        let failed = |error| DiskError(format!("cannot create the database: {error}"));
+        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(".".as_ref());
+        let is_new = !path.exists();
+        if is_new {
+            std::fs::create_dir_all(dir).map_err(failed)?;
+            platform::private_file().open(path).map_err(failed)?;
+        }
+        let connection = Connection::open(path).map_err(explain)?;
+        // A raw key skips the 130 ms that SQLCipher would spend stretching a passphrase.
+        let hex = Zeroizing::new(HEXLOWER.encode(key.expose()));
+        let pragma = Zeroizing::new(["PRAGMA key = \"x'", &hex, "'\""].concat());
+        connection.execute_batch(&pragma).map_err(|_| DiskError("SQLCipher is missing".into()))?;
+        connection.execute_batch(SETUP).map_err(explain)?;
+        if is_new {
+            platform::sync_dir(dir).map_err(failed)?;
+        }
+        let tables = Self { connection, syncing: false };
+        tables.size_cache().map_err(explain)?;
+        Ok(tables)
+    }
+
+    /// Hands over each batch of the journal, oldest first.
+    pub(super) fn replay(&self, mut apply: impl FnMut(Batch)) -> Result<(), DiskError> {
+        let query = self.connection.prepare("SELECT batch FROM journal ORDER BY id");
+        let mut query = query.map_err(explain)?;
+        for bytes in query.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(explain)? {
+            let rows: Vec<(Bytes, Option<Bytes>)> =
+                decode(&bytes.map_err(explain)?).map_err(|error| {
+                    DiskError(format!("the database's journal is damaged: {error}"))
+                })?;
+            apply(
+                rows.into_iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect(),
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        let query = self.connection.prepare_cached("SELECT value FROM rows WHERE key = ?");
+        let value = query.and_then(|mut query| query.query_row([key], |row| row.get(0)).optional());
+        value.and_then(|row| row.map(|value| self.resolve(key, value)).transpose()).map_err(explain)
+    }
+
+    /// Visits the rows from `start` to before `end`, for as long as `visit` wants more.
+    pub(super) fn scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut visit: impl FnMut(Row) -> bool,
+    ) -> Result<(), DiskError> {
+        let sql = "SELECT key, value FROM rows WHERE key >= ? AND key < ? ORDER BY key";
+        let mut query = self.connection.prepare_cached(sql).map_err(explain)?;
+        let read = |row: &rusqlite::Row| {
+            let key: Vec<u8> = row.get(0)?;
+            let value = self.resolve(&key, row.get(1)?)?;
+            Ok((key, value))
+        };
+        for row in query.query_map([start, end], read).map_err(explain)? {
+            if !visit(row.map_err(explain)?) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a batch to the journal. Syncing the log for it also syncs all earlier commits.
+    pub(super) fn append(&mut self, batch: &Batch, durable: bool) -> Result<(), DiskError> {
+        if self.syncing != durable {
+            let level = if durable { "FULL" } else { "NORMAL" };
+            self.connection.pragma_update(None, "synchronous", level).map_err(explain)?;
+            self.syncing = durable;
+        }
+        let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
+        let insert = self.connection.prepare_cached("INSERT INTO journal (batch) VALUES (?)");
+        let bytes = encode(&rows.collect::<Vec<_>>());
+        insert.and_then(|mut insert| insert.execute([bytes])).map(drop).map_err(explain)
+    }
+
+    /// Applies the journal's merged batches to the tree and empties the journal, atomically.
+    pub(super) fn fold(&mut self, rows: &Batch) -> Result<(), DiskError> {
+        let transaction = self.connection.transaction().map_err(explain)?;
+        // Emptying the journal first lets the tree grow into its pages.
+        transaction.execute("DELETE FROM journal", []).map_err(explain)?;
+        write_rows(&transaction, rows).map_err(explain)?;
+        transaction.commit().and_then(|()| self.size_cache()).map_err(explain)
+    }
+
+    fn resolve(&self, key: &[u8], inline: Option<Vec<u8>>) -> rusqlite::Result<Vec<u8>> {
+        let Some(value) = inline else {
+            let query = self.connection.prepare_cached("SELECT value FROM large WHERE key = ?");
+            return query?.query_row([key], |row| row.get(0));
+        };
+        Ok(value)
+    }
+
+    fn size_cache(&self) -> rusqlite::Result<()> {
+        let pages: i64 =
+            self.connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+        let cached = (pages / PAGES_PER_CACHED_PAGE).clamp(CACHED_PAGES.0, CACHED_PAGES.1);
+        self.connection.pragma_update(None, "cache_size", cached)
+    }
+}
+
+fn write_rows(connection: &Connection, rows: &Batch) -> rusqlite::Result<()> {
+    let mut put = connection.prepare("INSERT OR REPLACE INTO rows VALUES (?, ?)")?;
+    let mut delete = connection.prepare("DELETE FROM rows WHERE key = ?")?;
+    let mut put_large = connection.prepare("INSERT INTO large VALUES (?, ?)")?;
+    let mut delete_large = connection.prepare("DELETE FROM large WHERE key = ?")?;
+    let mut next_large = connection.prepare("SELECT min(key) FROM large WHERE key > ?")?;
+    // Both sides are in key order, so most rows skip the lookup in `large`.
+    let mut large: Option<Vec<u8>> = Some(Vec::new());
+    for (key, value) in rows {
+        if large.as_ref().is_some_and(|large| large <= key) {
+            delete_large.execute([key])?;
+            large = next_large.query_row([key], |row| row.get(0))?;
+        }
+        match value {
+            None => delete.execute([key])?,
+            Some(value) if value.len() <= INLINE_BYTES_MAX => put.execute((key, value))?,
+            Some(value) => {
+                put.execute((key, None::<&[u8]>)).and(put_large.execute((key, value)))?
+            }
+        };
+    }
+    Ok(())
+}
+
+/// Bytes that serialize in one copy, not one by one.
+struct Raw<'a>(&'a [u8]);
+
+impl serde::Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+fn explain(error: rusqlite::Error) -> DiskError {
+    DiskError(match error.sqlite_error_code() {
+        Some(ErrorCode::NotADatabase) => "the database is damaged or has another key".to_owned(),
+        Some(ErrorCode::DiskFull) => "the disk that holds the database is full".to_owned(),
+        _ => format!("the database failed: {error}"),
+    })
+}

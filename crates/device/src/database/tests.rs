@@ -1,0 +1,96 @@
+use std::collections::BTreeMap;
+
+use proptest::{collection, prelude::*};
+
+use super::*;
+
+fn key(byte: u8) -> Secret {
+    Secret::from_bytes([byte; 32])
+}
+
+fn batch(key: &[u8], value: &[u8]) -> Batch {
+    Batch::from([(key.to_vec(), Some(value.to_vec()))])
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write(Batch),
+    Fold,
+    Reopen,
+}
+
+/// Few, short keys, so that batches overwrite each other and one key is often another's prefix.
+fn any_key() -> impl Strategy<Value = Vec<u8>> {
+    collection::vec(0..3u8, 0..3)
+}
+
+fn any_step() -> impl Strategy<Value = Step> {
+    let value = (any::<u8>(), prop_oneof![0..3usize, Just(5000)]).prop_map(|(b, n)| vec![b; n]);
+    prop_oneof![
+        4 => collection::btree_map(any_key(), proptest::option::of(value), 0..6).prop_map(Step::Write),
+        2 => Just(Step::Fold),
+        1 => Just(Step::Reopen),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn behaves_as_a_sorted_map(
+        steps in collection::vec((any_step(), any_key(), any_key(), 0..8usize), 1..40),
+    ) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.db");
+        let mut database = Database::open(&path, &key(1)).unwrap();
+        let mut model = BTreeMap::new();
+        for (step, start, end, limit) in steps {
+            match step {
+                Step::Write(batch) => {
+                    database.write(batch.clone(), false).unwrap();
+                    model.extend(batch);
+                }
+                Step::Fold => database.lock().unwrap().fold_past(0).unwrap(),
+                Step::Reopen => {
+                    database.close();
+                    database = Database::open(&path, &key(1)).unwrap();
+                }
+            }
+            prop_assert_eq!(database.get(&start).unwrap(), model.get(&start).cloned().flatten());
+            let rows = model.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+            let rows: Vec<Row> = rows.collect();
+            let after = rows.iter().filter(|(key, _)| *key > start && *key < end).take(limit);
+            let scanned = database.scan(Bound::Excluded(&start), &end, limit).unwrap();
+            prop_assert_eq!(scanned, after.cloned().collect::<Vec<_>>());
+            prop_assert_eq!(database.scan(Bound::Unbounded, &[9], usize::MAX).unwrap(), rows);
+        }
+    }
+}
+
+#[test]
+fn files_copied_while_open_hold_every_write_and_no_plaintext() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
+    database.write(batch(b"folded", b"a secret title"), false).unwrap();
+    database.lock().unwrap().fold_past(0).unwrap();
+    database.write(batch(b"journalled", b"a secret title"), true).unwrap();
+    for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
+        let bytes = fs::read(file.path()).unwrap();
+        assert!(!bytes.windows(6).any(|window| window == b"secret" || window == b"SQLite"));
+        fs::write(copy.path().join(file.file_name()), bytes).unwrap();
+    }
+    let copied = Database::open(&copy.path().join("a.db"), &key(1)).unwrap();
+    assert_eq!(copied.scan(Bound::Unbounded, b"z", 9).unwrap().len(), 2);
+}
+
+#[test]
+fn another_key_opens_nothing_and_harms_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("a.db");
+    let database = Database::open(&path, &key(1)).unwrap();
+    database.write(batch(b"a", b"b"), true).unwrap();
+    database.close();
+    assert!(database.get(b"a").is_err());
+    assert!(Database::open(&path, &key(2)).is_err());
+    assert_eq!(Database::open(&path, &key(1)).unwrap().get(b"a").unwrap().unwrap(), b"b");
+}

@@ -1,0 +1,173 @@
+//! The device file: all that a device's disk holds outside its encrypted databases.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fmt, fs, io,
+    path::{Path, PathBuf},
+};
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use bytes::Bytes;
+use cranny_format::{
+    DocPath, FORMAT_VERSION, FormatError, decode, encode, enrolment::Profile, envelope::Place,
+    keys::Secret, pickup::Anchor,
+};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{Error, Result};
+
+/// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
+const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
+
+/// A device's name and its way into each of its spaces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceFile {
+    /// What the device calls itself.
+    pub profile: Profile,
+    /// Its spaces.
+    pub slots: BTreeMap<SlotId, Slot>,
+}
+
+/// Names one stay of this device in one space. It means nothing to other devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotId(u32);
+
+/// One space on this device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Its id on this device.
+    pub id: SlotId,
+    /// Whether the device is still in it.
+    pub state: SlotState,
+    /// What a joiner asked to follow, until its database exists to hold that.
+    pub(crate) first_follow: Option<Vec<DocPath>>,
+    /// Paths need not be UTF-8, which serializing a `PathBuf` demands.
+    folder: Option<OsString>,
+}
+
+/// Whether a device is still in a space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotState {
+    /// It is, or it has asked to be.
+    Anchored(Box<Anchor>),
+    /// It has seen its revocation notice and wiped its keys.
+    Revoked,
+}
+
+impl DeviceFile {
+    /// Reads the device file of a home directory, without taking the home's lock.
+    pub fn read(home: &Path, passphrase: Option<&str>) -> Result<Self> {
+        Ok(Stored::read(home)?.open(passphrase)?.0)
+    }
+
+    /// The file's bytes, sealed if there is a key.
+    pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
+        let stored = match key {
+            None => Stored::Plain(self.clone()),
+            Some(key) => {
+                Stored::Sealed { salt: key.salt, bytes: key.place().seal(self, &mut rand::rng()) }
+            }
+        };
+        Zeroizing::new(encode(&(FORMAT_VERSION, stored)))
+    }
+}
+
+impl SlotId {
+    /// Draws an id. Ids are never reused, so no slot can meet another's database.
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for SlotId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
+impl Slot {
+    /// A slot that has no anchor yet. It reaches the disk with its first anchor.
+    pub fn new(folder: Option<PathBuf>, first_follow: Option<Vec<DocPath>>) -> Self {
+        let folder = folder.map(Into::into);
+        Self { id: SlotId::random(), state: SlotState::Revoked, first_follow, folder }
+    }
+
+    /// The synced folder. The space that links one person's devices has none.
+    pub fn folder(&self) -> Option<&Path> {
+        self.folder.as_deref().map(Path::new)
+    }
+
+    /// The anchor, unless the device is revoked.
+    pub fn anchor(&self) -> Option<&Anchor> {
+        match &self.state {
+            SlotState::Anchored(anchor) => Some(anchor),
+            SlotState::Revoked => None,
+        }
+    }
+}
+
+/// The device file as it lies on the disk, after its version byte.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Stored {
+    Plain(DeviceFile),
+    Sealed { salt: [u8; 16], bytes: Bytes },
+}
+
+impl Stored {
+    pub(crate) fn path(home: &Path) -> PathBuf {
+        home.join("device")
+    }
+
+    pub(crate) fn read(home: &Path) -> Result<Self> {
+        let path = Self::path(home);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Error::Unnamed),
+            read => Zeroizing::new(read.map_err(Error::at(&path))?),
+        };
+        let parsed = match &bytes[..] {
+            [FORMAT_VERSION, rest @ ..] => decode(rest),
+            [version, ..] => Err(FormatError::Version(*version)),
+            [] => Err(FormatError::Malformed),
+        };
+        parsed.map_err(Error::Damaged)
+    }
+
+    /// The contents, and the key under which to write them back.
+    pub(crate) fn open(
+        self,
+        passphrase: Option<&str>,
+    ) -> Result<(DeviceFile, Option<PassphraseKey>)> {
+        match self {
+            Self::Plain(file) => Ok((file, None)),
+            Self::Sealed { salt, bytes } => {
+                let key = PassphraseKey::derive(passphrase.ok_or(Error::Locked)?, salt)?;
+                let file = key.place().open(bytes).map_err(|_| Error::WrongPassphrase)?;
+                Ok((file, Some(key)))
+            }
+        }
+    }
+}
+
+/// The key that a passphrase gives.
+pub(crate) struct PassphraseKey {
+    salt: [u8; 16],
+    secret: Secret,
+}
+
+impl PassphraseKey {
+    pub(crate) fn derive(passphrase: &str, salt: [u8; 16]) -> Result<Self> {
+        let (memory, passes, lanes) = ARGON2_COST;
+        let params = Params::new(memory, passes, lanes, None).expect("the cost is within limits");
+        let mut key = Zeroizing::new([0; 32]);
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+            .hash_password_into(passphrase.as_bytes(), &salt, &mut key[..])
+            .map_err(|error| Error::Invalid(format!("cannot use that passphrase: {error}")))?;
+        Ok(Self { salt, secret: Secret::from_bytes(*key) })
+    }
+
+    fn place(&self) -> Place {
+        Place::derive(&self.secret, "device file", &())
+    }
+}

@@ -1,0 +1,236 @@
+//! A device's home directory, which one process holds at a time.
+//!
+//! | path | holds |
+//! |---|---|
+//! | `device` | the [`DeviceFile`] |
+//! | `spaces/SLOT.db` | each space's [`Database`] |
+//! | `lock` | nothing: the holding process locks it |
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use cranny_engine::{Db, Disk, DiskError};
+use cranny_format::{DeviceTag, enrolment::Profile, keys::Secret, pickup::Anchor};
+use parking_lot::Mutex;
+
+use crate::{
+    Database, DeviceFile, Error, Result, Slot, SlotId, SlotState,
+    device_file::{PassphraseKey, Stored},
+    platform,
+};
+
+/// Where a space's database lies.
+pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
+    home.join(format!("spaces/{slot}.db"))
+}
+
+/// A home directory, held by this process.
+pub struct Home {
+    dir: PathBuf,
+    contents: Mutex<Contents>,
+    _lock: File,
+}
+
+/// What memory holds of the device file.
+enum Contents {
+    Unnamed,
+    Locked,
+    Open(DeviceFile, Option<PassphraseKey>),
+}
+
+impl Home {
+    /// Takes hold of a home directory, creating it if need be. It starts locked if its device file
+    /// has a passphrase.
+    pub fn open(dir: &Path) -> Result<Self> {
+        platform::create_private_dir(dir).map_err(Error::at(dir))?;
+        let dir = dir.canonicalize().map_err(Error::at(dir))?;
+        let path = dir.join("lock");
+        let lock = platform::private_file().open(&path).map_err(Error::at(&path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Busy,
+            TryLockError::Error(cause) => Error::Io { path, cause },
+        })?;
+        let contents = match Stored::read(&dir).and_then(|stored| stored.open(None)) {
+            Ok((file, key)) => Contents::Open(file, key),
+            Err(Error::Unnamed) => Contents::Unnamed,
+            Err(Error::Locked) => Contents::Locked,
+            Err(error) => return Err(error),
+        };
+        Ok(Self { dir, contents: Mutex::new(contents), _lock: lock })
+    }
+
+    /// The directory, with no symbolic link in its path.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Names the device. Its spaces know it by that name, so it can change only while it has none.
+    pub fn init(&self, device: &str, member: &str) -> Result<()> {
+        let tag = DeviceTag::random(&mut rand::rng());
+        let profile = Profile { device: device.to_owned(), member: member.to_owned(), tag };
+        let mut contents = self.contents.lock();
+        if let Contents::Unnamed = *contents {
+            let file = DeviceFile { profile, slots: Default::default() };
+            self.write(&file, None)?;
+            *contents = Contents::Open(file, None);
+            return Ok(());
+        }
+        drop(contents);
+        self.update(|file| {
+            if (&file.profile.device, &file.profile.member) == (&profile.device, &profile.member) {
+                return Ok(());
+            }
+            if file.slots.values().any(|slot| slot.anchor().is_some()) {
+                let name = &file.profile.device;
+                return Err(Error::Invalid(format!(
+                    "this device is already in spaces as {name:?}"
+                )));
+            }
+            file.profile = profile;
+            Ok(())
+        })?
+    }
+
+    /// Looks at the device file.
+    pub fn read<T>(&self, look: impl FnOnce(&DeviceFile) -> T) -> Result<T> {
+        Ok(look(self.contents.lock().open()?.0))
+    }
+
+    /// Changes the device file, atomically and durably.
+    pub fn update<T>(&self, change: impl FnOnce(&mut DeviceFile) -> T) -> Result<T> {
+        let mut contents = self.contents.lock();
+        let (file, key) = contents.open()?;
+        let mut changed = file.clone();
+        let result = change(&mut changed);
+        if changed != *file {
+            self.write(&changed, key.as_ref())?;
+            *file = changed;
+        }
+        Ok(result)
+    }
+
+    /// Whether the device file needs a passphrase.
+    pub fn has_passphrase(&self) -> Result<bool> {
+        Ok(matches!(Stored::read(&self.dir)?, Stored::Sealed { .. }))
+    }
+
+    /// Seals the device file under a new passphrase, or under none.
+    pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
+        let new_key = passphrase.map(|text| PassphraseKey::derive(text, rand::random()));
+        let new_key = new_key.transpose()?;
+        let mut contents = self.contents.lock();
+        let (file, key) = contents.open()?;
+        self.write(file, new_key.as_ref())?;
+        *key = new_key;
+        Ok(())
+    }
+
+    /// Drops the device file from memory.
+    pub fn lock(&self) {
+        let mut contents = self.contents.lock();
+        if let Contents::Open(..) = *contents {
+            *contents = Contents::Locked;
+        }
+    }
+
+    /// Reads the device file into memory.
+    pub fn unlock(&self, passphrase: Option<&str>) -> Result<()> {
+        let mut contents = self.contents.lock();
+        if let Contents::Locked = *contents {
+            let (file, key) = Stored::read(&self.dir)?.open(passphrase)?;
+            *contents = Contents::Open(file, key);
+        }
+        Ok(())
+    }
+
+    /// Forgets a space: its anchor, and then its database.
+    pub fn remove(&self, slot: SlotId) -> Result<()> {
+        self.update(|file| file.slots.remove(&slot))?;
+        self.remove_database(slot)
+    }
+
+    fn remove_database(&self, slot: SlotId) -> Result<()> {
+        let path = database_path(&self.dir, slot);
+        Database::remove(&path).map_err(Error::at(&path))
+    }
+
+    fn write(&self, file: &DeviceFile, key: Option<&PassphraseKey>) -> Result<()> {
+        let path = Stored::path(&self.dir);
+        self.replace(&path, &file.to_bytes(key)).map_err(Error::at(&path))
+    }
+
+    fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let draft = path.with_extension("new");
+        let mut file = platform::private_file().truncate(true).open(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        platform::sync_dir(&self.dir)
+    }
+}
+
+impl Contents {
+    fn open(&mut self) -> Result<(&mut DeviceFile, &mut Option<PassphraseKey>)> {
+        match self {
+            Self::Unnamed => Err(Error::Unnamed),
+            Self::Locked => Err(Error::Locked),
+            Self::Open(file, key) => Ok((file, key)),
+        }
+    }
+}
+
+/// One space's part of a home directory, as the engine sees it.
+pub struct SlotDisk {
+    home: Arc<Home>,
+    slot: Slot,
+    database: Mutex<Option<Arc<Database>>>,
+}
+
+impl SlotDisk {
+    /// The disk of a slot, which the device file need not hold yet.
+    pub fn new(home: Arc<Home>, slot: Slot) -> Self {
+        Self { home, slot, database: Mutex::new(None) }
+    }
+
+    /// The database, once the engine has opened it.
+    pub fn database(&self) -> Option<Arc<Database>> {
+        self.database.lock().clone()
+    }
+
+    /// Closes the database and drops its key, whoever else still refers to it.
+    pub fn close(&self) {
+        if let Some(database) = self.database.lock().take() {
+            database.close();
+        }
+    }
+
+    fn set_state(&self, state: SlotState) -> Result<()> {
+        self.home.update(|file| {
+            file.slots.entry(self.slot.id).or_insert_with(|| self.slot.clone()).state = state;
+        })
+    }
+}
+
+impl Disk for SlotDisk {
+    fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
+        Ok(self.set_state(SlotState::Anchored(Box::new(anchor.clone())))?)
+    }
+
+    fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {
+        self.close();
+        let database =
+            Arc::new(Database::open(&database_path(self.home.dir(), self.slot.id), key)?);
+        *self.database.lock() = Some(database.clone());
+        Ok(database)
+    }
+
+    fn mark_revoked(&self) -> Result<(), DiskError> {
+        self.set_state(SlotState::Revoked)?;
+        self.close();
+        Ok(self.home.remove_database(self.slot.id)?)
+    }
+}

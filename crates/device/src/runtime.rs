@@ -1,0 +1,62 @@
+//! The real clock, randomness and scheduler.
+
+use std::time::{Duration, SystemTime};
+
+use cranny_engine::Runtime;
+use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+
+use crate::platform::time_since_boot;
+
+/// Tokio's timers stand still during suspend, so a long sleep looks at the real clock this often.
+const SLEEP_SLICE_MAX: Duration = Duration::from_secs(5);
+
+/// Runs the engine on Tokio, with a clock that counts suspend.
+#[derive(Clone, Debug)]
+pub struct SystemRuntime {
+    tokio: Handle,
+    start: Duration,
+}
+
+impl SystemRuntime {
+    /// Uses the current Tokio runtime.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    #[allow(clippy::new_without_default, reason = "a default should not depend on the thread")]
+    pub fn new() -> Self {
+        Self { tokio: Handle::current(), start: time_since_boot() }
+    }
+}
+
+impl Runtime for SystemRuntime {
+    fn now(&self) -> Duration {
+        time_since_boot() - self.start
+    }
+
+    fn wall(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let deadline = time_since_boot().saturating_add(duration);
+        Box::pin(async move {
+            while let Some(left) = deadline.checked_sub(time_since_boot()) {
+                tokio::time::sleep(left.min(SLEEP_SLICE_MAX)).await;
+            }
+        })
+    }
+
+    fn seed(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.tokio.spawn(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.tokio.spawn_blocking(work);
+    }
+}
