@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash,
-    document::{Content, Upload},
+    DeviceId, Hash, Signed,
+    document::{Content, Upload, UploadId},
     encoding::at_most,
     epoch::EpochId,
+    keys::Identity,
     limits::MANIFEST_FACTS_MAX,
-    manifest::{Fact, Vector},
+    manifest::{Fact, Manifest, Vector},
 };
 
 /// The end of a device's chain.
@@ -35,6 +36,9 @@ pub struct Closing {
     pub logs: BTreeMap<EpochId, Vector>,
     /// The closings that this one replaces.
     pub replaces: Vec<Hash>,
+    /// Layers that it rewrote. They are kept until the next closing, in case a concurrent one
+    /// still lists them.
+    pub retired: Vec<UploadId>,
 }
 
 /// A run of pages, stored like a document's content.
@@ -69,6 +73,9 @@ pub struct Record {
     /// What it says, less what compaction has since made moot.
     #[serde(deserialize_with = "at_most::<MANIFEST_FACTS_MAX, _, _>")]
     pub facts: Vec<Fact>,
+    /// The manifest itself, if it has membership facts. Those are taken only from here, so that a
+    /// stolen admin cannot put an enrolment in another device's mouth.
+    pub proof: Option<(Identity, Signed<Manifest>)>,
 }
 
 impl Closing {

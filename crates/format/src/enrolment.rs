@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DeviceTag, MemberId, Signable,
+    DeviceId, DeviceTag, MemberId, Signable, Signed,
     epoch::{Epoch, EpochId},
     keys::{Identity, MemberKey, Secret, WrapKey},
     manifest::Vector,
@@ -44,6 +44,8 @@ pub struct Enrolment {
     pub wrap_key: WrapKey,
     /// Its names.
     pub profile: Profile,
+    /// Its agreement to this sponsor.
+    pub consent: Signed<Consent>,
     /// Its owner.
     pub member: MemberId,
     /// Its first role.
@@ -58,6 +60,10 @@ pub struct Enrolment {
     pub rotations: BTreeMap<DeviceId, u32>,
 }
 
+/// A device names its sponsor, so that nobody else can enrol the same keys on other terms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent(pub Option<DeviceId>);
+
 /// A joiner's request, sealed under the invite's secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
@@ -67,6 +73,8 @@ pub struct Request {
     pub wrap_key: WrapKey,
     /// Its names.
     pub profile: Profile,
+    /// Its agreement to this sponsor.
+    pub consent: Signed<Consent>,
     /// Its pickup.
     pub ticket: Ticket,
 }
@@ -95,6 +103,10 @@ pub struct Welcome {
     pub warden: Option<Secret>,
     /// What the sponsor had seen. The joiner reads this far before it writes.
     pub seen: Vector,
+}
+
+impl Signable for Consent {
+    const KIND: &'static str = "consent";
 }
 
 impl Signable for Welcome {

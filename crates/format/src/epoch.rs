@@ -70,8 +70,6 @@ pub struct Stratum {
     pub roles: BTreeMap<DeviceId, Role>,
     /// The revoked devices that never held its key. Left empty once it is emptied.
     pub excluded: BTreeSet<DeviceId>,
-    /// The longest that a device's lease on it may last.
-    pub lease: Duration,
     /// The staleness bound that its devices assume.
     pub staleness: Duration,
     /// Whether a move may put older blobs here.

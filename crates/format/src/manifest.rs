@@ -70,6 +70,13 @@ pub enum Fact {
     Upload(Upload),
     /// A reserved upload is abandoned.
     Release(UploadId),
+    /// The author copied an upload's blobs to `epoch`, because a closing missed its record.
+    Copied {
+        /// The upload.
+        upload: UploadId,
+        /// Where its blobs now are.
+        epoch: EpochId,
+    },
     /// A device joined, with the author as its sponsor.
     Enrol(Box<Enrolment>),
     /// The author has a new pickup.
@@ -132,8 +139,10 @@ pub const JOB_PIECES: u16 = 256;
 /// The work of deleting closed epochs' logs and, if need be, moving their blobs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
-    /// The job covers every ancestor of this epoch.
+    /// The job leaves every ancestor of this epoch cleared.
     pub below: EpochId,
+    /// The ancestors that still need it.
+    pub from: Vec<EpochId>,
     /// Whether blobs move too.
     pub moves: bool,
     /// The devices that share the work.
@@ -156,6 +165,11 @@ impl Manifest {
 }
 
 impl Fact {
+    /// Whether this bears on who holds keys. An archive must keep its author's signature.
+    pub fn is_membership(&self) -> bool {
+        matches!(self, Self::Enrol(_) | Self::Pickup { .. } | Self::Revoke(_))
+    }
+
     /// The least role that may state this. Enrolments and revocations are also checked against the
     /// devices that they name.
     pub fn role_needed(&self) -> Role {
@@ -164,11 +178,12 @@ impl Fact {
             Self::Version(_)
             | Self::Reserve { .. }
             | Self::Upload(_)
+            | Self::Release(_)
             | Self::Drop { .. }
             | Self::Freed { .. }
             | Self::Volunteer(_)
             | Self::Progress { .. } => Role::Writer,
-            Self::Release(_)
+            Self::Copied { .. }
             | Self::Enrol(_)
             | Self::Pickup { .. }
             | Self::Revoke(_)
@@ -182,7 +197,9 @@ impl Fact {
             Self::Version(version) => version.content().is_none_or(|content| content.is_valid()),
             Self::Reserve { upload, blobs, .. } => upload.is_valid() && *blobs <= UPLOAD_BLOBS_MAX,
             Self::Upload(upload) => upload.is_valid(),
-            Self::Release(upload) | Self::Freed { upload, .. } => upload.is_valid(),
+            Self::Release(upload) | Self::Copied { upload, .. } | Self::Freed { upload, .. } => {
+                upload.is_valid()
+            }
             Self::Enrol(enrolment) => enrolment.lease <= LEASE_MAX,
             Self::Pickup { lease, .. } => *lease <= LEASE_MAX,
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),

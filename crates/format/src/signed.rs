@@ -76,6 +76,8 @@ impl<T> Clone for Signed<T> {
     }
 }
 
+impl<T> Eq for Signed<T> {}
+
 impl<T> PartialEq for Signed<T> {
     fn eq(&self, other: &Self) -> bool {
         self.body == other.body && self.signature == other.signature
