@@ -1,1 +1,3 @@
 //! Cranny's test bench. Each subcommand of `cranny-lab` is one module.
+
+pub mod bench;

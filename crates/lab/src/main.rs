@@ -16,16 +16,12 @@ struct Cli {
 /// builds the async runtime that suits it.
 #[derive(Subcommand)]
 enum Command {
-    /// Prints the bench's version.
-    Version,
+    Bench(cranny_lab::bench::Args),
 }
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
-        Command::Version => {
-            println!("{}", env!("CARGO_PKG_VERSION"));
-            Ok(ExitCode::SUCCESS)
-        }
+        Command::Bench(args) => cranny_lab::bench::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
