@@ -188,7 +188,7 @@ impl Epoch {
                 stratum.id == EpochId::new(&stratum.key, &stratum.parents)
                     && stratum.parents.iter().all(|parent| epochs.contains(parent))
                     && (1..=HOMES_MAX).contains(&stratum.homes.len())
-                    && stratum.lease.max(stratum.staleness) <= WAIT_MAX
+                    && stratum.staleness <= WAIT_MAX
                     && !stratum.stores.is_empty()
                     && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
             })
