@@ -4,6 +4,7 @@
 //! every row. Instead a batch is appended to a journal and applied to a sorted overlay in memory,
 //! and the overlay is folded into the tree in key order once it has grown.
 
+mod filter;
 mod tables;
 
 use std::{fs, io, ops::Bound, path::Path};

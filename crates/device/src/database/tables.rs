@@ -9,6 +9,7 @@ use data_encoding::HEXLOWER;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use zeroize::Zeroizing;
 
+use super::filter::Filter;
 use crate::platform;
 
 /// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
@@ -31,6 +32,7 @@ const SETUP: &str = "
     CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS large (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, batch BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS filter (keys INTEGER NOT NULL, bits BLOB NOT NULL);
     COMMIT;
 ";
 
@@ -44,6 +46,7 @@ const CACHED_PAGES: (i64, i64) = (128, 8192);
 /// The tree of rows and the journal of batches that it does not hold yet.
 pub(super) struct Tables {
     connection: Connection,
+    filter: Filter,
     /// Whether SQLite is set to sync each commit.
     syncing: bool,
 }
@@ -66,7 +69,12 @@ impl Tables {
         if is_new {
             platform::sync_dir(dir).map_err(failed)?;
         }
-        let tables = Self { connection, syncing: false };
+        let read = |row: &rusqlite::Row| {
+            Ok(Filter { keys: row.get::<_, u32>(0)? as usize, bits: row.get(1)? })
+        };
+        let filter = connection.query_row("SELECT keys, bits FROM filter", [], read).optional();
+        let filter = filter.map_err(explain)?.unwrap_or(Filter::sized_for(0));
+        let tables = Self { connection, filter, syncing: false };
         tables.size_cache().map_err(explain)?;
         Ok(tables)
     }
@@ -88,6 +96,9 @@ impl Tables {
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        if !self.filter.may_hold(key) {
+            return Ok(None);
+        }
         let query = self.connection.prepare_cached("SELECT value FROM rows WHERE key = ?");
         let value = query.and_then(|mut query| query.query_row([key], |row| row.get(0)).optional());
         value.and_then(|row| row.map(|value| self.resolve(key, value)).transpose()).map_err(explain)
@@ -133,6 +144,7 @@ impl Tables {
         let transaction = self.connection.transaction().map_err(explain)?;
         // Emptying the journal first lets the tree grow into its pages.
         transaction.execute("DELETE FROM journal", []).map_err(explain)?;
+        extend_filter(&transaction, &mut self.filter, rows).map_err(explain)?;
         write_rows(&transaction, rows).map_err(explain)?;
         transaction.commit().and_then(|()| self.size_cache()).map_err(explain)
     }
@@ -151,6 +163,35 @@ impl Tables {
         let cached = (pages / PAGES_PER_CACHED_PAGE).clamp(CACHED_PAGES.0, CACHED_PAGES.1);
         self.connection.pragma_update(None, "cache_size", cached)
     }
+}
+
+/// Adds the keys of `rows`. If the fold then fails, the filter merely passes a few more keys.
+fn extend_filter(
+    connection: &Connection,
+    filter: &mut Filter,
+    rows: &Batch,
+) -> rusqlite::Result<()> {
+    let keys = || rows.iter().filter_map(|(key, value)| value.as_ref().and(Some(key)));
+    let new_keys = keys().filter(|key| !filter.may_hold(key)).count();
+    if new_keys == 0 {
+        return Ok(());
+    }
+    if !filter.has_room_for(new_keys) {
+        // Deleted keys stay in a filter, so only the tree knows how many there are.
+        let old_keys: u32 =
+            connection.query_row("SELECT count(*) FROM rows", [], |row| row.get(0))?;
+        let mut larger = Filter::sized_for(old_keys as usize + rows.len());
+        let mut query = connection.prepare("SELECT key FROM rows")?;
+        let mut old = query.query([])?;
+        while let Some(row) = old.next()? {
+            larger.add(row.get_ref(0)?.as_blob()?);
+        }
+        *filter = larger;
+    }
+    keys().for_each(|key| filter.add(key));
+    connection.execute("DELETE FROM filter", [])?;
+    connection.execute("INSERT INTO filter VALUES (?, ?)", (filter.keys as i64, &filter.bits))?;
+    Ok(())
 }
 
 fn write_rows(connection: &Connection, rows: &Batch) -> rusqlite::Result<()> {
