@@ -1,0 +1,280 @@
+//! Store URLs, and the credentials that go with them.
+
+use std::{env, path::PathBuf, time::Duration};
+
+use cranny_format::{
+    Hash, StoreId,
+    epoch::{StoreSpec, StoreState},
+};
+use percent_encoding::percent_decode_str;
+use url::Url;
+
+/// The staleness assumed of a store that nothing is known about.
+pub(crate) const STALENESS_DEFAULT: Duration = Duration::from_secs(5);
+
+/// Why a store URL or its credential cannot be used. It never repeats a secret.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct AddressError(String);
+
+/// A parsed store URL.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Address {
+    pub location: Location,
+    /// The most requests a second that one device sends.
+    pub rate: Option<u32>,
+    /// How long a new object may resist deletion. Deletes are repeated after this long.
+    pub settle: Option<Duration>,
+}
+
+/// Where a store is. A base URL or prefix is empty or ends in a slash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Location {
+    Plain(Url),
+    S3 {
+        endpoint: Url,
+        region: String,
+        bucket: String,
+        prefix: String,
+    },
+    WebDav(Url),
+    File(PathBuf),
+    /// `REMOTE:PATH`, where the remote is one that this device's user has set up.
+    Rclone(String),
+}
+
+/// Describes the store at `url`, taking its credential from the URL or else the environment.
+pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
+    spec_from_vars(url, |name| env::var(name).ok())
+}
+
+/// Does as [`spec_from_env`], looking variables up with `var`.
+pub fn spec_from_vars(url: &str, var: impl Fn(&str) -> Option<String>) -> Result<StoreSpec, AddressError> {
+    let mut parsed = parse_url(url)?;
+    if !has_secret(&parsed) {
+        return spec(url, &credential_from_vars(url, var)?);
+    }
+    let parts = [Some(parsed.username()), parsed.password()];
+    let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
+    let credential = parts.map(decode).collect::<Vec<_>>().join(":");
+    let _ = (parsed.set_username(""), parsed.set_password(None));
+    spec(parsed.as_str(), &credential)
+}
+
+/// Describes the store at `url`, assuming cautious settings until a probe finds better.
+///
+/// The credential is a token for a plain store, `KEY:SECRET[:SESSION]` for S3, `USER:PASSWORD` for
+/// WebDAV, and otherwise empty.
+pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
+    let location = Address::parse(url)?.location;
+    if credential.chars().any(char::is_control) {
+        return Err(invalid("the credential holds a line break or another control character"));
+    }
+    let hash = Hash::of(location.identity().as_bytes());
+    Ok(StoreSpec {
+        id: StoreId(std::array::from_fn(|index| hash.0[index])),
+        url: url.to_owned(),
+        credential: credential.to_owned(),
+        staleness: STALENESS_DEFAULT,
+        can_list: matches!(location, Location::File(_) | Location::Rclone(_)),
+        can_undelete: matches!(location, Location::Rclone(_)),
+        state: StoreState::Active,
+    })
+}
+
+/// The credential that the environment gives for the kind of store at `url`.
+fn credential_from_vars(url: &str, var: impl Fn(&str) -> Option<String>) -> Result<String, AddressError> {
+    let read = |name| var(name).filter(|value| !value.is_empty());
+    let join = |parts: &[Option<String>]| {
+        parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
+    };
+    Ok(match Address::parse(url)?.location {
+        Location::Plain(_) => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
+        Location::S3 { .. } => {
+            let keys =
+                ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"].map(read);
+            if keys[..2].contains(&None) {
+                return Err(invalid("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set"));
+            }
+            join(&keys)
+        }
+        Location::WebDav(_) => match read("CRANNY_WEBDAV_USER") {
+            Some(user) => format!("{user}:{}", read("CRANNY_WEBDAV_PASSWORD").unwrap_or_default()),
+            None => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
+        },
+        Location::File(_) | Location::Rclone(_) => String::new(),
+    })
+}
+
+impl Address {
+    pub fn parse(text: &str) -> Result<Self, AddressError> {
+        let mut url = parse_url(text)?;
+        if has_secret(&url) {
+            return Err(invalid("a store's URL is shown to others, so it may not hold a password"));
+        }
+        let (mut rate, mut settle, mut endpoint, mut region) = (None, None, None, None);
+        for (key, value) in url.query_pairs() {
+            let bad = || AddressError(format!("{value:?} is not a valid value for {key:?}"));
+            match (&*key, url.scheme()) {
+                ("rate", _) => rate = Some(value.parse().ok().filter(|n| *n > 0).ok_or_else(bad)?),
+                ("settle", _) => {
+                    let time = humantime::parse_duration(&value).ok();
+                    settle = Some(time.filter(|time| time.as_secs() <= 60).ok_or_else(bad)?);
+                }
+                ("endpoint", "s3") => endpoint = Some(web_base(&value)?),
+                ("region", "s3") if is_word(&value) => region = Some(value.into_owned()),
+                ("region", "s3") => return Err(bad()),
+                _ => return Err(AddressError(format!("this store has no option {key:?}"))),
+            }
+        }
+        url.set_query(None);
+        let location = match url.scheme() {
+            "http" | "https" => Location::Plain(web_base(url.as_str())?),
+            "webdav+http" | "webdav+https" => {
+                Location::WebDav(web_base(&url.as_str()["webdav+".len()..])?)
+            }
+            "s3" => s3_location(&url, endpoint, region)?,
+            "file" => Location::File(url.to_file_path().map_err(|()| {
+                invalid("a directory's URL has three slashes and a full path: file:///DIR")
+            })?),
+            "rclone" => rclone_location(&decode(url.path()))?,
+            _ => return Err(unknown_kind()),
+        };
+        Ok(Self { location, rate, settle })
+    }
+}
+
+impl Location {
+    /// The same text for stores that one failure takes down together.
+    pub fn server(&self) -> String {
+        match self {
+            Self::Plain(url) | Self::WebDav(url) | Self::S3 { endpoint: url, .. } => url.origin().ascii_serialization(),
+            Self::File(_) => "file".to_owned(),
+            Self::Rclone(remote) => remote.split(':').next().unwrap_or_default().to_owned(),
+        }
+    }
+
+    /// The same text for every way of writing one store's URL.
+    fn identity(&self) -> String {
+        match self {
+            Self::Plain(base) | Self::WebDav(base) => base.to_string(),
+            Self::S3 { endpoint, bucket, prefix, .. } => format!("{endpoint}{bucket}/{prefix}"),
+            Self::File(path) => path.components().collect::<PathBuf>().display().to_string(),
+            Self::Rclone(remote) => remote.trim_end_matches('/').to_owned(),
+        }
+    }
+}
+
+fn s3_location(
+    url: &Url,
+    endpoint: Option<Url>,
+    region: Option<String>,
+) -> Result<Location, AddressError> {
+    let bucket = url.host_str().filter(|bucket| is_word(bucket));
+    let bucket = bucket.ok_or_else(|| invalid("an S3 URL names a bucket: s3://BUCKET/PREFIX"))?;
+    let region = region.unwrap_or_else(|| "us-east-1".to_owned());
+    let aws = || web_base(&format!("https://s3.{region}.amazonaws.com"));
+    let parts = url.path().split('/').filter(|part| !part.is_empty());
+    Ok(Location::S3 {
+        endpoint: endpoint.map_or_else(aws, Ok)?,
+        bucket: bucket.to_owned(),
+        prefix: parts.map(|part| decode(part) + "/").collect(),
+        region,
+    })
+}
+
+/// URLs arrive in invites, and rclone's inline settings can run commands, so only a name will do.
+fn rclone_location(remote: &str) -> Result<Location, AddressError> {
+    match remote.split_once(':') {
+        Some((name, path)) if is_word(name) && !path.split('/').any(|part| part == "..") => {
+            Ok(Location::Rclone(remote.to_owned()))
+        }
+        _ => Err(invalid("name a remote from `rclone config`, as in rclone:REMOTE:FOLDER")),
+    }
+}
+
+fn web_base(text: &str) -> Result<Url, AddressError> {
+    let url = parse_url(&format!("{}/", text.trim_end_matches('/')))?;
+    if !matches!(url.scheme(), "http" | "https") || has_secret(&url) || url.query().is_some() {
+        return Err(invalid("a server's address reads http(s)://HOST[:PORT][/PATH]"));
+    }
+    Ok(url)
+}
+
+fn parse_url(text: &str) -> Result<Url, AddressError> {
+    if text.chars().any(char::is_control) || text.contains('#') {
+        return Err(invalid("a store's URL may not hold `#` or a control character"));
+    }
+    Url::parse(text).map_err(|error| match error {
+        url::ParseError::RelativeUrlWithoutBase => unknown_kind(),
+        error => AddressError(format!("the store's URL is not valid: {error}")),
+    })
+}
+
+fn has_secret(url: &Url) -> bool {
+    !url.username().is_empty() || url.password().is_some()
+}
+
+fn is_word(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+fn decode(text: &str) -> String {
+    percent_decode_str(text).decode_utf8_lossy().into_owned()
+}
+
+fn unknown_kind() -> AddressError {
+    invalid("a store's URL starts with http(s)://, s3://, webdav+http(s)://, file:/// or rclone:")
+}
+
+fn invalid(text: &str) -> AddressError {
+    AddressError(text.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s3_urls_name_endpoint_bucket_and_prefix() {
+        let address = Address::parse("s3://desk/a%20b//c?region=eu-west-1&rate=50").unwrap();
+        assert_eq!(address.location.identity(), "https://s3.eu-west-1.amazonaws.com/desk/a b/c/");
+        assert_eq!(address.rate, Some(50));
+    }
+
+    #[test]
+    fn spellings_of_one_store_share_an_id() {
+        let id = |url| spec(url, "").unwrap().id;
+        assert_eq!(id("http://Store.test:80/a"), id("http://store.test/a/?rate=5"));
+        assert_eq!(id("file:///a/b/"), id("file:///a//b"));
+        assert_ne!(id("http://store.test/a"), id("http://store.test/b"));
+    }
+
+    #[test]
+    fn a_password_moves_out_of_the_url() {
+        let spec = spec_from_env("webdav+https://ana:p%40ss@dav.test/x").unwrap();
+        assert_eq!((&*spec.url, &*spec.credential), ("webdav+https://dav.test/x", "ana:p@ss"));
+    }
+
+    #[test]
+    fn bad_urls_are_refused() {
+        for url in [
+            "/a/dir",
+            "ftp://store.test",
+            "file://dir/a",
+            "s3:///prefix",
+            "s3://b?endpoint=file:///a",
+            "s3://b?region=a/b",
+            "http://store.test?rate=0",
+            "http://store.test?typo=1",
+            "http://store.test/\u{1b}[2J",
+            "rclone::local:/a",
+            "rclone:drive,scope=all:a",
+            "rclone:--config:a",
+            "rclone:drive:../a",
+        ] {
+            assert!(spec(url, "").is_err(), "{url}");
+        }
+    }
+}

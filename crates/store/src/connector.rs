@@ -1,0 +1,113 @@
+//! Makes one device's store clients.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cranny_engine::{Store, StoreError, Traffic};
+use cranny_format::{Name, epoch::StoreSpec};
+use parking_lot::Mutex;
+
+use crate::{
+    address::Address,
+    backend,
+    client::Client,
+    http::{Dialer, unreachable},
+};
+
+/// Makes one device's store clients, which share nothing with another connector's.
+///
+/// Clients open no connection until they are used, and must then run on a tokio runtime.
+pub struct Connector {
+    dialer: Arc<Dialer>,
+    label: Option<String>,
+    own_credentials: BTreeMap<String, String>,
+    /// By URL and credential, so that spaces on one store share its connections and limits.
+    clients: Mutex<HashMap<(String, String), Arc<Client>>>,
+}
+
+/// A store whose URL cannot be used.
+struct Unusable(StoreError);
+
+impl Connector {
+    /// Takes proxies from `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy`, and a label from
+    /// `CRANNY_LAB_LABEL`.
+    pub fn new() -> Self {
+        Self { label: std::env::var("CRANNY_LAB_LABEL").ok(), ..Self::with(Dialer::from_env()) }
+    }
+
+    /// Ignores the environment, and uses no proxy.
+    pub fn direct() -> Self {
+        Self::through("")
+    }
+
+    /// Ignores the environment, and sends every request through the proxy at this URL.
+    pub fn through(proxy: &str) -> Self {
+        Self::with(Dialer::through(proxy))
+    }
+
+    /// Tells plain stores who is asking and why, for a test's request log. Without a label, no
+    /// request says which device it is from.
+    pub fn labelled(self, label: impl Into<String>) -> Self {
+        Self { label: Some(label.into()), ..self }
+    }
+
+    /// Uses this device's own credentials, given by store URL, in place of a space's shared ones.
+    pub fn with_credentials(self, own_credentials: BTreeMap<String, String>) -> Self {
+        Self { own_credentials, ..self }
+    }
+
+    fn with(dialer: Dialer) -> Self {
+        Self {
+            dialer: Arc::new(dialer),
+            label: None,
+            own_credentials: BTreeMap::new(),
+            clients: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn client(&self, url: &str, credential: &str) -> Result<Arc<Client>, StoreError> {
+        let (key, mut clients) = ((url.to_owned(), credential.to_owned()), self.clients.lock());
+        if let Some(client) = clients.get(&key) {
+            return Ok(client.clone());
+        }
+        let address = Address::parse(url).map_err(|error| unreachable(error.to_string()))?;
+        let backend =
+            backend::open(&address.location, credential, self.label.as_deref(), &self.dialer)?;
+        Ok(clients.entry(key).or_insert(Arc::new(Client::new(backend, &address))).clone())
+    }
+}
+
+impl Default for Connector {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl cranny_engine::Connector for Connector {
+    fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        let credential = self.own_credentials.get(&spec.url).unwrap_or(&spec.credential);
+        match self.client(&spec.url, credential) {
+            Ok(client) => client,
+            Err(error) => Arc::new(Unusable(error)),
+        }
+    }
+}
+
+#[async_trait]
+impl Store for Unusable {
+    async fn put(&self, _: Name, _: Bytes, _: Traffic) -> Result<(), StoreError> {
+        Err(self.0.clone())
+    }
+
+    async fn get(&self, _: Name, _: usize, _: Traffic) -> Result<Option<Bytes>, StoreError> {
+        Err(self.0.clone())
+    }
+
+    async fn delete(&self, _: Name, _: Traffic) -> Result<(), StoreError> {
+        Err(self.0.clone())
+    }
+}

@@ -1,0 +1,201 @@
+//! Objects as files in a directory, replaced atomically and durably. Every call may block.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+/// The folder of unfinished puts. No key may start with a dot, so no key can name it.
+const SCRATCH: &str = ".cranny-tmp";
+
+/// Objects up to this size are read as soon as they are opened, which frees the descriptor.
+const EAGER_BYTES_MAX: u64 = 64 << 10;
+
+/// A directory of objects. A key is a relative path that the caller has checked.
+pub(crate) struct Directory {
+    root: PathBuf,
+    flushers: Mutex<HashMap<PathBuf, Arc<Flusher>>>,
+}
+
+/// One state of an object. It stays readable after the name is replaced or removed.
+#[derive(Clone)]
+pub(crate) enum Object {
+    Small(Bytes),
+    Large(Arc<File>, u64),
+}
+
+/// Durable bytes that have no name yet. Dropping them removes them.
+pub(crate) struct Staged(Option<PathBuf>);
+
+/// Lets concurrent changes to one folder share a sync.
+#[derive(Default)]
+struct Flusher {
+    requested: AtomicU64,
+    covered: Mutex<u64>,
+}
+
+impl Directory {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, flushers: Mutex::default() }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn open(&self, key: &str) -> io::Result<Option<Object>> {
+        let file = match File::open(self.root.join(key)) {
+            Err(error) if is_absence(&error) => return Ok(None),
+            file => file?,
+        };
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Ok(None);
+        }
+        let object = Object::Large(Arc::new(file), metadata.len());
+        let is_small = metadata.len() <= EAGER_BYTES_MAX;
+        Ok(Some(if is_small { Object::Small(object.read()?) } else { object }))
+    }
+
+    pub fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        self.place(self.stage(bytes)?, key)?;
+        self.flush(key)
+    }
+
+    /// Writes the bytes of a put. It fails if the root is gone, as when a drive is unmounted.
+    pub fn stage(&self, bytes: &[u8]) -> io::Result<Staged> {
+        let scratch = self.root.join(SCRATCH);
+        let path = scratch.join(format!("{:032x}", rand::random::<u128>()));
+        let mut file = match File::create_new(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.make_folder(&scratch)?;
+                File::create_new(&path)?
+            }
+            file => file?,
+        };
+        let staged = Staged(Some(path));
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        Ok(staged)
+    }
+
+    /// Gives staged bytes their name. The name is durable after [`Self::flush`].
+    pub fn place(&self, mut staged: Staged, key: &str) -> io::Result<()> {
+        let from = staged.0.as_ref().expect("staged bytes are placed once");
+        let to = self.root.join(key);
+        match fs::rename(from, &to) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.make_folder(&self.folder_of(key))?;
+                fs::rename(from, &to)?;
+            }
+            renamed => renamed?,
+        }
+        staged.0 = None;
+        Ok(())
+    }
+
+    /// Removes a name, and says whether it was there. This is durable after [`Self::flush`].
+    pub fn remove(&self, key: &str) -> io::Result<bool> {
+        match fs::remove_file(self.root.join(key)) {
+            Err(error) if is_absence(&error) => Ok(false),
+            removed => removed.map(|()| true),
+        }
+    }
+
+    /// Makes every finished change beside `key` survive a power loss.
+    pub fn flush(&self, key: &str) -> io::Result<()> {
+        let folder = self.folder_of(key);
+        if !folder.is_dir() {
+            return Ok(());
+        }
+        let flusher = self.flushers.lock().entry(folder.clone()).or_default().clone();
+        let ticket = flusher.requested.fetch_add(1, Ordering::SeqCst) + 1;
+        let mut covered = flusher.covered.lock();
+        if *covered < ticket {
+            // Only changes made before the sync starts are covered by it.
+            let through = flusher.requested.load(Ordering::SeqCst);
+            File::open(folder)?.sync_all()?;
+            *covered = through;
+        }
+        Ok(())
+    }
+
+    /// Removes what crashed puts left behind at least `age` ago.
+    pub fn sweep(&self, age: Duration) {
+        for entry in fs::read_dir(self.root.join(SCRATCH)).into_iter().flatten().flatten() {
+            let modified = entry.metadata().and_then(|metadata| metadata.modified());
+            if modified.is_ok_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed >= age)) {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    fn folder_of(&self, key: &str) -> PathBuf {
+        self.root.join(key.rsplit_once('/').map_or("", |(folder, _)| folder))
+    }
+
+    /// Durably makes a folder below the root, but never the root itself.
+    fn make_folder(&self, folder: &Path) -> io::Result<()> {
+        let Some(parent) = folder.parent().filter(|_| folder != self.root) else { return Ok(()) };
+        self.make_folder(parent)?;
+        match fs::create_dir(folder) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => File::open(parent)?.sync_all(),
+        }
+    }
+}
+
+impl Object {
+    pub fn len(&self) -> u64 {
+        match self {
+            Self::Small(bytes) => bytes.len() as u64,
+            Self::Large(_, len) => *len,
+        }
+    }
+
+    pub fn read(&self) -> io::Result<Bytes> {
+        match self {
+            Self::Small(bytes) => Ok(bytes.clone()),
+            Self::Large(file, len) => {
+                let mut bytes = vec![0; *len as usize];
+                file.read_exact_at(&mut bytes, 0)?;
+                Ok(bytes.into())
+            }
+        }
+    }
+}
+
+impl Drop for Staged {
+    fn drop(&mut self) {
+        if let Some(path) = &self.0 {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Runs disk work off the async threads.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+/// Whether an error means that the disk has no room.
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}

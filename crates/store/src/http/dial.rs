@@ -1,0 +1,227 @@
+//! Opens connections: directly or through a proxy, with or without TLS.
+
+use std::{
+    env, io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use cranny_engine::StoreError;
+use hyper::Uri;
+use hyper_util::{
+    client::{
+        legacy::connect::proxy::{SocksV5, Tunnel},
+        proxy::matcher::{Intercept, Matcher},
+    },
+    rt::TokioIo,
+};
+use rustls_platform_verifier::ConfigVerifierExt;
+use tokio::{net::TcpStream, time::timeout};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{ClientConfig, pki_types::ServerName},
+};
+use tower_service::Service;
+
+use super::{
+    connection::{Connection, Forward, Stream},
+    explain, timed_out, unreachable,
+};
+
+/// How long a connection may take to open. Tor needs several slow round trips.
+const DIAL_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// How long one of a host's addresses is tried before the next is tried as well.
+const ADDRESS_HEAD_START: Duration = Duration::from_millis(250);
+
+/// The system's trust roots are loaded once, and only if some store uses TLS.
+static TLS: LazyLock<Result<Arc<ClientConfig>, StoreError>> = LazyLock::new(|| {
+    ClientConfig::with_platform_verifier().map(Arc::new).map_err(|error| explain(&error))
+});
+
+/// Knows which proxy, if any, leads to each origin.
+pub(crate) struct Dialer {
+    /// A bad setting fails every request: going around a proxy could expose a Tor user.
+    proxies: Result<Matcher, StoreError>,
+}
+
+impl Dialer {
+    pub fn from_env() -> Self {
+        let read = |name: &str| {
+            let values = [name, &name.to_uppercase()].map(env::var);
+            values.into_iter().flatten().find(|value| !value.is_empty()).unwrap_or_default()
+        };
+        let proxies = Matcher::builder()
+            .all(read("all_proxy"))
+            .http(read("http_proxy"))
+            .https(read("https_proxy"))
+            .no(read("no_proxy"));
+        Self { proxies: proxies.build_strict().map_err(|error| explain(&error)) }
+    }
+
+    /// Sends everything through `proxy`, or directly if it is empty.
+    pub fn through(proxy: &str) -> Self {
+        let proxies = Matcher::builder().all(proxy).build_strict();
+        Self { proxies: proxies.map_err(|error| explain(&error)) }
+    }
+
+    pub(super) async fn dial(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {
+        let opening = Box::pin(timeout(DIAL_TIME_MAX, self.open(origin)));
+        opening.await.map_err(|_| timed_out())?
+    }
+
+    async fn open(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {
+        if is_metadata_host(host(origin)) {
+            return Err(metadata_refused());
+        }
+        let Some(proxy) = self.proxies.as_ref().map_err(Clone::clone)?.intercept(origin) else {
+            return Connection::new(secure(origin, connect(origin).await?).await?, None).await;
+        };
+        let blame = |error: StoreError| unreachable(format!("the proxy failed: {error}"));
+        let stream = connect(proxy.uri()).await.map_err(blame)?;
+        let stream = secure(proxy.uri(), stream).await.map_err(blame)?;
+        if origin.scheme_str() == Some("http") && is_web(proxy.uri()) {
+            let origin = origin.to_string().trim_end_matches('/').to_owned();
+            let forward = Forward { origin, authorization: proxy.basic_auth().cloned() };
+            return Connection::new(stream, Some(forward)).await;
+        }
+        let stream = tunnel(&proxy, stream, origin).await.map_err(blame)?;
+        Connection::new(secure(origin, stream).await?, None).await
+    }
+}
+
+async fn connect(to: &Uri) -> Result<Box<dyn Stream>, StoreError> {
+    let port = to.port_u16().unwrap_or(match to.scheme_str() {
+        Some("https") => 443,
+        Some("http") => 80,
+        _ => 1080,
+    });
+    let addresses = tokio::net::lookup_host((host(to), port)).await;
+    let addresses: Vec<_> = addresses.map_err(|error| explain(&error))?.collect();
+    if addresses.iter().any(|address| is_metadata_address(address.ip())) {
+        return Err(metadata_refused());
+    }
+    if addresses.is_empty() {
+        return Err(unreachable("the host has no address"));
+    }
+    let attempts = (0..).zip(addresses).map(|(place, address)| {
+        Box::pin(async move {
+            if place > 0 {
+                tokio::time::sleep(ADDRESS_HEAD_START * place).await;
+            }
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true).map(|()| stream)
+        })
+    });
+    let (stream, _) = futures::future::select_ok(attempts).await.map_err(|e| explain(&e))?;
+    Ok(Box::new(stream))
+}
+
+/// Adds TLS if the URL asks for it. The certificate is always verified.
+async fn secure(to: &Uri, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, StoreError> {
+    if to.scheme_str() != Some("https") {
+        return Ok(stream);
+    }
+    let name = ServerName::try_from(host(to).to_owned()).map_err(|error| explain(&error))?;
+    match TlsConnector::from(TLS.clone()?).connect(name, stream).await {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(error) => Err(unreachable(format!("TLS failed: {error}"))),
+    }
+}
+
+async fn tunnel(
+    proxy: &Intercept,
+    stream: Box<dyn Stream>,
+    to: &Uri,
+) -> Result<Box<dyn Stream>, StoreError> {
+    let (address, opened) = (proxy.uri().clone(), Opened::new(stream));
+    let stream = match address.scheme_str() {
+        Some("http" | "https") => {
+            let mut tunnel = Tunnel::new(address, opened);
+            if let Some(authorization) = proxy.basic_auth() {
+                tunnel = tunnel.with_auth(authorization.clone());
+            }
+            tunnel.call(to.clone()).await.map_err(|error| explain(&error))?
+        }
+        // The proxy resolves names under both schemes: a local lookup would expose a Tor user.
+        Some("socks5" | "socks5h") => {
+            let mut socks = SocksV5::new(address, opened).local_dns(false);
+            if let Some((user, password)) = proxy.raw_auth() {
+                socks = socks.with_auth(user.to_owned(), password.to_owned());
+            }
+            socks.call(to.clone()).await.map_err(|error| unreachable(error.to_string()))?
+        }
+        _ => return Err(unreachable("only HTTP and SOCKS5 proxies are supported")),
+    };
+    Ok(stream.into_inner())
+}
+
+/// Hands an open stream to hyper's proxy handshakes, which expect to open one themselves.
+struct Opened(Option<Box<dyn Stream>>);
+
+impl Opened {
+    fn new(stream: Box<dyn Stream>) -> Self {
+        Self(Some(stream))
+    }
+}
+
+impl Service<Uri> for Opened {
+    type Response = TokioIo<Box<dyn Stream>>;
+    type Error = io::Error;
+    type Future = std::future::Ready<io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> std::task::Poll<io::Result<()>> {
+        Ok(()).into()
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let stream = self.0.take().map(TokioIo::new);
+        std::future::ready(stream.ok_or_else(|| io::ErrorKind::NotConnected.into()))
+    }
+}
+
+fn host(uri: &Uri) -> &str {
+    uri.host().unwrap_or_default().trim_matches(['[', ']'])
+}
+
+fn is_web(uri: &Uri) -> bool {
+    matches!(uri.scheme_str(), Some("http" | "https"))
+}
+
+/// Store URLs arrive in invites, so one could name a cloud machine's credential service.
+fn is_metadata_host(host: &str) -> bool {
+    let names = ["metadata", "metadata.google.internal", "metadata.goog", "instance-data"];
+    names.contains(&host.trim_end_matches('.')) || host.parse().is_ok_and(is_metadata_address)
+}
+
+fn is_metadata_address(address: IpAddr) -> bool {
+    const ALIBABA: Ipv4Addr = Ipv4Addr::new(100, 100, 100, 200);
+    const AZURE: Ipv4Addr = Ipv4Addr::new(168, 63, 129, 16);
+    const GOOGLE: Ipv6Addr = Ipv6Addr::new(0xfd20, 0xce, 0, 0, 0, 0, 0, 0x254);
+    const AWS_PREFIX: [u16; 2] = [0xfd00, 0xec2];
+    match address.to_canonical() {
+        IpAddr::V4(address) => address.is_link_local() || [ALIBABA, AZURE].contains(&address),
+        IpAddr::V6(address) => address == GOOGLE || address.segments().starts_with(&AWS_PREFIX),
+    }
+}
+
+fn metadata_refused() -> StoreError {
+    unreachable("that is an instance-metadata address, which Cranny never contacts")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// This only classifies text. No test opens a connection to any of these.
+    #[test]
+    fn metadata_hosts_are_recognised() {
+        for host in ["169.254.169.254", "::ffff:169.254.170.2", "fd00:ec2::254", "metadata.goog."] {
+            assert!(is_metadata_host(host), "{host}");
+        }
+        for host in ["127.0.0.1", "192.168.1.4", "fd00::1", "metadata.example.org"] {
+            assert!(!is_metadata_host(host), "{host}");
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! An HTTP/1.1 client for one origin.
+//!
+//! Stock clients run each connection as a task of its own, which may send a request after its
+//! caller has gone, or send it twice. Here the caller's future drives the connection, so neither
+//! can happen.
+
+mod connection;
+mod dial;
+mod pool;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cranny_engine::{StoreError, StoreErrorKind};
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    HeaderMap, Method, Response, StatusCode, Uri,
+    body::{Body, Incoming},
+    header::{self, HeaderValue},
+};
+use url::{Position, Url};
+
+pub(crate) use dial::Dialer;
+use pool::Pool;
+
+/// How much of an answer that is not an object is read. It is enough to hold any error code.
+const ERROR_BYTES_MAX: usize = 64 << 10;
+
+/// How long a request may go with no byte moving. It covers a slow link and a slow disk.
+pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);
+
+/// The slowest transfer worth waiting for, in bytes a second. It bounds a store that trickles.
+const SPEED_MIN: u64 = 4 << 10;
+
+/// A request. Its URI holds only a path and a query.
+pub(crate) type Request = hyper::Request<Bytes>;
+
+/// An answer, from the store or from something in the way.
+pub(crate) struct Reply {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+pub(crate) struct Client {
+    origin: Uri,
+    host: HeaderValue,
+    dialer: Arc<Dialer>,
+    pool: Arc<Pool>,
+}
+
+impl Client {
+    pub fn new(url: &Url, dialer: Arc<Dialer>) -> Result<Self, StoreError> {
+        let bad = || unreachable("the store's host name is not valid");
+        Ok(Self {
+            origin: url[..Position::AfterPort].parse().map_err(|_| bad())?,
+            host: url[Position::BeforeHost..Position::AfterPort].parse().map_err(|_| bad())?,
+            dialer,
+            pool: Arc::default(),
+        })
+    }
+
+    /// Sends a request, and reads an object of at most `limit` bytes. It follows no redirect.
+    pub async fn send(&self, mut request: Request, limit: usize) -> Result<Reply, StoreError> {
+        request.headers_mut().insert(header::HOST, self.host.clone());
+        if let Some(connection) = self.pool.take() {
+            // The server may have closed it just now. Only a put is unsafe to send again.
+            let spare = (request.method() != Method::PUT).then(|| request.clone());
+            match (connection.exchange(request, limit, &self.pool).await, spare) {
+                (Err(broken), Some(spare)) if broken.was_closed => request = spare,
+                (outcome, _) => return outcome.map_err(|broken| broken.error),
+            }
+        }
+        let connection = self.dialer.dial(&self.origin).await?;
+        connection.exchange(request, limit, &self.pool).await.map_err(|broken| broken.error)
+    }
+}
+
+/// Builds a request.
+pub(crate) fn request(method: Method, target: &str, body: Bytes) -> Result<Request, StoreError> {
+    let mut request = hyper::Request::builder().method(&method).uri(target);
+    if method == Method::GET {
+        // A cache on the way would serve deleted objects for longer than any staleness bound.
+        request = request.header(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    } else if method != Method::DELETE {
+        request = request.header(header::CONTENT_LENGTH, body.len());
+    }
+    request.body(body).map_err(|_| unreachable("the store's path is not valid"))
+}
+
+/// Reads an answer, never holding more than `limit` bytes of an object.
+pub(crate) async fn read(response: Response<Incoming>, limit: usize) -> Result<Reply, StoreError> {
+    let (head, mut incoming) = response.into_parts();
+    let is_object = head.status == StatusCode::OK && !is_page(&head.headers);
+    let allowed = if is_object { limit } else { limit.max(ERROR_BYTES_MAX) };
+    let too_large = || match is_object {
+        true => too_large(),
+        false => unreachable(format!("an overlong answer with status {}", head.status.as_u16())),
+    };
+    let announced = incoming.size_hint().lower();
+    if announced > allowed as u64 {
+        return Err(too_large());
+    }
+    let mut body = Vec::with_capacity(announced as usize);
+    while let Some(frame) = incoming.frame().await {
+        if let Some(data) = frame.map_err(|error| explain(&error))?.data_ref() {
+            if body.len() + data.len() > allowed {
+                return Err(too_large());
+            }
+            body.extend_from_slice(data);
+        }
+    }
+    Ok(Reply { status: head.status, headers: head.headers, body: body.into() })
+}
+
+/// Whether the headers announce a web page.
+pub(crate) fn is_page(headers: &HeaderMap) -> bool {
+    headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"))
+}
+
+/// How long a transfer of `bytes` may take in all.
+pub(crate) fn time_allowed(bytes: u64) -> Duration {
+    STALL_MAX + Duration::from_secs(bytes / SPEED_MIN)
+}
+
+/// The form in which hyper takes a request.
+pub(crate) fn outgoing(request: Request) -> hyper::Request<Full<Bytes>> {
+    request.map(Full::new)
+}
+
+pub(crate) fn unreachable(message: impl Into<String>) -> StoreError {
+    StoreError { kind: StoreErrorKind::Unreachable, message: message.into() }
+}
+
+pub(crate) fn too_large() -> StoreError {
+    StoreError { kind: StoreErrorKind::TooLarge, message: "an object is too large".into() }
+}
+
+pub(crate) fn timed_out() -> StoreError {
+    unreachable("no answer in time")
+}
+
+/// An error with all its causes.
+pub(crate) fn explain(error: &(dyn std::error::Error + 'static)) -> StoreError {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    unreachable(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+}

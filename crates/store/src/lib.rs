@@ -1,0 +1,48 @@
+//! Cranny's store back ends, and a server for the plain store protocol.
+//!
+//! A request passes down through these layers:
+//!
+//! | layer | job |
+//! |---|---|
+//! | `client` | retries what is safe to retry, and hedges slow reads |
+//! | `pacing` | concurrency windows, rate limits and `Retry-After` |
+//! | `backend` | one attempt in one protocol; decides which answers are the store's own |
+//! | `http` | connections, TLS, proxies and timeouts |
+//!
+//! ```
+//! use cranny_engine::{Connector as _, Traffic};
+//! use cranny_format::Name;
+//! use cranny_store::{Connector, server::{Faults, Options, Server}};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let dir = tempfile::tempdir()?;
+//! let server = Server::start(Options::local(dir.path()), Faults::default()).await?;
+//! let store = Connector::direct().connect(&cranny_store::spec(&server.url(), "")?);
+//! let name = Name([7; 20]);
+//! store.put(name, "sealed bytes".into(), Traffic::Content).await?;
+//! assert_eq!(store.get(name, 100, Traffic::Content).await?.unwrap(), "sealed bytes");
+//! # Ok(()) }
+//! ```
+
+pub mod probe;
+pub mod server;
+
+mod address;
+mod backend;
+mod client;
+mod connector;
+mod directory;
+mod http;
+mod pacing;
+mod witness;
+
+pub use address::{AddressError, spec, spec_from_env, spec_from_vars};
+pub use connector::Connector;
+
+/// Lets this process open as many files and sockets as the system allows.
+pub fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Where this fails, the usual limit still serves small spaces.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

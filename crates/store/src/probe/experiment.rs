@@ -1,0 +1,156 @@
+//! The requests that a probe makes, and what they show.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cranny_engine::{Store, StoreError, StoreErrorKind, Traffic};
+use cranny_format::Name;
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use crate::{backend::Powers, client::Client};
+
+/// How long a store may ignore deletes of a new object. B2 documents one second.
+pub(super) const SETTLE: Duration = Duration::from_secs(2);
+
+/// How many objects go through each kind of change.
+const SAMPLES: usize = 2;
+
+/// Fresh rounds of reads in a row that end the watch. A store that is stale on a tenth of its
+/// reads passes 12 rounds of 6 about once in 2,000 probes.
+const FRESH_ROUNDS: u32 = 12;
+
+/// On a slow link, this long without a stale answer ends the watch instead.
+const FRESH_TIME: Duration = Duration::from_secs(3);
+
+/// The pause between rounds, once the store has been seen to be stale.
+const ROUND_GAP: Duration = Duration::from_millis(40);
+
+/// How long a store may take to settle before it is judged unfit.
+const WATCH_MAX: Duration = Duration::from_secs(60);
+
+/// How often a step is tried before the store counts as unreachable.
+const TRIES: u32 = 5;
+
+const FIRST: Bytes = Bytes::from_static(b"\x01first");
+const SECOND: Bytes = Bytes::from_static(b"\x01second");
+
+/// Probes wait out throttling as transfers do.
+const TRAFFIC: Traffic = Traffic::Content;
+
+pub(super) struct Findings {
+    /// The oldest answer, or `None` if the store never settled.
+    pub staleness: Option<Duration>,
+    pub round_trip: Duration,
+    pub powers: Powers,
+    pub throttled: bool,
+    pub ignores_early_deletes: bool,
+}
+
+/// An object, and what a fresh read of it gives.
+struct Sample {
+    name: Name,
+    expected: Option<Bytes>,
+    changed_at: Instant,
+}
+
+pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
+    let throttlings = client.throttlings();
+    persist(|| client.backend().prepare()).await?;
+    let (created, replaced, deleted, left_alone) = tokio::try_join!(
+        samples(client, Some(FIRST)),
+        samples(client, Some(SECOND)),
+        samples(client, None),
+        samples(client, None),
+    )?;
+    let watched: Vec<_> = created.iter().chain(&replaced).chain(&deleted).collect();
+    let (present, gone) = (created[0].name.to_string(), left_alone[0].name);
+
+    let findings = async {
+        let (staleness, round_trip) = watch(client, &watched).await?;
+        // The watch repeats its own deletes, so only an object that was deleted once can tell.
+        let survivor = persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
+        let gone = gone.to_string();
+        let powers = persist(|| client.backend().powers(&present, &gone)).await?;
+        Ok(Findings {
+            staleness,
+            round_trip,
+            powers,
+            throttled: client.throttlings() > throttlings,
+            ignores_early_deletes: survivor.is_some(),
+        })
+    };
+    let findings = findings.await;
+    let all = created.iter().chain(&replaced).chain(&left_alone);
+    join_all(all.map(|sample| client.delete(sample.name, TRAFFIC))).await;
+    findings
+}
+
+/// Puts new objects, and at once brings them to the `expected` state.
+async fn samples(client: &Client, expected: Option<Bytes>) -> Result<Vec<Sample>, StoreError> {
+    let sample = || async {
+        // Each try takes a new name, because a put that failed may yet land.
+        let name = Name(rand::random());
+        client.put(name, FIRST, TRAFFIC).await?;
+        match &expected {
+            None => client.delete(name, TRAFFIC).await?,
+            Some(bytes) if *bytes != FIRST => client.put(name, bytes.clone(), TRAFFIC).await?,
+            Some(_) => {}
+        }
+        Ok(Sample { name, expected: expected.clone(), changed_at: Instant::now() })
+    };
+    try_join_all((0..SAMPLES).map(|_| persist(sample))).await
+}
+
+/// Reads the samples until they stay fresh. Gives the oldest answer and the median round trip.
+async fn watch(
+    client: &Client,
+    samples: &[&Sample],
+) -> Result<(Option<Duration>, Duration), StoreError> {
+    let read = |name| async move {
+        let sent = Instant::now();
+        Ok((sent, client.get(name, SECOND.len(), TRAFFIC).await?, sent.elapsed()))
+    };
+    let (start, mut oldest, mut trips) = (Instant::now(), Duration::ZERO, Vec::new());
+    let (mut fresh_rounds, mut stale_at, mut has_deleted_again) = (0, start, false);
+    while fresh_rounds < FRESH_ROUNDS && (fresh_rounds < 2 || stale_at.elapsed() < FRESH_TIME) {
+        if start.elapsed() > WATCH_MAX {
+            return Ok((None, Duration::ZERO));
+        }
+        if start.elapsed() > SETTLE && !std::mem::replace(&mut has_deleted_again, true) {
+            let deleted = samples.iter().filter(|sample| sample.expected.is_none());
+            try_join_all(deleted.map(|sample| persist(|| client.delete(sample.name, TRAFFIC)))).await?;
+        }
+        let answers = try_join_all(samples.iter().map(|sample| persist(|| read(sample.name)))).await?;
+        fresh_rounds += 1;
+        for (sample, (sent, answer, trip)) in samples.iter().zip(answers) {
+            trips.push(trip);
+            if answer != sample.expected {
+                oldest = oldest.max(sent - sample.changed_at);
+                (fresh_rounds, stale_at) = (0, Instant::now());
+            }
+        }
+        if !oldest.is_zero() {
+            sleep(ROUND_GAP).await;
+        }
+    }
+    trips.sort();
+    Ok((Some(oldest), trips[trips.len() / 2]))
+}
+
+async fn persist<T, F: Future<Output = Result<T, StoreError>>>(
+    step: impl Fn() -> F,
+) -> Result<T, StoreError> {
+    let start = Instant::now();
+    for tries in 1..TRIES {
+        match step().await {
+            Err(StoreError { kind: StoreErrorKind::Unreachable | StoreErrorKind::Throttled, .. })
+                if start.elapsed() < crate::http::STALL_MAX =>
+            {
+                sleep(Duration::from_millis(200) * tries).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    step().await
+}

@@ -1,0 +1,152 @@
+//! Finds out what a store can promise, and picks settings to match.
+
+mod experiment;
+mod provider;
+mod report;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_format::epoch::StoreSpec;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::{
+    Connector,
+    address::{Address, STALENESS_DEFAULT},
+};
+use provider::Provider;
+pub use provider::{cancellation_step, policy};
+pub use report::Report;
+
+/// The shortest read lease, which suits any link with a round trip under half a second.
+const LEASE_MIN: Duration = Duration::from_secs(2);
+
+/// A lease must outlast its own renewal, a request, and a new connection for either.
+const ROUND_TRIPS_PER_LEASE: u32 = 8;
+
+/// A store slower than this is a poor home: every lease and save would wait for it.
+const HOME_ROUND_TRIP_MAX: Duration = Duration::from_millis(750);
+
+/// How many stores are probed at once. Each takes about ten connections.
+const STORES_AT_ONCE: usize = 128;
+
+/// Why a store could not be probed, or is unfit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProbeError {
+    /// It did not carry out a request.
+    #[error("the store {url} cannot be used: {cause}")]
+    Failed {
+        /// The store.
+        url: String,
+        /// How it failed.
+        cause: StoreError,
+    },
+    /// It answers, but not as a store must.
+    #[error("the store {url} is unfit: {reason}")]
+    Unfit {
+        /// The store.
+        url: String,
+        /// What it does wrong.
+        reason: &'static str,
+    },
+}
+
+impl ProbeError {
+    /// Whether trying again later can succeed with no action from the user.
+    pub fn is_transient(&self) -> bool {
+        use StoreErrorKind::{Throttled, Unreachable};
+        matches!(self, Self::Failed { cause, .. } if matches!(cause.kind, Unreachable | Throttled))
+    }
+}
+
+/// Probes a new space's stores, and orders them so that the best home stores come first.
+pub async fn prepare(
+    connector: &Connector,
+    stores: Vec<StoreSpec>,
+    declared_staleness: Option<Duration>,
+) -> Result<Vec<Report>, ProbeError> {
+    let mut ids = BTreeSet::new();
+    if let Some(twice) = stores.iter().find(|store| !ids.insert(store.id)) {
+        return Err(ProbeError::Unfit { url: twice.url.clone(), reason: "it is named twice" });
+    }
+    let probes = futures::stream::iter(stores).map(|spec| probe(connector, spec, declared_staleness));
+    let mut reports: Vec<_> = probes.buffered(STORES_AT_ONCE).try_collect().await?;
+    put_homes_first(&mut reports);
+    Ok(reports)
+}
+
+/// Tries a store with a few small objects, which it removes again.
+///
+/// A declared staleness is trusted unless the store is seen to exceed it. The probe lasts as long
+/// as the store stays stale.
+pub async fn probe(
+    connector: &Connector,
+    mut spec: StoreSpec,
+    declared_staleness: Option<Duration>,
+) -> Result<Report, ProbeError> {
+    let url = spec.url.clone();
+    let failed = |cause| ProbeError::Failed { url: url.clone(), cause };
+    let client = connector.client(&url, &spec.credential).map_err(failed)?;
+    let address = Address::parse(&url).expect("a client was made from this URL");
+    let provider = Provider::of(&address.location);
+    let seen = experiment::run(&client).await.map_err(failed)?;
+    let Some(staleness_seen) = seen.staleness else {
+        let reason = "a minute after objects were replaced or deleted, it still serves them";
+        return Err(ProbeError::Unfit { url, reason });
+    };
+
+    let assumed = declared_staleness.unwrap_or(provider.staleness());
+    spec.staleness = match staleness_seen > assumed || declared_staleness.is_none() {
+        // A short probe sees only part of the worst case.
+        true => assumed.max(whole_seconds(staleness_seen * 2)),
+        false => assumed,
+    };
+    spec.can_list = seen.powers.can_list;
+    spec.can_undelete = seen.powers.can_undelete || provider == Provider::Backblaze;
+    let ignores_early_deletes = seen.ignores_early_deletes || provider == Provider::Backblaze;
+    if ignores_early_deletes && address.settle.is_none() {
+        let separator = if url.contains('?') { '&' } else { '?' };
+        spec.url = format!("{url}{separator}settle={}s", experiment::SETTLE.as_secs());
+    }
+    Ok(Report {
+        spec,
+        round_trip: seen.round_trip,
+        staleness_seen,
+        declared_staleness,
+        throttled: seen.throttled,
+        ignores_early_deletes,
+        provider,
+        server: address.location.server(),
+    })
+}
+
+/// A read lease that this device's link to the home stores can hold. Homes come first in `reports`.
+pub fn lease_for(reports: &[Report]) -> Duration {
+    let mut trips: Vec<_> = reports.iter().take(3).map(|report| report.round_trip).collect();
+    trips.sort();
+    let quorum_trip = trips.get(trips.len() / 2).copied().unwrap_or_default();
+    LEASE_MIN.max(whole_seconds(quorum_trip * ROUND_TRIPS_PER_LEASE))
+}
+
+/// Moves the best three stores to the front. Among equals the user's order stands.
+fn put_homes_first(reports: &mut [Report]) {
+    for place in 0..reports.len().min(3) {
+        let (homes, rest) = reports.split_at_mut(place);
+        let drawbacks = |report: &Report| {
+            (
+                report.spec.can_undelete,
+                report.spec.can_list,
+                homes.iter().any(|home| home.server == report.server),
+                report.throttled,
+                report.round_trip > HOME_ROUND_TRIP_MAX,
+                report.spec.staleness > STALENESS_DEFAULT * 2,
+            )
+        };
+        let best = (0..rest.len()).min_by_key(|index| drawbacks(&rest[*index])).unwrap_or(0);
+        rest[..=best].rotate_right(1);
+    }
+}
+
+fn whole_seconds(duration: Duration) -> Duration {
+    Duration::from_secs(duration.as_secs_f64().ceil() as u64)
+}

@@ -1,0 +1,81 @@
+//! The record of who asked for what, and what they got.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    time::SystemTime,
+};
+
+use serde::{Deserialize, Serialize};
+
+/// One request. Times are wall-clock microseconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// When it arrived.
+    pub at_us: u64,
+    /// When the object had been read, or the change was durable.
+    pub done_us: u64,
+    /// When the reply is due to leave.
+    pub reply_us: u64,
+    /// The client's label, if it gave one.
+    pub who: String,
+    /// `control`, `content` or `move`, if the client is labelled.
+    pub traffic: String,
+    /// What was asked.
+    pub op: Op,
+    /// The object's prefix and name.
+    pub name: String,
+    /// The HTTP status, or 0 if the store hung up.
+    pub status: u16,
+    /// The bytes received or served.
+    pub bytes: u64,
+    /// Whether a get was answered with a past state.
+    pub stale: bool,
+}
+
+/// What a request asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Op {
+    /// An object.
+    Get,
+    /// To store one.
+    Put,
+    /// To remove one.
+    Delete,
+    /// A put that the store had hung up on has now landed.
+    LatePut,
+    /// Something outside the protocol.
+    Other,
+}
+
+pub(super) struct Log(File);
+
+impl LogLine {
+    /// Reads a whole log. A last line that is still being written is left out.
+    pub fn read_all(path: &Path) -> io::Result<Vec<Self>> {
+        let text = fs::read_to_string(path)?;
+        let lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        Ok(lines.map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+}
+
+impl Log {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        File::options().create(true).append(true).mode(0o600).open(path).map(Self)
+    }
+
+    /// Appends a line in one unbuffered write, so that killing the server loses none.
+    pub fn append(&self, line: &LogLine) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(256);
+        serde_json::to_writer(&mut bytes, line)?;
+        bytes.push(b'\n');
+        (&self.0).write_all(&bytes)
+    }
+}
+
+pub(super) fn now_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}

@@ -1,0 +1,300 @@
+//! Answers one request.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use bytes::Bytes;
+use cranny_format::limits::RECORD_BYTES_MAX;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{
+    HeaderMap, Method, Request, Response, StatusCode,
+    body::{Body, Incoming},
+    header::{self, HeaderName, HeaderValue},
+    http::request::Parts,
+};
+use parking_lot::{Mutex, RwLock};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use super::{
+    Faults, LogLine, Op, Options, about,
+    log::{Log, now_us},
+    objects::Objects,
+};
+use crate::{
+    backend::LABEL_HEADER,
+    directory::{Object, blocking, is_full},
+};
+
+/// The largest object: the largest record, with room for its envelope.
+const OBJECT_BYTES_MAX: usize = RECORD_BYTES_MAX + (1 << 20);
+
+/// The longest prefix and name together. It keeps every part within a file name's limit.
+const KEY_BYTES_MAX: usize = 255;
+
+/// Headers that ask for more than the protocol offers. Ignoring one would mislead its sender.
+const REFUSED_HEADERS: [HeaderName; 7] = [
+    header::RANGE,
+    header::CONTENT_RANGE,
+    header::IF_MATCH,
+    header::IF_NONE_MATCH,
+    header::IF_MODIFIED_SINCE,
+    header::IF_UNMODIFIED_SINCE,
+    header::IF_RANGE,
+];
+
+pub(super) struct Service {
+    objects: Objects,
+    faults: RwLock<Arc<Faults>>,
+    tokens: RwLock<Option<Vec<String>>>,
+    log: Option<Log>,
+    logs_every_get: bool,
+    rng: Mutex<SmallRng>,
+    started: Instant,
+    /// The present second of uptime, and the requests in it.
+    rate: Mutex<(u64, u32)>,
+}
+
+/// A status and a body, or `None` to hang up.
+type Answer = Option<(StatusCode, Bytes)>;
+
+impl Service {
+    pub fn new(options: &Options, tokens: Option<Vec<String>>, faults: Faults) -> io::Result<Self> {
+        let objects = Objects::open(&options.dir).map_err(|error| about(&options.dir, &error))?;
+        let log = options.log.as_ref().map(|path| Log::open(path).map_err(|e| about(path, &e)));
+        Ok(Self {
+            objects,
+            rng: Mutex::new(SmallRng::seed_from_u64(faults.seed.unwrap_or_else(rand::random))),
+            faults: RwLock::new(Arc::new(faults)),
+            tokens: RwLock::new(tokens),
+            log: log.transpose()?,
+            logs_every_get: !options.log_labelled_gets_only,
+            started: Instant::now(),
+            rate: Mutex::default(),
+        })
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        *self.faults.write() = Arc::new(faults);
+    }
+
+    pub fn set_tokens(&self, tokens: Option<Vec<String>>) {
+        *self.tokens.write() = tokens;
+    }
+
+    pub fn forget_expired(&self) {
+        let span = self.faults.read().memory();
+        self.objects.past().lock().forget_older_than(Instant::now(), span);
+    }
+
+    /// An error makes the server hang up.
+    pub async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> io::Result<Response<Full<Bytes>>> {
+        let (head, body) = request.into_parts();
+        let mut line = describe(&head);
+        let faults = self.faults.read().clone();
+        let delay = faults.delay(&mut *self.rng.lock()) / 2;
+        let answer = if faults.is_out(self.started.elapsed()) {
+            None
+        } else {
+            let body = self.admit(&head, body).await;
+            pause(delay).await;
+            match body {
+                Ok(body) => self.carry_out(&head, body, faults, &mut line).await,
+                Err(status) => bare(status),
+            }
+        };
+        line.status = answer.as_ref().map_or(0, |(status, _)| status.as_u16());
+        // The line is written first, so that nothing is ever served unrecorded.
+        self.record(&mut line, delay)?;
+        let (status, body) = answer.ok_or(io::ErrorKind::ConnectionAborted)?;
+        pause(delay).await;
+        Ok(respond(status, body))
+    }
+
+    /// Checks the token and the headers, and receives the body.
+    async fn admit(&self, head: &Parts, body: Incoming) -> Result<Bytes, StatusCode> {
+        if !self.is_authorized(&head.headers) {
+            return Err(StatusCode::UNAUTHORIZED);
+        }
+        if body.size_hint().lower() > OBJECT_BYTES_MAX as u64 {
+            return Err(StatusCode::PAYLOAD_TOO_LARGE);
+        }
+        match Limited::new(body, OBJECT_BYTES_MAX).collect().await {
+            Ok(body) if !REFUSED_HEADERS.iter().any(|name| head.headers.contains_key(name)) => {
+                Ok(body.to_bytes())
+            }
+            _ => Err(StatusCode::BAD_REQUEST),
+        }
+    }
+
+    fn is_authorized(&self, headers: &HeaderMap) -> bool {
+        let Some(tokens) = &*self.tokens.read() else { return true };
+        let given = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+        given.and_then(|value| value.strip_prefix(b"Bearer ")).is_some_and(|given| {
+            tokens.iter().any(|token| verify_slices_are_equal(token.as_bytes(), given).is_ok())
+        })
+    }
+
+    async fn carry_out(
+        self: &Arc<Self>,
+        head: &Parts,
+        body: Bytes,
+        faults: Arc<Faults>,
+        line: &mut LogLine,
+    ) -> Answer {
+        if let Some(status) = self.throttle(&faults) {
+            return bare(status);
+        }
+        let (this, key) = (self.clone(), line.name.clone());
+        let is_prefix = key.is_empty() || key.strip_suffix('/').is_some_and(is_valid_key);
+        let outcome = match (&head.method, head.uri.query()) {
+            (&Method::GET, None) if faults.listing && is_prefix => {
+                blocking(move || Ok(Some((StatusCode::OK, this.objects.list(&key).into())))).await
+            }
+            (&Method::POST, Some("undelete")) if faults.undelete && is_valid_key(&key) => {
+                let found = blocking(move || this.objects.undelete(&key, &faults)).await;
+                found.map(|found| {
+                    bare(if found { StatusCode::NO_CONTENT } else { StatusCode::NOT_FOUND })
+                })
+            }
+            _ if line.op == Op::Other => return bare(StatusCode::METHOD_NOT_ALLOWED),
+            (_, query) if query.is_some() || !is_valid_key(&key) => {
+                return bare(StatusCode::BAD_REQUEST);
+            }
+            (&Method::GET, _) => self.get(&faults, line).await,
+            (&Method::PUT, _) => this.put(body, faults, line).await,
+            _ => {
+                let deleted = blocking(move || this.objects.delete(&key, &faults)).await;
+                deleted.map(|()| bare(StatusCode::NO_CONTENT))
+            }
+        };
+        outcome.unwrap_or_else(|error| {
+            bare(match is_full(&error) {
+                true => StatusCode::INSUFFICIENT_STORAGE,
+                false => StatusCode::INTERNAL_SERVER_ERROR,
+            })
+        })
+    }
+
+    fn throttle(&self, faults: &Faults) -> Option<StatusCode> {
+        if let Some(limit) = faults.rate_limit {
+            let (second, mut rate) = (self.started.elapsed().as_secs(), self.rate.lock());
+            *rate = (second, if rate.0 == second { rate.1.saturating_add(1) } else { 1 });
+            if rate.1 > limit {
+                return Some(StatusCode::TOO_MANY_REQUESTS);
+            }
+        }
+        self.happens(faults.throttle_chance).then_some(StatusCode::SERVICE_UNAVAILABLE)
+    }
+
+    async fn get(&self, faults: &Faults, line: &mut LogLine) -> io::Result<Answer> {
+        let (key, past) = (&line.name, self.objects.past());
+        let stale = past.lock().draw(key, Instant::now(), faults, &mut *self.rng.lock());
+        line.stale = stale.is_some();
+        // Nearly all gets are polls of cached names, for which a change of thread would cost more
+        // than the lookup.
+        let bytes = match stale.map_or_else(|| self.objects.get(key), Ok)? {
+            None if faults.forbid_absent => return Ok(bare(StatusCode::FORBIDDEN)),
+            None => return Ok(bare(StatusCode::NOT_FOUND)),
+            Some(Object::Small(bytes)) => bytes,
+            Some(large) => blocking(move || large.read()).await?,
+        };
+        line.bytes = bytes.len() as u64;
+        Ok(Some((StatusCode::OK, bytes)))
+    }
+
+    async fn put(
+        self: Arc<Self>,
+        body: Bytes,
+        faults: Arc<Faults>,
+        line: &mut LogLine,
+    ) -> io::Result<Answer> {
+        line.bytes = body.len() as u64;
+        if self.objects.past().lock().was_put_within(&line.name, Instant::now(), faults.write_gap) {
+            return Ok(bare(StatusCode::TOO_MANY_REQUESTS));
+        }
+        let lateness = self.happens(faults.late_put_chance).then_some(faults.late_put_delay);
+        let (this, key) = (self.clone(), line.name.clone());
+        let store = blocking(move || this.objects.put(&key, &body, &faults));
+        let Some(lateness) = lateness else {
+            return store.await.map(|()| bare(StatusCode::NO_CONTENT));
+        };
+        let mut line = LogLine { op: Op::LatePut, status: 204, ..line.clone() };
+        tokio::spawn(async move {
+            pause(lateness).await;
+            store.await.and_then(|()| self.record(&mut line, Duration::ZERO))
+        });
+        Ok(None)
+    }
+
+    fn happens(&self, chance: f64) -> bool {
+        chance > 0.0 && self.rng.lock().random_bool(chance)
+    }
+
+    fn record(&self, line: &mut LogLine, reply_delay: Duration) -> io::Result<()> {
+        let is_wanted = self.logs_every_get || line.op != Op::Get || !line.who.is_empty();
+        let Some(log) = self.log.as_ref().filter(|_| is_wanted) else { return Ok(()) };
+        line.done_us = now_us();
+        line.reply_us = line.done_us + reply_delay.as_micros() as u64;
+        log.append(line)
+    }
+}
+
+fn describe(head: &Parts) -> LogLine {
+    let label = head.headers.get(LABEL_HEADER).and_then(|value| value.to_str().ok());
+    let (who, traffic) = label.and_then(|label| label.rsplit_once(' ')).unwrap_or_default();
+    LogLine {
+        at_us: now_us(),
+        done_us: 0,
+        reply_us: 0,
+        who: who.to_owned(),
+        traffic: traffic.to_owned(),
+        op: match head.method {
+            Method::GET => Op::Get,
+            Method::PUT => Op::Put,
+            Method::DELETE => Op::Delete,
+            _ => Op::Other,
+        },
+        name: head.uri.path().trim_start_matches('/').to_owned(),
+        status: 0,
+        bytes: 0,
+        stale: false,
+    }
+}
+
+/// Whether a key is a relative path that stays among the objects.
+fn is_valid_key(key: &str) -> bool {
+    key.len() <= KEY_BYTES_MAX
+        && key.split('/').all(|part| !part.is_empty() && !part.starts_with('.'))
+        && key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_.~%+=@".contains(&byte))
+}
+
+fn bare(status: StatusCode) -> Answer {
+    Some((status, Bytes::new()))
+}
+
+fn respond(status: StatusCode, body: Bytes) -> Response<Full<Bytes>> {
+    let mut response = Response::new(Full::new(body));
+    *response.status_mut() = status;
+    let (name, value) = match status {
+        StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, "1"),
+        StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+        StatusCode::METHOD_NOT_ALLOWED => (header::ALLOW, "GET, PUT, DELETE"),
+        // A cache on the way would serve deleted objects for longer than any staleness bound.
+        _ => (header::CACHE_CONTROL, "no-store"),
+    };
+    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+}
+
+async fn pause(duration: Duration) {
+    if !duration.is_zero() {
+        tokio::time::sleep(duration).await;
+    }
+}
