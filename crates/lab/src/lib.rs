@@ -1,3 +1,5 @@
 //! Cranny's test bench. Each subcommand of `cranny-lab` is one module.
 
 pub mod bench;
+pub mod store;
+pub mod up;

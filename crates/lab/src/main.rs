@@ -17,11 +17,15 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(cranny_lab::bench::Args),
+    Store(Box<cranny_lab::store::Args>),
+    Up(Box<cranny_lab::up::Args>),
 }
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
+        Command::Store(args) => cranny_lab::store::run(*args),
+        Command::Up(args) => cranny_lab::up::run(*args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");

@@ -49,7 +49,10 @@ pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
 }
 
 /// Does as [`spec_from_env`], looking variables up with `var`.
-pub fn spec_from_vars(url: &str, var: impl Fn(&str) -> Option<String>) -> Result<StoreSpec, AddressError> {
+pub fn spec_from_vars(
+    url: &str,
+    var: impl Fn(&str) -> Option<String>,
+) -> Result<StoreSpec, AddressError> {
     let mut parsed = parse_url(url)?;
     if !has_secret(&parsed) {
         return spec(url, &credential_from_vars(url, var)?);
@@ -83,7 +86,10 @@ pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
 }
 
 /// The credential that the environment gives for the kind of store at `url`.
-fn credential_from_vars(url: &str, var: impl Fn(&str) -> Option<String>) -> Result<String, AddressError> {
+fn credential_from_vars(
+    url: &str,
+    var: impl Fn(&str) -> Option<String>,
+) -> Result<String, AddressError> {
     let read = |name| var(name).filter(|value| !value.is_empty());
     let join = |parts: &[Option<String>]| {
         parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
@@ -148,7 +154,9 @@ impl Location {
     /// The same text for stores that one failure takes down together.
     pub fn server(&self) -> String {
         match self {
-            Self::Plain(url) | Self::WebDav(url) | Self::S3 { endpoint: url, .. } => url.origin().ascii_serialization(),
+            Self::Plain(url) | Self::WebDav(url) | Self::S3 { endpoint: url, .. } => {
+                url.origin().ascii_serialization()
+            }
             Self::File(_) => "file".to_owned(),
             Self::Rclone(remote) => remote.split(':').next().unwrap_or_default().to_owned(),
         }

@@ -119,9 +119,11 @@ async fn watch(
         }
         if start.elapsed() > SETTLE && !std::mem::replace(&mut has_deleted_again, true) {
             let deleted = samples.iter().filter(|sample| sample.expected.is_none());
-            try_join_all(deleted.map(|sample| persist(|| client.delete(sample.name, TRAFFIC)))).await?;
+            try_join_all(deleted.map(|sample| persist(|| client.delete(sample.name, TRAFFIC))))
+                .await?;
         }
-        let answers = try_join_all(samples.iter().map(|sample| persist(|| read(sample.name)))).await?;
+        let answers =
+            try_join_all(samples.iter().map(|sample| persist(|| read(sample.name)))).await?;
         fresh_rounds += 1;
         for (sample, (sent, answer, trip)) in samples.iter().zip(answers) {
             trips.push(trip);
@@ -144,9 +146,10 @@ async fn persist<T, F: Future<Output = Result<T, StoreError>>>(
     let start = Instant::now();
     for tries in 1..TRIES {
         match step().await {
-            Err(StoreError { kind: StoreErrorKind::Unreachable | StoreErrorKind::Throttled, .. })
-                if start.elapsed() < crate::http::STALL_MAX =>
-            {
+            Err(StoreError {
+                kind: StoreErrorKind::Unreachable | StoreErrorKind::Throttled,
+                ..
+            }) if start.elapsed() < crate::http::STALL_MAX => {
                 sleep(Duration::from_millis(200) * tries).await;
             }
             outcome => return outcome,

@@ -69,7 +69,8 @@ pub async fn prepare(
     if let Some(twice) = stores.iter().find(|store| !ids.insert(store.id)) {
         return Err(ProbeError::Unfit { url: twice.url.clone(), reason: "it is named twice" });
     }
-    let probes = futures::stream::iter(stores).map(|spec| probe(connector, spec, declared_staleness));
+    let probes =
+        futures::stream::iter(stores).map(|spec| probe(connector, spec, declared_staleness));
     let mut reports: Vec<_> = probes.buffered(STORES_AT_ONCE).try_collect().await?;
     put_homes_first(&mut reports);
     Ok(reports)

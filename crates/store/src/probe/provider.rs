@@ -54,12 +54,16 @@ impl Provider {
     /// What a user should know that no probe shows.
     pub fn caveat(self) -> Option<&'static str> {
         Some(match self {
-            Self::Cloudflare => "R2 takes one write a second to a name, so news may lag by as much.",
+            Self::Cloudflare => {
+                "R2 takes one write a second to a name, so news may lag by as much."
+            }
             Self::Backblaze => "B2 keeps deleted objects until a lifecycle rule removes them.",
             Self::Google => {
                 "Turn off soft delete and object versioning: this probe cannot always see them."
             }
-            Self::WebDav => "If the server keeps a trash that this login can open, say --can-undelete.",
+            Self::WebDav => {
+                "If the server keeps a trash that this login can open, say --can-undelete."
+            }
             Self::Directory => {
                 "Every device must mount it at this path. If the file system keeps snapshots that \
                  devices can read, say --can-undelete."

@@ -37,9 +37,12 @@ impl Report {
     }
 
     fn staleness(&self) -> String {
-        let (seen, bound) = (self.staleness_seen.as_secs_f64(), format_duration(self.spec.staleness));
+        let (seen, bound) =
+            (self.staleness_seen.as_secs_f64(), format_duration(self.spec.staleness));
         if self.was_raised() {
-            format!("It gave an answer {seen:.1}s old, more than declared, so Cranny allows {bound}.")
+            format!(
+                "It gave an answer {seen:.1}s old, more than declared, so Cranny allows {bound}."
+            )
         } else if seen > 0.0 {
             format!("It gave answers up to {seen:.1}s old. Cranny allows for {bound}.")
         } else if self.declared_staleness.is_some() || self.provider.is_strongly_consistent() {
@@ -85,6 +88,10 @@ impl fmt::Display for Report {
             self.provider.caveat().map(str::to_owned),
         ];
         write!(f, "{url} works, and answers in {} ms.", self.round_trip.as_millis())?;
-        notes.iter().flatten().flat_map(|note| note.lines()).try_for_each(|line| write!(f, "\n  {line}"))
+        notes
+            .iter()
+            .flatten()
+            .flat_map(|note| note.lines())
+            .try_for_each(|line| write!(f, "\n  {line}"))
     }
 }
