@@ -1,4 +1,4 @@
-//! Codes that people copy: invites and recovery kits.
+//! Codes that people copy: invites, recovery kits and links.
 //!
 //! A code is `cranny-KIND-` and then base32 of `version | record | checksum`. Parsing forgives what
 //! mail programs and paper do to text: letter case, line breaks, quoting marks and stray words.
@@ -14,6 +14,7 @@ use crate::{
     epoch::StoreSpec,
     keys::{Identity, Secret},
     limits::CODE_BYTES_MAX,
+    link::Link,
 };
 
 const CHECKSUM_BYTES: usize = 5;
@@ -116,3 +117,4 @@ macro_rules! code {
 
 code!(Invite, "invite");
 code!(Kit, "kit");
+code!(Link, "link");

@@ -11,6 +11,7 @@ pub mod envelope;
 pub mod epoch;
 pub mod keys;
 pub mod limits;
+pub mod link;
 pub mod manifest;
 pub mod names;
 pub mod news;

@@ -43,3 +43,9 @@ pub const PATH_PART_BYTES_MAX: usize = 255;
 
 /// The longest invite, kit or link that is parsed, in bytes.
 pub const CODE_BYTES_MAX: usize = 64 << 10;
+
+/// A link's copy of its document is cut into parts of this size, each held in memory whole.
+pub const LINK_PART_BYTES: usize = 8 << 20;
+
+/// The most parts in a link's copy. Ending a link deletes every name that it could have used.
+pub const LINK_PARTS_MAX: usize = 128;

@@ -1,0 +1,111 @@
+//! Objects that are authentic, or nearly, and must still be refused.
+
+use std::time::Duration;
+
+use cranny_format::{
+    DocPath, FormatError, Signed, SpaceId,
+    code::Invite,
+    decode, encode,
+    envelope::{sealed_size, unwrap, wrap},
+    epoch::Epoch,
+    limits::{CODE_BYTES_MAX, LEASE_MAX},
+    manifest::{Fact, LogEntry, Manifest},
+    names::EpochKey,
+    pickup::{SealedTicket, Ticket, WardenKey},
+};
+
+use crate::samples::*;
+
+#[test]
+fn an_object_opens_at_no_other_place() {
+    let (key, device) = (epoch_key(), admin().id());
+    let sealed = key.log(device, 0).seal_bytes(TEXT, &mut rng());
+    let other_epoch = EpochKey(secret("other"));
+    for place in [key.log(device, 1), key.log(laptop().id(), 0), other_epoch.log(device, 0)] {
+        assert_eq!(place.open_bytes(sealed.clone()), Err(FormatError::Forged));
+    }
+    // The blobs of one upload share a read key, so only the name tells them apart.
+    let first = key.blob(UPLOAD.blob(0)).seal_bytes(TEXT, &mut rng());
+    assert_eq!(key.blob(UPLOAD.blob(1)).open_bytes(first), Err(FormatError::Forged));
+}
+
+#[test]
+fn a_wrap_opens_for_no_other_device_or_name() {
+    let (name, other) = (epoch_key().commit().name, epoch_key().bell().name);
+    let wrapped = wrap(&laptop().wrap_key(), name, &7u8, &mut rng()).unwrap();
+    assert_eq!(unwrap(&laptop(), name, &wrapped), Ok(7u8));
+    assert_eq!(unwrap::<u8>(&laptop(), other, &wrapped), Err(FormatError::Forged));
+    assert_eq!(unwrap::<u8>(&admin(), name, &wrapped), Err(FormatError::Forged));
+}
+
+#[test]
+fn a_signature_holds_for_no_other_signer_space_or_kind() {
+    let (signed, signer) = (Signed::new(&manifest(), SPACE, &admin()), admin().identity());
+    assert_eq!(signed.verify(SPACE, &signer), Ok(()));
+    assert_eq!(signed.verify(SPACE, &laptop().identity()), Err(FormatError::Forged));
+    assert_eq!(signed.verify(SpaceId([9; 16]), &signer), Err(FormatError::Forged));
+    let recast: Signed<Epoch> = decode(&encode(&signed)).unwrap();
+    assert_eq!(recast.verify(SPACE, &signer), Err(FormatError::Forged));
+}
+
+#[test]
+fn a_weak_key_that_would_pass_any_message_signs_nothing() {
+    let neutral: [u8; 32] = std::array::from_fn(|index| u8::from(index == 0));
+    let mut signer = admin().identity();
+    signer.signing = neutral;
+    let forged = encode(&(encode(&manifest()), [neutral, [0; 32]].concat()));
+    let signed: Signed<Manifest> = decode(&forged).unwrap();
+    assert_eq!(signed.verify(SPACE, &signer), Err(FormatError::Forged));
+}
+
+#[test]
+fn sealing_twice_shares_no_key_stream() {
+    let (place, mut rng) = (epoch_key().bell(), rng());
+    let (first, second) = (place.seal_bytes(TEXT, &mut rng), place.seal_bytes(TEXT, &mut rng));
+    let same = first.iter().zip(&second[..]).filter(|(a, b)| a == b).count();
+    assert!(same < first.len() / 20, "{same} equal bytes");
+}
+
+#[test]
+fn padding_leaves_eight_sizes_to_a_doubling() {
+    let sizes: std::collections::BTreeSet<_> = (65537..=131072).map(sealed_size).collect();
+    assert_eq!(sizes.len(), 8);
+    assert_eq!(sealed_size(0), sealed_size(256));
+}
+
+#[test]
+fn a_path_cannot_leave_the_folder() {
+    for path in ["../x", "/etc/passwd", "a/../../x", "a//b", "", "a\0", ".CRANNY/state", "a/."] {
+        assert_eq!(decode::<DocPath>(&encode(path)), Err(FormatError::Malformed), "{path:?}");
+    }
+}
+
+#[test]
+fn a_thief_cannot_declare_a_wait_without_end() {
+    let lease = LEASE_MAX + Duration::from_secs(1);
+    assert!(!Fact::Pickup { ticket: sealed_ticket(), lease }.is_valid());
+    let mut epoch = epoch();
+    epoch.stratum.staleness = Duration::MAX;
+    assert!(!epoch.is_valid());
+
+    let (device, warden) = (laptop().id(), secret("warden"));
+    let with_homes = |count| Ticket { homes: vec![STORE; count], ..ticket() };
+    for ticket in [Ticket { lease, ..ticket() }, with_homes(0), with_homes(4)] {
+        let key = WardenKey::of(&warden);
+        let sealed = SealedTicket::new(&ticket, device, &key, &member_key(), &mut rng()).unwrap();
+        assert_eq!(sealed.open_as_admin(device, &warden), Err(FormatError::Malformed));
+        assert_eq!(sealed.open_as_owner(device, &member_key()), Err(FormatError::Malformed));
+    }
+}
+
+#[test]
+fn trailing_bytes_are_refused() {
+    let bytes = [encode(&log_entry()), vec![0]].concat();
+    assert_eq!(decode::<LogEntry>(&bytes), Err(FormatError::Malformed));
+}
+
+#[test]
+fn an_overlong_code_is_refused_unread() {
+    let text = "cranny-invite-".repeat(CODE_BYTES_MAX);
+    assert_eq!(text.parse::<Invite>(), Err(FormatError::TooLarge));
+}

@@ -1,0 +1,5 @@
+//! Tests of the stored formats from outside the crate.
+
+mod hostile;
+mod samples;
+mod vectors;

@@ -1,0 +1,201 @@
+//! Frozen objects that every release of this format version must open.
+//!
+//! Each file in `tests/vectors` holds an object's store name and then its bytes, in hex. Only a new
+//! format version may change one: `CRANNY_WRITE_VECTORS=1 cargo test -p cranny-format vectors`
+//! writes them afresh.
+
+use std::{fmt::Debug, fs, path::Path, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{
+    FormatError, Hash, Name, Signable, Signed,
+    code::{Invite, Kit},
+    decode, encode,
+    enrolment::{Answer, Request, Welcome},
+    envelope::{Place, unwrap, wrap},
+    epoch::Grant,
+    link::{Edition, Link},
+    news::{Board, Digest, Ring},
+    pickup::{Anchor, Notice, SealedTicket, Share},
+};
+use data_encoding::HEXLOWER;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::samples::*;
+
+/// The frozen text of a vector. `fresh` is what this build would write.
+fn frozen(vector: &str, fresh: &str) -> String {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/vectors/{vector}.txt"));
+    if std::env::var_os("CRANNY_WRITE_VECTORS").is_some() {
+        fs::write(&path, format!("{fresh}\n")).unwrap();
+    }
+    fs::read_to_string(&path).unwrap().trim_end().to_owned()
+}
+
+/// The frozen bytes of an object, which must still have the same name.
+fn frozen_object(vector: &str, name: Name, fresh: &[u8]) -> Bytes {
+    let text = frozen(vector, &format!("{name}\n{}", HEXLOWER.encode(fresh)));
+    let (frozen_name, hex) = text.split_once('\n').unwrap();
+    assert_eq!(frozen_name, name.to_string(), "the name of {vector} changed");
+    HEXLOWER.decode(hex.as_bytes()).unwrap().into()
+}
+
+/// Checks that a frozen object opens, and that no damaged form of it does.
+fn open_intact<T>(bytes: Bytes, open: impl Fn(Bytes) -> Result<T, FormatError>) -> T {
+    for at in (0..bytes.len()).step_by(bytes.len() / 100 + 1).chain([bytes.len() - 1]) {
+        let mut flipped = bytes.to_vec();
+        flipped[at] ^= 1;
+        let expected = if at == 0 { FormatError::Version(0) } else { FormatError::Forged };
+        assert_eq!(open(flipped.into()).err(), Some(expected), "byte {at} flipped");
+        assert_eq!(open(bytes.slice(..at)).err(), Some(FormatError::Forged), "cut at {at}");
+    }
+    assert_eq!(open([&bytes[..], &[0]].concat().into()).err(), Some(FormatError::Forged));
+    open(bytes).unwrap()
+}
+
+fn thaw<T: Serialize + DeserializeOwned>(vector: &str, place: &Place, record: &T) -> T {
+    let bytes = frozen_object(vector, place.name, &place.seal(record, &mut rng()));
+    open_intact(bytes, |bytes| place.open(bytes))
+}
+
+fn check_sealed<T>(vector: &str, place: &Place, record: T)
+where
+    T: Serialize + DeserializeOwned + PartialEq + Debug,
+{
+    assert_eq!(thaw(vector, place, &record), record, "{vector}");
+}
+
+fn check_bytes(vector: &str, place: &Place) {
+    let bytes = frozen_object(vector, place.name, &place.seal_bytes(TEXT, &mut rng()));
+    assert_eq!(open_intact(bytes, |bytes| place.open_bytes(bytes)), TEXT);
+}
+
+/// The frozen form of a record that is stored inside something else.
+fn thaw_plain<T: Serialize + DeserializeOwned>(vector: &str, record: &T) -> T {
+    let hex = frozen(vector, &HEXLOWER.encode(&encode(record)));
+    decode(&HEXLOWER.decode(hex.as_bytes()).unwrap()).unwrap()
+}
+
+fn signed<T: Signable>(record: &T) -> Signed<T> {
+    Signed::new(record, SPACE, &admin())
+}
+
+fn invite() -> Invite {
+    let (secret, sponsor) = (secret("invite"), admin().id());
+    Invite { space: SPACE, secret, sponsor, homes: vec![store()], lease: LEASE, expires: 1 << 31 }
+}
+
+#[test]
+fn pickup() {
+    let root = secret("laptop");
+    let fresh = Share::split(&root, 3, &mut rng()).into_iter().enumerate();
+    let place = |index| ticket().share(index, &secret("unwrap"));
+    let mut shares: Vec<_> = fresh
+        .map(|(index, share)| thaw(&format!("share-{index}"), &place(index), &share))
+        .collect();
+    for _ in 0..3 {
+        assert_eq!(Share::combine(&shares, 3), Ok(root.clone()));
+        assert_eq!(Share::combine(&shares[..1], 3), Err(FormatError::Malformed));
+        shares.rotate_left(1);
+    }
+    check_sealed("notice", &ticket().notice(), Notice);
+}
+
+#[test]
+fn anchor_and_ticket() {
+    let (unwrap_key, homes, joining) = (secret("unwrap"), vec![store()], Some(invite()));
+    let anchor = Anchor { space: SPACE, unwrap_key, ticket: ticket(), homes, joining };
+    assert_eq!(thaw_plain("anchor", &anchor), anchor);
+
+    let sealed: SealedTicket = thaw_plain("sealed-ticket", &sealed_ticket());
+    assert_eq!(sealed.open_as_admin(laptop().id(), &secret("warden")), Ok(ticket()));
+    assert_eq!(sealed.open_as_owner(laptop().id(), &member_key()), Ok(ticket()));
+}
+
+#[test]
+fn grant() {
+    let name = admin().pair(&laptop().identity()).grant(SPACE, admin().id(), 2);
+    assert_eq!(name, laptop().pair(&admin().identity()).grant(SPACE, admin().id(), 2));
+    let grant = Grant { to: laptop().id(), number: 2, offer: Some(offer()) };
+    let fresh = wrap(&laptop().wrap_key(), name, &signed(&grant), &mut rng()).unwrap();
+    let bytes = frozen_object("grant", name, &fresh);
+    let opened: Signed<Grant> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
+    assert_eq!(opened.open(SPACE, &admin().identity()), Ok(grant));
+}
+
+#[test]
+fn commit_and_draft() {
+    for (vector, place) in [("commit", epoch_key().commit()), ("draft", admin().draft(2))] {
+        let opened = thaw(vector, &place, &signed(&epoch())).open(SPACE, &admin().identity());
+        assert_eq!(opened, Ok(epoch()));
+    }
+    assert!(epoch().is_valid());
+}
+
+#[test]
+fn log_and_archive() {
+    let entry = thaw("log-entry", &epoch_key().log(admin().id(), 0), &log_entry());
+    assert_eq!(entry, log_entry());
+    assert_eq!(entry.manifest.open(SPACE, &admin().identity()), Ok(manifest()));
+    assert!(manifest().is_valid());
+    assert_eq!(thaw_plain("archive-page", &archive_page()), archive_page());
+}
+
+#[test]
+fn blob_and_marker() {
+    check_bytes("blob", &epoch_key().blob(UPLOAD.blob(0)));
+    check_sealed("marker", &epoch_key().marker(), ());
+}
+
+#[test]
+fn news() {
+    let (term, relay, lag) = (Hash::of(b"term"), admin().id(), Duration::from_secs(4));
+    check_sealed("bell", &epoch_key().bell(), Ring { nonce: term, writer: relay });
+    let board = Board { relay, term, first: 1, latest: 70, lag, finished: false };
+    check_sealed("board", &epoch_key().board(1), board);
+    let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
+    check_sealed("digest", &epoch_key().digest(1, 6), Digest { term, number: 70, entries, logs });
+}
+
+#[test]
+fn request_and_answer() {
+    let (identity, wrap_key) = (laptop().identity(), laptop().wrap_key());
+    let request =
+        Request { identity, wrap_key, profile: profile(), consent: consent(), ticket: ticket() };
+    check_sealed("request", &invite().request(), request);
+
+    let (to, tips, warden) = (laptop().id(), vec![epoch()], Some(secret("warden")));
+    let welcome = Welcome { to, tips, member_key: member_key(), warden, seen: vector() };
+    let place = invite().answer();
+    let wrapped = wrap(&laptop().wrap_key(), place.name, &signed(&welcome), &mut rng()).unwrap();
+    let answer = Answer { sponsor: admin().identity(), admitted: to, welcome: wrapped };
+    let answer = thaw("answer", &place, &answer);
+    let opened: Signed<Welcome> = unwrap(&laptop(), place.name, &answer.welcome).unwrap();
+    assert_eq!(opened.open(SPACE, &answer.sponsor), Ok(welcome));
+}
+
+#[test]
+fn link() {
+    let (key, signer) = (ticket().link_key(), ticket().link_signer().identity());
+    let edition = Edition { number: 3, version: VERSION, parts: Some(vec![Hash::of(TEXT)]) };
+    let head = thaw("link-head", &key.head(), &edition.sign(&ticket()));
+    assert_eq!(Edition::open(&head, &signer), Ok(edition));
+    check_bytes("link-part", &key.part(3, 0));
+
+    let link = Link { key, signer, stores: vec![store()] };
+    assert_eq!(frozen("link", &link.to_string()).parse(), Ok(link));
+}
+
+#[test]
+fn codes() {
+    assert_eq!(frozen("invite", &invite().to_string()).parse(), Ok(invite()));
+    let (secret, founder) = (secret("kit"), admin().identity());
+    let kit = Kit { space: SPACE, secret, founder, homes: vec![store()] };
+    assert_eq!(frozen("kit", &kit.to_string()).parse(), Ok(kit.clone()));
+
+    let shouted = kit.to_string().to_uppercase().replace('O', "0").into_bytes();
+    let lines: Vec<_> = shouted.chunks(40).map(String::from_utf8_lossy).collect();
+    let mail = format!("Here is the cranny kit:\r\n> {}\r\n-- Zoë", lines.join("\r\n> "));
+    assert_eq!(mail.parse(), Ok(kit.clone()));
+    assert!(matches!(kit.to_string().parse::<Invite>(), Err(FormatError::Code(_))));
+}
