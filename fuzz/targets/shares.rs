@@ -1,0 +1,11 @@
+//! Pickup shares that decrypt, and are not what was split.
+
+#![no_main]
+
+use cranny_format::{decode, limits::HOMES_MAX, pickup::Share};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(shares) = decode::<Vec<Share>>(input) {
+        (1..=HOMES_MAX).for_each(|homes| drop(Share::combine(&shares, homes)));
+    }
+});
