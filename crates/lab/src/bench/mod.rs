@@ -4,10 +4,8 @@
 //! runs until the disk is synced, and whatever comes back is compared byte for byte.
 
 mod data;
-mod link;
 mod raw;
 mod report;
-mod server;
 mod tools;
 
 use std::{
@@ -19,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use cranny_testkit::{link, minio as server};
 
 use self::{
     data::Case,

@@ -1,30 +1,31 @@
 //! A MinIO server on loopback, with one empty bucket.
 
-use std::{
-    fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
-    path::Path,
-    process::{Child, Command, Stdio},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
 use anyhow::{Context, Result};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
+use crate::{
+    Access,
+    process::{Process, free_address},
+    servers::s3_access,
+};
+
+/// The bucket.
 pub const BUCKET: &str = "bench";
+/// Its region.
 pub const REGION: &str = "us-east-1";
+/// The key that can do anything.
 pub const ROOT_KEY: &str = "bench-root";
+/// That key's secret.
 pub const ROOT_SECRET: &str = "bench-root-secret";
 
 /// How long a signed URL lasts: longer than any trial.
 pub const SIGNED_FOR: Duration = Duration::from_secs(3600);
 
-const START_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// A running server. It stops when dropped.
 pub struct Minio {
-    process: Child,
+    process: Process,
     address: SocketAddr,
 }
 
@@ -32,29 +33,52 @@ impl Minio {
     /// Starts a server that keeps its objects in `dir`.
     pub fn start(dir: &Path) -> Result<Self> {
         fs::create_dir(dir)?;
-        let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-        let process = Command::new("minio")
+        let address = free_address()?;
+        let mut minio = Command::new("minio");
+        minio
             .args(["server", "--quiet", "--address", &address.to_string(), "--certs-dir"])
             .args([dir.join("certs"), dir.join("data")])
             .envs([("MINIO_ROOT_USER", ROOT_KEY), ("MINIO_ROOT_PASSWORD", ROOT_SECRET)])
             .envs([("MINIO_SITE_REGION", REGION), ("MINIO_CALLHOME_ENABLE", "off")])
-            .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .context("cannot start minio; put it on the PATH")?;
-        let server = Self { process, address };
+            .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]);
+        let mut server = Self { process: Process::start(minio)?, address };
 
         let (bucket, root) = bucket(&server.endpoint())?;
         let url = bucket.create_bucket(&root).sign(SIGNED_FOR);
-        let start = Instant::now();
-        while let Err(error) = agent().put(url.as_str()).send_empty() {
-            if start.elapsed() > START_TIMEOUT {
-                return Err(error).context("minio did not come up");
-            }
-            thread::sleep(Duration::from_millis(50));
-        }
+        server.process.wait_for(|| agent().put(url.as_str()).send_empty())?;
         Ok(server)
+    }
+
+    /// Kills it, keeping its directory.
+    pub fn kill(&mut self) {
+        self.process.kill();
+    }
+
+    /// Starts it again at the same address.
+    pub fn restart(&mut self) -> Result<()> {
+        self.process.restart()?;
+        let ready = format!("{}/minio/health/cluster", self.endpoint());
+        self.process.wait_for(|| agent().get(&ready).call()).map(drop)
+    }
+
+    /// Makes the bucket keep old versions.
+    pub fn keep_versions(&self) -> Result<()> {
+        let (bucket, root) = bucket(&self.endpoint())?;
+        let mut action = bucket.put_object(Some(&root), "");
+        action.query_mut().insert("versioning", "");
+        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        agent().put(action.sign(SIGNED_FOR).as_str()).send(body)?;
+        Ok(())
+    }
+
+    /// A store in the bucket, with the root key.
+    pub fn root_access(&self) -> Access {
+        s3_access(self.address, ROOT_KEY, ROOT_SECRET)
+    }
+
+    /// The same store, with a [`Self::narrow_key`].
+    pub fn narrow_access(&self) -> Result<Access> {
+        Ok(Access { vars: self.narrow_key()?, ..self.root_access() })
     }
 
     /// Where it listens.
@@ -92,13 +116,6 @@ impl Minio {
 
     fn endpoint(&self) -> String {
         format!("http://{}", self.address)
-    }
-}
-
-impl Drop for Minio {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 

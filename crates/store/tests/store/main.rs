@@ -1,0 +1,7 @@
+//! The back ends, the server and the probe, over real sockets and disks.
+
+mod conformance;
+mod contract;
+mod probe;
+mod server;
+mod support;
