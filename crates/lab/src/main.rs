@@ -17,6 +17,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(cranny_lab::bench::Args),
+    Load(Box<cranny_lab::load::Args>),
     Store(Box<cranny_lab::store::Args>),
     Up(Box<cranny_lab::up::Args>),
 }
@@ -24,6 +25,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
+        Command::Load(args) => cranny_lab::load::run(*args),
         Command::Store(args) => cranny_lab::store::run(*args),
         Command::Up(args) => cranny_lab::up::run(*args),
     };

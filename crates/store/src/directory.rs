@@ -26,6 +26,8 @@ const EAGER_BYTES_MAX: u64 = 64 << 10;
 pub(crate) struct Directory {
     root: PathBuf,
     flushers: Mutex<HashMap<PathBuf, Arc<Flusher>>>,
+    /// Names change one at a time. The kernel would make them, but its waiters spin.
+    naming: Mutex<()>,
 }
 
 /// One state of an object. It stays readable after the name is replaced or removed.
@@ -47,7 +49,7 @@ struct Flusher {
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, flushers: Mutex::default() }
+        Self { root, flushers: Mutex::default(), naming: Mutex::new(()) }
     }
 
     pub fn root(&self) -> &Path {
@@ -77,6 +79,7 @@ impl Directory {
     pub fn stage(&self, bytes: &[u8]) -> io::Result<Staged> {
         let scratch = self.root.join(SCRATCH);
         let path = scratch.join(format!("{:032x}", rand::random::<u128>()));
+        let turn = self.naming.lock();
         let mut file = match File::create_new(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.make_folder(&scratch)?;
@@ -84,6 +87,7 @@ impl Directory {
             }
             file => file?,
         };
+        drop(turn);
         let staged = Staged(Some(path));
         file.write_all(bytes)?;
         file.sync_data()?;
@@ -94,6 +98,7 @@ impl Directory {
     pub fn place(&self, mut staged: Staged, key: &str) -> io::Result<()> {
         let from = staged.0.as_ref().expect("staged bytes are placed once");
         let to = self.root.join(key);
+        let _turn = self.naming.lock();
         match fs::rename(from, &to) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.make_folder(&self.folder_of(key))?;
@@ -107,7 +112,11 @@ impl Directory {
 
     /// Removes a name, and says whether it was there. This is durable after [`Self::flush`].
     pub fn remove(&self, key: &str) -> io::Result<bool> {
-        match fs::remove_file(self.root.join(key)) {
+        let path = self.root.join(key);
+        // While the file is open its blocks are not freed, which keeps that work out of the turn.
+        let _open = File::open(&path);
+        let _turn = self.naming.lock();
+        match fs::remove_file(path) {
             Err(error) if is_absence(&error) => Ok(false),
             removed => removed.map(|()| true),
         }
