@@ -1,6 +1,10 @@
 //! Cranny's test bench. Each subcommand of `cranny-lab` is one module.
 
 pub mod bench;
+pub mod check;
 pub mod load;
+pub mod record;
+pub mod served;
 pub mod store;
+pub mod trace;
 pub mod up;

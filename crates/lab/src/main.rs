@@ -17,16 +17,22 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(cranny_lab::bench::Args),
+    Check(cranny_lab::check::Args),
     Load(Box<cranny_lab::load::Args>),
+    Served(cranny_lab::served::Args),
     Store(Box<cranny_lab::store::Args>),
+    Trace(cranny_lab::trace::Args),
     Up(Box<cranny_lab::up::Args>),
 }
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
+        Command::Check(args) => cranny_lab::check::run(args),
         Command::Load(args) => cranny_lab::load::run(*args),
+        Command::Served(args) => cranny_lab::served::run(args),
         Command::Store(args) => cranny_lab::store::run(*args),
+        Command::Trace(args) => cranny_lab::trace::run(args),
         Command::Up(args) => cranny_lab::up::run(*args),
     };
     outcome.unwrap_or_else(|error| {

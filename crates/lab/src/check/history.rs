@@ -1,0 +1,136 @@
+//! Every version that a device says it wrote, and when it was told that they were saved.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use super::{Breach, Report, timeline::Timeline};
+use crate::{
+    record::{Entry, Fact, Heads, Id, Micros, Version},
+    trace::DeviceNo,
+};
+
+/// A manifest that holds versions.
+pub(super) struct Manifest<'a> {
+    pub author: DeviceNo,
+    pub sequence: u32,
+    pub versions: &'a [Version],
+    /// When it entered its author's chain.
+    pub written: Micros,
+    /// When its author was told that it is saved.
+    pub saved: Option<Micros>,
+}
+
+/// The versions in a record.
+pub(super) struct History<'a> {
+    /// Each device's manifests, by rising sequence number.
+    pub chains: Vec<Vec<Manifest<'a>>>,
+    /// For each version, its author and its place in that chain.
+    places: HashMap<Id, (DeviceNo, usize, &'a Version)>,
+    /// For each version, the manifests that supersede it.
+    superseders: HashMap<Id, Heads>,
+    /// Versions superseded by one that a restored disk forgot, and that may have been published.
+    in_doubt: HashSet<Id>,
+}
+
+/// The highest sequence number that one reader has seen of each device.
+#[derive(Clone)]
+pub(super) struct View(Vec<u32>);
+
+impl<'a> History<'a> {
+    pub fn new(entries: &'a [Entry], timeline: &Timeline, report: &mut Report) -> Self {
+        let mut chains: Vec<BTreeMap<u32, Manifest>> = Vec::new();
+        chains.resize_with(timeline.setup.devices as usize, BTreeMap::new);
+        let mut in_doubt = HashSet::new();
+        for &Entry { t, ref fact } in entries {
+            match *fact {
+                Fact::Authored { device, sequence, ref versions } => {
+                    let new =
+                        Manifest { author: device, sequence, versions, written: t, saved: None };
+                    let known = chains[device as usize].entry(sequence).or_insert(new);
+                    let ids: HashSet<_> = known.versions.iter().map(|known| known.id).collect();
+                    if versions.iter().any(|version| !ids.contains(&version.id)) {
+                        report.breach(Breach::WentBack, || {
+                            format!("device {device} used sequence number {sequence} twice")
+                        });
+                    }
+                }
+                Fact::Saved { device, sequence } => {
+                    for (_, manifest) in chains[device as usize].range_mut(..=sequence) {
+                        manifest.saved.get_or_insert(t);
+                    }
+                }
+                Fact::Restored { device } => {
+                    let unsaved = chains[device as usize].extract_if(.., |_, m| m.saved.is_none());
+                    let versions = unsaved.flat_map(|(_, manifest)| manifest.versions);
+                    in_doubt.extend(versions.flat_map(|version| &version.parents));
+                }
+                _ => {}
+            }
+        }
+        let chains: Vec<Vec<_>> =
+            chains.into_iter().map(|chain| chain.into_values().collect()).collect();
+        let (mut places, mut superseders) = (HashMap::new(), HashMap::<_, Heads>::new());
+        for (index, manifest) in chains.iter().flat_map(|chain| chain.iter().enumerate()) {
+            for version in manifest.versions {
+                places.insert(version.id, (manifest.author, index, version));
+                for parent in &version.parents {
+                    let by = (manifest.author, manifest.sequence);
+                    superseders.entry(*parent).or_default().push(by);
+                }
+            }
+        }
+        Self { chains, places, superseders, in_doubt }
+    }
+
+    /// Every version, with its manifest.
+    pub fn versions(&self) -> impl Iterator<Item = (&Manifest<'a>, &'a Version)> {
+        let manifests = self.chains.iter().flatten();
+        manifests.flat_map(|manifest| manifest.versions.iter().map(move |one| (manifest, one)))
+    }
+
+    /// One version, with its manifest.
+    pub fn version(&self, id: Id) -> Option<(&Manifest<'a>, &'a Version)> {
+        let &(author, index, version) = self.places.get(&id)?;
+        Some((&self.chains[author as usize][index], version))
+    }
+
+    /// Whether a view holds something that supersedes the version.
+    pub fn is_superseded(&self, id: Id, view: &View) -> bool {
+        let superseders = self.superseders.get(&id).map_or(&[][..], Vec::as_slice);
+        superseders.iter().any(|&(author, sequence)| view.head(author) >= sequence)
+    }
+
+    /// Whether a view holds the version and certainly nothing that supersedes it.
+    pub fn is_live(&self, id: Id, view: &View) -> bool {
+        self.version(id).is_some_and(|(manifest, _)| view.holds(manifest))
+            && !self.is_superseded(id, view)
+            && !self.in_doubt.contains(&id)
+    }
+
+    /// How many of each device's manifests with versions a view holds.
+    pub fn counts(&self, view: &View) -> Vec<usize> {
+        self.chains.iter().map(|chain| chain.partition_point(|one| view.holds(one))).collect()
+    }
+
+    /// A view with these heads.
+    pub fn view(&self, heads: &[(DeviceNo, u32)]) -> View {
+        let mut view = View(vec![0; self.chains.len()]);
+        view.set(heads);
+        view
+    }
+}
+
+impl View {
+    pub fn head(&self, author: DeviceNo) -> u32 {
+        self.0[author as usize]
+    }
+
+    pub fn holds(&self, manifest: &Manifest) -> bool {
+        self.head(manifest.author) >= manifest.sequence
+    }
+
+    pub fn set(&mut self, heads: &[(DeviceNo, u32)]) {
+        for &(author, sequence) in heads {
+            self.0[author as usize] = sequence;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Checks a record against the promises listed in `docs/promises.md`.
+//!
+//! It reads nothing but the record, and shares no code with the engine.
+
+mod chunks;
+mod history;
+mod report;
+mod revocations;
+mod sightings;
+mod states;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod writes;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+pub use report::{Breach, Report, Slice, Spread};
+
+use self::{history::History, timeline::Timeline};
+use crate::record::{self, Entry, Fact, Micros, Requests, SECOND};
+
+/// How soon after the stores' acknowledgement every device must see a write.
+pub const SEEN_WITHIN: Micros = 30 * SECOND;
+
+/// Checks a record against the promises, and exits 0 if all held
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// A record, or the parts of one.
+    #[arg(required = true)]
+    pub records: Vec<PathBuf>,
+}
+
+/// Checks a record and prints the report.
+pub fn run(args: Args) -> Result<ExitCode> {
+    check(&record::read(&args.records)?)?.print()
+}
+
+/// Checks a record whose entries are in order of time.
+pub fn check(entries: &[Entry]) -> Result<Report> {
+    let timeline = Timeline::new(entries)?;
+    let mut report = Report::new(&timeline);
+    let history = History::new(entries, &timeline, &mut report);
+    let saves = writes::check(entries, &timeline, &history, &mut report);
+    sightings::check(entries, &timeline, &history, &saves, &mut report);
+    states::check(entries, &timeline, &history, &mut report);
+    chunks::check(entries, &timeline, &history, &mut report);
+    revocations::check(entries, &timeline, &mut report);
+    count_costs(entries, &timeline, &mut report);
+    Ok(report)
+}
+
+fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
+    // Stores count by whole seconds, so only the seconds inside the trace are used.
+    let from = (timeline.start + SECOND - 1) / SECOND * SECOND;
+    let to = timeline.stop / SECOND * SECOND;
+    let mut sum = Requests::default();
+    let (mut cpu_s, mut memory_mb, mut hosted) = (0.0, 0.0, 0.0);
+    let seconds = timeline.seconds(timeline.stop).max(1.0);
+    for Entry { t, fact } in entries {
+        match fact {
+            Fact::Requests(requests) => {
+                report.bytes_moved += requests.bytes_moved;
+                if (from..to).contains(t) {
+                    sum.control_gets += requests.control_gets;
+                    sum.control_writes += requests.control_writes;
+                    sum.content += requests.content;
+                    sum.moves += requests.moves;
+                    let slice = report.slice_at(*t - timeline.start);
+                    slice.control_requests += requests.control_gets + requests.control_writes;
+                }
+            }
+            Fact::Used { devices, cpu_s: cpu, memory_mb: memory } => {
+                cpu_s += cpu;
+                memory_mb += memory;
+                hosted += devices.len() as f64;
+                if matches!(devices[..], [only] if timeline.setup.measure.contains(&only)) {
+                    report.measured_memory_mb = report.measured_memory_mb.max(*memory);
+                    report.measured_cores = report.measured_cores.max(cpu / seconds);
+                }
+            }
+            Fact::Missed { .. } => report.misses += 1,
+            Fact::Failed { device, error } => {
+                report.errors += 1;
+                report.note(format!("at {:.1} s device {device}: {error}", timeline.seconds(*t)));
+            }
+            Fact::Compacted { bytes, .. } => report.bytes_freed += bytes,
+            _ => {}
+        }
+    }
+    let online_s = timeline.online_seconds(from, to);
+    let rate = |count: u64| if online_s > 0.0 { count as f64 / online_s } else { 0.0 };
+    report.requests_per_device_s = rate(sum.control_gets + sum.control_writes);
+    report.puts_per_device_s = rate(sum.control_writes);
+    report.content_requests_per_device_s = rate(sum.content);
+    report.move_requests_per_device_s = rate(sum.moves);
+    report.memory_mb_per_device = memory_mb / f64::max(hosted, 1.0);
+    report.cores_per_device = cpu_s / seconds / f64::max(hosted, 1.0);
+}

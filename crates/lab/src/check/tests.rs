@@ -1,0 +1,271 @@
+//! An honest record passes, and each way of doctoring it is caught.
+
+use cranny_format::DocPath;
+
+use super::{Breach, Report, check};
+use crate::{
+    record::{Audit, Entry, Fact, Fault, Id, Listing, SECOND, Stage, Version, Who},
+    trace::{DeviceNo, Setup},
+};
+
+const OLD: Id = 101;
+const NEW: Id = 102;
+const BLOB: Id = 201;
+const NOTICE: Id = 202;
+const LOG: Id = 203;
+
+/// A record that can be edited by the second.
+struct Story(Vec<Entry>);
+
+fn path() -> DocPath {
+    DocPath::new("a.txt").unwrap()
+}
+
+fn version(id: Id, parents: &[Id], content: Id) -> Version {
+    Version { id, parents: parents.to_vec(), path: Some(path()), content: Some(content) }
+}
+
+fn authored(device: DeviceNo, sequence: u32, version: Version) -> Fact {
+    Fact::Authored { device, sequence, versions: vec![version] }
+}
+
+fn changed(device: DeviceNo, before: Option<Id>, after: Id) -> Fact {
+    Fact::Changed { device, path: path(), before, after: Some(after) }
+}
+
+fn served(who: Who, name: Id) -> Fact {
+    Fact::Served { store: 0, who, name, content: name == BLOB }
+}
+
+fn audit(read: &[(Id, Id)]) -> Fact {
+    let heads = vec![(0, 1), (1, 1)];
+    Fact::Audited(Box::new(Audit { heads, read: read.to_vec(), ..Audit::default() }))
+}
+
+/// Device 0 writes a file and device 1 replaces it. Device 2 is away through a compaction, and
+/// device 3 is revoked.
+fn honest() -> Story {
+    let mut story = Story(Vec::new());
+    let setup = Setup { stores: 3, devices: 4, ..Setup::default() };
+    story.add(0, Fact::Started(Box::new(setup)));
+    story.add(1, changed(0, None, OLD)).add(2, authored(0, 1, version(1, &[], OLD)));
+    story.add(2, Fact::Stored { store: 0, by: Some(0), name: BLOB, content: true });
+    story.add(2, Fact::Seen(0, vec![(0, 1)])).add(3, Fact::Saved { device: 0, sequence: 1 });
+    for reader in 1..4 {
+        story.add(5, Fact::Seen(reader, vec![(0, 1)]));
+    }
+    story.add(6, served(Who::Device(3), BLOB));
+    story.add(8, Fact::Fault { fault: Fault::Offline(2), on: true });
+    story.add(9, Fact::Pickup { device: 3, names: vec![NOTICE] });
+    story.add(10, Fact::Revoking { by: 0, device: 3 });
+    story.add(15, Fact::Told { by: 0, device: 3, stage: Stage::CutOff });
+    story.add(16, served(Who::Device(3), NOTICE));
+    story.add(20, changed(1, Some(OLD), NEW)).add(21, authored(1, 1, version(2, &[1], NEW)));
+    story.add(21, Fact::Seen(1, vec![(1, 1)])).add(22, Fact::Saved { device: 1, sequence: 1 });
+    story.add(26, Fact::Seen(0, vec![(1, 1)]));
+    story.add(30, Fact::Deleted { store: 0, name: BLOB });
+    story.add(40, Fact::Told { by: 0, device: 3, stage: Stage::Done });
+    story.add(50, audit(&[(1, OLD), (2, NEW)]));
+    story.add(60, Fact::Fault { fault: Fault::Offline(2), on: false });
+    story.add(65, Fact::Seen(2, vec![(1, 1)])).add(100, Fact::Stopped).add(120, Fact::Ended);
+    for device in 0..3 {
+        let heads = vec![(0, 1), (1, 1)];
+        story.add(121, Fact::Showed { device, heads, catalogue: 7, last: true });
+        story.add(121, Fact::Held { device, files: vec![(path(), NEW)] });
+    }
+    let entries = vec![Listing { path: path(), content: NEW, versions: vec![2] }];
+    story.add(122, Fact::Listed { device: 0, entries }).add(123, audit(&[(2, NEW)]));
+    story
+}
+
+impl Story {
+    fn add(&mut self, second: i64, fact: Fact) -> &mut Self {
+        self.0.push(Entry { t: second * SECOND, fact });
+        self
+    }
+
+    /// Removes the facts of one second that `doomed` picks.
+    fn remove(&mut self, second: i64, doomed: impl Fn(&Fact) -> bool) -> &mut Self {
+        let before = self.0.len();
+        self.0.retain(|entry| entry.t != second * SECOND || !doomed(&entry.fact));
+        assert!(self.0.len() < before, "nothing matched at {second} s");
+        self
+    }
+
+    fn clear(&mut self, second: i64) -> &mut Self {
+        self.remove(second, |_| true)
+    }
+
+    fn check(&mut self) -> Report {
+        self.0.sort_by_key(|entry| entry.t);
+        check(&self.0).unwrap()
+    }
+
+    #[track_caller]
+    fn shows(&mut self, breaches: &[Breach]) {
+        let report = self.check();
+        assert_eq!(report.breaches(), breaches, "{:#?}", report.findings().collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn honest_record_passes_and_is_measured() {
+    honest().shows(&[]);
+    let report = honest().check();
+    assert_eq!((report.saved, report.queued, report.sightings), (2, 0, 5));
+    let about = |measured: f64, expected: f64| (measured - expected).abs() < 0.05;
+    // Device 2's late sighting is left out, as it was offline.
+    assert!(about(report.seen_s.max, 6.0) && about(report.seen_after_saved_s.max, 4.0));
+    assert!(about(report.cut_off_s.max, 5.0) && about(report.done_s.max, 30.0));
+}
+
+#[test]
+fn record_cut_short_is_refused() {
+    assert!(check(&honest().clear(120).0).is_err());
+}
+
+#[test]
+fn write_that_vanishes_is_lost() {
+    honest().add(70, changed(2, Some(NEW), 103)).shows(&[Breach::Lost]);
+}
+
+#[test]
+fn write_that_its_user_replaces_is_not_lost() {
+    let mut story = honest();
+    story.clear(20).add(19, changed(1, Some(OLD), 103)).add(20, changed(1, Some(103), NEW));
+    story.shows(&[]);
+    assert_eq!(story.check().saved, 3);
+}
+
+#[test]
+fn write_that_the_client_replaces_is_lost() {
+    honest().add(19, changed(1, Some(OLD), 103)).shows(&[Breach::Lost]);
+}
+
+#[test]
+fn write_left_on_disk_is_queued_if_offline_and_stuck_if_not() {
+    let mut story = honest();
+    story.remove(121, |fact| matches!(fact, Fact::Held { device: 2, .. }));
+    story.add(70, changed(2, Some(NEW), 103));
+    story.add(121, Fact::Held { device: 2, files: vec![(path(), 103)] });
+    story.shows(&[Breach::Diverged, Breach::Stuck]);
+    story.add(69, Fact::Fault { fault: Fault::Offline(2), on: true }).shows(&[]);
+    assert_eq!(story.check().queued, 1);
+}
+
+#[test]
+fn saved_version_missing_from_the_catalogue_is_lost() {
+    let mut story = honest();
+    story.clear(122).add(122, Fact::Listed { device: 0, entries: vec![] });
+    story.shows(&[Breach::Lost, Breach::Diverged]);
+}
+
+#[test]
+fn deletion_that_no_user_made_is_a_loss() {
+    let deletion = Version { id: 3, parents: vec![2], path: None, content: None };
+    assert_eq!(honest().add(70, authored(2, 1, deletion)).check().lost, 1);
+}
+
+#[test]
+fn sighting_after_thirty_seconds_is_late() {
+    honest().clear(26).add(52, Fact::Seen(0, vec![(1, 1)])).shows(&[]);
+    honest().clear(26).add(53, Fact::Seen(0, vec![(1, 1)])).shows(&[Breach::Late]);
+    assert_eq!(honest().clear(26).check().late, 1);
+}
+
+#[test]
+fn returning_device_gets_thirty_seconds_and_no_more() {
+    honest().clear(65).add(90, Fact::Seen(2, vec![(1, 1)])).shows(&[]);
+    honest().clear(65).add(91, Fact::Seen(2, vec![(1, 1)])).shows(&[Breach::Late]);
+}
+
+#[test]
+fn only_a_majority_of_home_stores_excuses_delay() {
+    let mut story = honest();
+    story.clear(26).add(55, Fact::Seen(0, vec![(1, 1)]));
+    for (store, breaches) in [(0, &[Breach::Late][..]), (1, &[])] {
+        story.add(23, Fact::Fault { fault: Fault::StoreDown(store), on: true });
+        story.add(45, Fact::Fault { fault: Fault::StoreDown(store), on: false }).shows(breaches);
+    }
+}
+
+#[test]
+fn head_that_drops_went_back() {
+    honest().add(70, Fact::Seen(2, vec![(0, 0)])).shows(&[Breach::WentBack]);
+    honest().add(70, Fact::Opened { device: 2, heads: vec![(0, 1)] }).shows(&[Breach::WentBack]);
+}
+
+#[test]
+fn restored_disk_may_forget_but_not_reuse_a_sequence() {
+    let mut story = honest();
+    story.add(10, Fact::Copied { device: 1 }).add(70, Fact::Restored { device: 1 });
+    story.add(71, Fact::Opened { device: 1, heads: vec![(0, 1)] }).shows(&[]);
+    story.add(72, authored(1, 1, version(3, &[1], 103))).shows(&[Breach::WentBack]);
+}
+
+#[test]
+fn same_manifests_with_other_catalogues_diverged() {
+    let showed =
+        |device, catalogue| Fact::Showed { device, heads: vec![(0, 1)], catalogue, last: false };
+    honest().add(7, showed(1, 8)).add(7, showed(2, 8)).shows(&[]);
+    honest().add(7, showed(1, 8)).add(7, showed(2, 9)).shows(&[Breach::Diverged]);
+}
+
+#[test]
+fn folder_that_is_stale_or_lacks_a_file_diverged() {
+    for files in [vec![(path(), OLD)], vec![]] {
+        let mut story = honest();
+        story.remove(121, |fact| matches!(fact, Fact::Held { device: 2, .. }));
+        story.add(121, Fact::Held { device: 2, files }).shows(&[Breach::Diverged]);
+    }
+}
+
+#[test]
+fn version_freed_under_an_absent_device_is_missing() {
+    honest().clear(50).add(50, audit(&[(2, NEW)])).shows(&[Breach::MissingChunks]);
+}
+
+#[test]
+fn version_with_other_bytes_is_missing() {
+    honest().clear(123).add(123, audit(&[(2, OLD)])).shows(&[Breach::MissingChunks]);
+}
+
+#[test]
+fn anything_served_after_cut_off_counts() {
+    for who in [Who::Device(3), Who::Disk(3)] {
+        honest().add(17, served(who, LOG)).shows(&[Breach::FetchedAfterRevoke]);
+    }
+    let cracked = Fact::Cracked { who: Who::Disk(3), began: 16 * SECOND, gains: 0, documents: 1 };
+    honest().add(17, cracked).shows(&[Breach::FetchedAfterRevoke]);
+}
+
+#[test]
+fn reply_in_flight_is_excused_only_if_asked_before_and_discarded() {
+    let in_flight = |began| {
+        let mut story = honest();
+        story.add(23, served(Who::Device(3), LOG));
+        story.add(24, Fact::Asked { device: 3, name: LOG, began: began * SECOND });
+        story
+    };
+    in_flight(14).shows(&[]);
+    in_flight(16).shows(&[Breach::FetchedAfterRevoke]);
+    in_flight(14).add(25, Fact::Seen(3, vec![(1, 1)])).shows(&[Breach::FetchedAfterRevoke]);
+}
+
+#[test]
+fn live_keys_are_barred_by_done_and_not_before() {
+    honest().add(39, served(Who::Keys(3), LOG)).shows(&[]);
+    honest().add(41, served(Who::Keys(3), LOG)).shows(&[Breach::FalseDone]);
+}
+
+#[test]
+fn done_with_an_old_blob_in_place_is_false() {
+    honest().clear(30).shows(&[Breach::FalseDone]);
+}
+
+#[test]
+fn revocation_may_stay_pending_only_while_a_store_is_out() {
+    let mut story = honest();
+    story.clear(40).shows(&[Breach::Stuck]);
+    story.add(12, Fact::Fault { fault: Fault::StoreDown(2), on: true }).shows(&[]);
+}

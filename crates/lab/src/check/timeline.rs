@@ -1,0 +1,143 @@
+//! When each device was entitled to service, judged by the faults that were injected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    record::{Entry, Fact, Fault, Micros, SECOND},
+    trace::{DeviceNo, Setup},
+};
+
+/// A space has this many home stores, if it has as many stores.
+const HOMES: u32 = 3;
+
+/// Stretches of time in order, the last of which may never end.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Spans(Vec<(Micros, Micros)>);
+
+/// The phases of a replay and its faults.
+pub(super) struct Timeline {
+    pub setup: Setup,
+    pub start: Micros,
+    pub stop: Micros,
+    pub end: Micros,
+    /// When each revocation was first asked for.
+    pub revoked: BTreeMap<DeviceNo, Micros>,
+    /// When any store was out.
+    pub any_store_out: Spans,
+    /// When each device was out or revoked.
+    out: Vec<Spans>,
+    /// The same, together with when a majority of the home stores was out.
+    excused: Vec<Spans>,
+}
+
+impl Timeline {
+    pub fn new(entries: &[Entry]) -> Result<Self> {
+        let started = entries.iter().find_map(|entry| match &entry.fact {
+            Fact::Started(setup) => Some((entry.t, Setup::clone(setup))),
+            _ => None,
+        });
+        let (start, setup) = started.context("the record has no start")?;
+        let last = |fact| entries.iter().rfind(|entry| entry.fact == fact).map(|entry| entry.t);
+        let stop = last(Fact::Stopped).context("the record is cut short")?;
+        let end = last(Fact::Ended).context("the record is cut short")?;
+        ensure!(start <= stop, "the record stops before it starts");
+        let devices = vec![Spans::default(); setup.devices as usize];
+        let mut timeline = Self {
+            setup,
+            start,
+            stop,
+            end,
+            revoked: BTreeMap::new(),
+            any_store_out: Spans::default(),
+            out: devices.clone(),
+            excused: devices,
+        };
+        let mut faults = BTreeSet::new();
+        for Entry { t, fact } in entries {
+            match *fact {
+                Fact::Fault { fault, on: true } => _ = faults.insert(fault),
+                Fact::Fault { fault, on: false } => _ = faults.remove(&fault),
+                Fact::Revoking { device, .. } => _ = timeline.revoked.entry(device).or_insert(*t),
+                _ => continue,
+            }
+            timeline.apply(*t, &faults);
+        }
+        Ok(timeline)
+    }
+
+    /// When a device could not be expected to reach the stores.
+    pub fn excused(&self, device: DeviceNo) -> &Spans {
+        &self.excused[device as usize]
+    }
+
+    /// Whether a device had been in service for `least` when the replay ended.
+    pub fn in_service_at_end(&self, device: DeviceNo, least: Micros) -> bool {
+        !self.excused(device).overlap(self.end - least, self.end)
+    }
+
+    /// Whether a device's revocation had been asked for by `t`.
+    pub fn is_revoked(&self, device: DeviceNo, t: Micros) -> bool {
+        self.revoked.get(&device).is_some_and(|asked| *asked <= t)
+    }
+
+    /// The time that devices spent online in a period, summed over them.
+    pub fn online_seconds(&self, from: Micros, to: Micros) -> f64 {
+        let online: Micros = self.out.iter().flat_map(|out| out.gaps(from, to)).sum();
+        online as f64 / SECOND as f64
+    }
+
+    /// A moment in the trace's seconds.
+    pub fn seconds(&self, t: Micros) -> f64 {
+        (t - self.start) as f64 / SECOND as f64
+    }
+
+    fn apply(&mut self, t: Micros, faults: &BTreeSet<Fault>) {
+        let mut devices_out: BTreeSet<_> = self.revoked.keys().copied().collect();
+        let mut stores_out = BTreeSet::new();
+        for fault in faults {
+            match *fault {
+                Fault::Offline(no) | Fault::Killed(no) | Fault::Paused(no) => {
+                    devices_out.insert(no)
+                }
+                Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.insert(no),
+            };
+        }
+        let homes = self.setup.stores.min(HOMES);
+        let no_majority = stores_out.range(..homes).count() as u32 * 2 >= homes;
+        self.any_store_out.set(t, !stores_out.is_empty());
+        for (device, (out, excused)) in (0..).zip(self.out.iter_mut().zip(&mut self.excused)) {
+            out.set(t, devices_out.contains(&device));
+            excused.set(t, no_majority || devices_out.contains(&device));
+        }
+    }
+}
+
+impl Spans {
+    /// Whether any span touches the period.
+    pub fn overlap(&self, from: Micros, to: Micros) -> bool {
+        self.0.iter().any(|&(start, end)| start <= to && from <= end)
+    }
+
+    /// The longest part of the period that no span touches.
+    pub fn longest_gap(&self, from: Micros, to: Micros) -> Micros {
+        self.gaps(from, to).max().unwrap_or(0)
+    }
+
+    fn gaps(&self, mut from: Micros, to: Micros) -> impl Iterator<Item = Micros> {
+        self.0.iter().chain(&[(Micros::MAX, Micros::MAX)]).map(move |&(start, end)| {
+            let gap = start.min(to).saturating_sub(from).max(0);
+            from = from.max(end);
+            gap
+        })
+    }
+
+    fn set(&mut self, t: Micros, on: bool) {
+        match self.0.last_mut().filter(|(_, end)| *end == Micros::MAX) {
+            Some((_, end)) if !on => *end = t,
+            None if on => self.0.push((t, Micros::MAX)),
+            _ => {}
+        }
+    }
+}

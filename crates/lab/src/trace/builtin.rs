@@ -1,0 +1,253 @@
+//! The built-in traces.
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+
+use super::{
+    Op, Trace,
+    load::{Builder, Shape, archived},
+    storm,
+};
+
+/// Prints a built-in workload
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// The workload.
+    pub name: Name,
+    /// The same seed gives the same trace.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Sizes that replace the trace's own.
+    #[command(flatten)]
+    pub scale: Scale,
+}
+
+/// A built-in trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Name {
+    /// Devices save at a steady rate, and nothing goes wrong.
+    Calm,
+    /// Nobody does anything.
+    Idle,
+    /// Two devices are stolen and revoked while 200 write.
+    RevokeUnderLoad,
+    /// 200 devices write over stores that answer as stale as they may, while readers restart.
+    StaleHeads,
+    /// Documents are replaced and compacted, through a revocation, while a device is away.
+    CompactAway,
+    /// Every kind of fault, drawn at random, under load.
+    Faults,
+    /// 2,000 devices, 500 of them writing, and five revocations.
+    Storm,
+    /// The storm, with a home store killed.
+    StormHomeStore,
+    /// The storm, with all relays killed three times.
+    StormRelays,
+    /// The storm, with an admin killed while it rotates.
+    StormAdmin,
+    /// The storm, with twenty revocations in four minutes.
+    StormTwenty,
+    /// The storm, with forty devices revoked at once.
+    StormForty,
+}
+
+/// Sizes that replace a built-in trace's own.
+#[derive(clap::Args, Clone, Debug, Default)]
+pub struct Scale {
+    /// The number of devices. Writers and saves shrink with it, and do not grow.
+    #[arg(long)]
+    pub devices: Option<u32>,
+    /// The number of stores.
+    #[arg(long)]
+    pub stores: Option<u32>,
+    /// The number of documents loaded before the clock starts.
+    #[arg(long)]
+    pub documents: Option<u32>,
+    /// Their size in all.
+    #[arg(long)]
+    pub megabytes: Option<u64>,
+    /// The number of devices that write.
+    #[arg(long)]
+    pub writers: Option<u32>,
+    /// Saves a second, over all writers.
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// How long the trace lasts.
+    #[arg(long)]
+    pub seconds: Option<f64>,
+    /// How old a store's answer may be, in seconds.
+    #[arg(long)]
+    pub stale: Option<f64>,
+    /// The median and 99th percentile of the stores' latency.
+    #[arg(long, num_args = 2, value_names = ["MEDIAN", "P99"])]
+    pub latency_ms: Option<Vec<f64>>,
+}
+
+const SMALL: Shape = Shape {
+    devices: 20,
+    stores: 9,
+    desk_devices: 10,
+    documents: 200,
+    megabytes: 10,
+    writers: 15,
+    rate: 5.0,
+    seconds: 60.0,
+    ..storm::SHAPE
+};
+
+const HUNDREDS: Shape =
+    Shape { devices: 200, documents: 2000, megabytes: 100, writers: 200, rate: 30.0, ..SMALL };
+
+/// The most saves a second that a trace may ask for. It bounds the trace's size.
+const RATE_MAX: f64 = 10_000.0;
+
+impl Name {
+    /// Builds the trace.
+    pub fn trace(self, seed: u64, scale: &Scale) -> Result<Trace> {
+        let (shape, devices_min, add_faults): (_, _, fn(&mut Builder)) = match self {
+            Self::Calm => (SMALL, 1, |_| {}),
+            Self::Idle => (Shape { writers: 0, seconds: 600.0, ..SMALL }, 1, idle),
+            Self::RevokeUnderLoad => (Shape { devices: 220, ..HUNDREDS }, 6, revoke_under_load),
+            Self::StaleHeads => (HUNDREDS, 2, stale_heads),
+            Self::CompactAway => (Shape { seconds: 120.0, ..SMALL }, 6, compact_away),
+            Self::Faults => (Shape { seconds: 180.0, rate: 10.0, ..SMALL }, 8, faults),
+            Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
+            Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),
+            Self::StormRelays => (storm::SHAPE, 14, storm::relays_killed),
+            Self::StormAdmin => (storm::SHAPE, 14, storm::admin_killed),
+            Self::StormTwenty => (storm::SHAPE, 64, storm::twenty_revocations),
+            Self::StormForty => (storm::SHAPE, 84, storm::forty_at_once),
+        };
+        let shape = scale.apply(shape);
+        ensure!(shape.devices >= devices_min, "this trace needs {devices_min} devices or more");
+        ensure!(shape.stores > 0, "a trace needs a store");
+        ensure!((1.0..=86_400.0).contains(&shape.seconds), "a trace lasts from a second to a day");
+        ensure!((0.0..=RATE_MAX).contains(&shape.rate), "the rate must be from 0 to {RATE_MAX}");
+        let mut builder = Builder::new(shape, seed);
+        builder.add_saves();
+        add_faults(&mut builder);
+        builder.finish()
+    }
+}
+
+impl Scale {
+    fn apply(&self, shape: Shape) -> Shape {
+        let devices = self.devices.unwrap_or(shape.devices);
+        let shrink = (f64::from(devices) / f64::from(shape.devices)).min(1.0);
+        let shrunk = |count: f64| (count * shrink).ceil();
+        let latency_ms = self.latency_ms.as_ref().and_then(|pair| pair[..].try_into().ok());
+        Shape {
+            devices,
+            stores: self.stores.unwrap_or(shape.stores),
+            admins: shape.admins.min(devices.div_ceil(2)),
+            desk_devices: shape.desk_devices,
+            documents: self.documents.unwrap_or(shrunk(shape.documents.into()) as u32),
+            megabytes: self.megabytes.unwrap_or(shrunk(shape.megabytes as f64) as u64),
+            writers: self.writers.unwrap_or(shrunk(shape.writers.into()) as u32).min(devices),
+            rate: self.rate.unwrap_or(shape.rate * shrink),
+            seconds: self.seconds.unwrap_or(shape.seconds),
+            stale_s: self.stale.unwrap_or(shape.stale_s),
+            latency_ms: latency_ms.unwrap_or(shape.latency_ms),
+        }
+    }
+}
+
+fn idle(b: &mut Builder) {
+    b.setup.measure = vec![b.shape.devices - 1];
+}
+
+/// The busiest writer is revoked; then another, while it is frozen with requests in flight.
+fn revoke_under_load(b: &mut Builder) {
+    b.steal_and_revoke(b.part(0.25), 0, b.writer(0));
+    let (t, device) = (b.part(0.5), b.writer(1));
+    b.steal_and_revoke(t, 1, device);
+    b.at(t - 0.1, Op::Pause { device: Some(device), store: None, seconds: b.part(0.3) });
+}
+
+fn stale_heads(b: &mut Builder) {
+    b.setup.stale_chance = Some(0.9);
+    b.setup.late_put_chance = 0.02;
+    for index in 0..b.shape.devices.min(16) {
+        let (device, t) = (b.writer(index), b.part(0.1 + 0.05 * f64::from(index)));
+        b.at(t, Op::Kill { device });
+        b.at(t + 0.5, Op::Restart { device });
+    }
+}
+
+/// The device that is away edits and renames versions that the others replaced long before.
+fn compact_away(b: &mut Builder) {
+    let device = b.shape.devices - 1;
+    b.at(b.part(0.1), Op::Offline { device });
+    for number in 0..10 {
+        for moment in [0.15, 0.25] {
+            b.write(b.part(moment), 0, b.desk_document(device, number));
+        }
+        b.at(b.part(0.2), Op::Delete { device: 0, path: archived(number) });
+    }
+    b.at(b.part(0.45), Op::Compact { by: 0 });
+    b.at(b.part(0.45), Op::Compact { by: 1 });
+    b.steal_and_revoke(b.part(0.5), 1, b.writer(1));
+    let (path, to) = (b.desk_document(device, 0), b.desk_document(device, 100));
+    b.at(b.part(0.6), Op::Rename { device, path, to });
+    let path = b.desk_document(device, 1);
+    b.at(b.part(0.6), Op::Append { device, path, size: 100, seed: 1 });
+    b.at(b.part(0.75), Op::Compact { by: 0 });
+    b.at(b.part(0.85), Op::Online { device });
+    b.at(b.part(0.95), Op::Read { device, path: archived(10) });
+    b.at(b.part(1.0), Op::Compact { by: 1 });
+}
+
+fn faults(b: &mut Builder) {
+    b.setup.late_put_chance = 0.01;
+    b.setup.throttle_chance = 0.005;
+    b.steal_and_revoke(b.part(0.3), 0, b.writer(0));
+    b.steal_and_revoke(b.part(0.3), 1, b.writer(1));
+    b.steal_and_revoke(b.part(0.65), 1, 2);
+    for (moment, by) in [(0.2, 0), (0.55, 1), (0.85, 0)] {
+        b.at(b.part(moment), Op::Compact { by });
+    }
+    let restored = b.writer(2);
+    b.at(b.part(0.15), Op::SnapshotDisk { device: restored });
+    b.at(b.part(0.5), Op::Kill { device: restored });
+    b.at(b.part(0.5), Op::RestoreDisk { device: restored });
+    b.at(b.part(0.52), Op::Restart { device: restored });
+    for device in (0..b.shape.devices).filter(|device| *device != restored) {
+        let mut t = b.rng.random_range(0.0..b.part(0.5));
+        while t < b.part(0.9) {
+            let seconds = (b.rng.random_range(b.part(0.005)..b.part(0.1)) * 10.0).round() / 10.0;
+            let (fault, cure) = match b.rng.random_range(0..3) {
+                0 => (Op::Kill { device }, Op::Restart { device }),
+                1 => (Op::Offline { device }, Op::Online { device }),
+                _ => (Op::Pause { device: Some(device), store: None, seconds }, Op::Wait),
+            };
+            b.at(t, fault);
+            b.at(t + seconds, cure);
+            t += seconds + b.rng.random_range(b.part(0.1)..b.part(0.6));
+        }
+    }
+    store_faults(b);
+}
+
+/// One store at a time is killed or frozen, one home is wiped, and once most homes are out.
+fn store_faults(b: &mut Builder) {
+    for slot in 0..9 {
+        let (t, seconds) = (b.part(0.05 + 0.1 * f64::from(slot)), b.part(0.05));
+        let among = if slot % 2 == 0 { b.shape.stores.min(3) } else { b.shape.stores };
+        let store = b.rng.random_range(0..among);
+        if slot % 3 == 0 {
+            b.at(t, Op::Pause { device: None, store: Some(store), seconds });
+            continue;
+        }
+        let mut out = vec![store];
+        if slot == 8 && among > 1 {
+            out.push((store + 1) % among);
+        }
+        for store in out {
+            b.at(t, Op::StoreDown { store });
+            if slot == 4 && among == 3 {
+                b.at(t, Op::StoreWipe { store });
+            }
+            b.at(t + seconds, Op::StoreUp { store });
+        }
+    }
+}

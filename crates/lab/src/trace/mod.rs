@@ -1,0 +1,388 @@
+//! Traces: workloads and faults as JSON Lines, for [`crate::replay`] to run.
+
+mod builtin;
+mod load;
+mod storm;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::{self, BufRead, BufReader, BufWriter, Write},
+    path::Path,
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use builtin::{Args, Name, Scale};
+use cranny_format::DocPath;
+use serde::{Deserialize, Serialize};
+
+/// A device's number in a trace.
+pub type DeviceNo = u32;
+
+/// A store's number in a trace.
+pub type StoreNo = u32;
+
+/// The longest time that a trace may name, in seconds. It keeps every time a valid `Duration`.
+const SECONDS_MAX: f64 = 1e7;
+
+/// A workload with its faults.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trace {
+    /// What exists before anything happens.
+    pub setup: Setup,
+    /// What happens, in order of time.
+    pub events: Vec<Event>,
+}
+
+/// The stores and devices of a trace. All start running, in one space.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Setup {
+    /// The number of stores. The first three are the home stores.
+    pub stores: u32,
+    /// The number of devices.
+    pub devices: u32,
+    /// Devices that share an owner. Any other device has an owner to itself.
+    pub members: Vec<Vec<DeviceNo>>,
+    /// The admins. The first makes the space; without any, device 0 does.
+    pub admins: Vec<DeviceNo>,
+    /// The median and 99th percentile of the stores' latency.
+    pub latency_ms: [f64; 2],
+    /// How old a store's answer may be.
+    pub stale_s: f64,
+    /// The folders whose content a device keeps. Empty means names only, no entry means all.
+    pub follow: BTreeMap<DeviceNo, Vec<String>>,
+    /// The share of gets that are stale where they can be, if not the store's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stale_chance: Option<f64>,
+    /// The share of puts that fail and then land late.
+    pub late_put_chance: f64,
+    /// The share of requests that are throttled.
+    pub throttle_chance: f64,
+    /// How long superseded versions are kept. At 0, compaction frees all that it may.
+    pub history_s: f64,
+    /// The read lease, if not the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lease_s: Option<f64>,
+    /// Devices that get a process to themselves, so that their memory and CPU are reported.
+    pub measure: Vec<DeviceNo>,
+}
+
+/// Something that happens at a set time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Seconds from the start. Events below 0 are loaded before the clock starts.
+    pub t: f64,
+    /// What happens.
+    #[serde(flatten)]
+    pub op: Op,
+}
+
+/// What a user does, or what goes wrong.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum Op {
+    /// Creates or replaces a file. Equal `size` and `seed` give equal, incompressible bytes.
+    Write { device: DeviceNo, path: DocPath, size: u64, seed: u64 },
+    /// Extends a file.
+    Append { device: DeviceNo, path: DocPath, size: u64, seed: u64 },
+    /// Overwrites part of a file in place.
+    Edit { device: DeviceNo, path: DocPath, offset: u64, size: u64, seed: u64 },
+    /// Renames a file.
+    Rename { device: DeviceNo, path: DocPath, to: DocPath },
+    /// Deletes a file.
+    Delete { device: DeviceNo, path: DocPath },
+    /// Reads a file, fetching it on demand.
+    Read { device: DeviceNo, path: DocPath },
+    /// Cuts a device off from the stores. Its user keeps working.
+    Offline { device: DeviceNo },
+    /// Ends [`Op::Offline`].
+    Online { device: DeviceNo },
+    /// Sends SIGKILL to a device.
+    Kill { device: DeviceNo },
+    /// Starts a killed device again.
+    Restart { device: DeviceNo },
+    /// Freezes a device or a store with its requests in flight.
+    Pause {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        device: Option<DeviceNo>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        store: Option<StoreNo>,
+        seconds: f64,
+    },
+    /// Copies a device's home and folder. The cracker gets the copy if the device is revoked.
+    SnapshotDisk { device: DeviceNo },
+    /// Puts the copy back while the device is killed.
+    RestoreDisk { device: DeviceNo },
+    /// Has `by` revoke `device`, as `revoke --since now` does.
+    Revoke { by: DeviceNo, device: DeviceNo },
+    /// Has `by` compact the space.
+    Compact { by: DeviceNo },
+    /// Sends SIGKILL to a store.
+    StoreDown { store: StoreNo },
+    /// Starts a store again.
+    StoreUp { store: StoreNo },
+    /// Empties a store that is down.
+    StoreWipe { store: StoreNo },
+    /// Kills for a time every device that is relaying news just then. One that shares its process
+    /// is cut off from the stores instead, which no other device can tell apart.
+    KillRelays { seconds: f64 },
+    /// Nothing. It makes a trace last until its time.
+    Wait,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    setup: Setup,
+}
+
+/// Prints a built-in trace.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let trace = args.name.trace(args.seed, &args.scale)?;
+    match trace.write(BufWriter::new(io::stdout().lock())) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+impl Trace {
+    /// Checks the parts and orders the events by time, keeping the given order within a moment.
+    pub fn new(setup: Setup, mut events: Vec<Event>) -> Result<Self> {
+        setup.check()?;
+        for event in &events {
+            event
+                .check(&setup)
+                .with_context(|| format!("the event at t = {} is wrong", event.t))?;
+        }
+        events.sort_by(|a, b| a.t.total_cmp(&b.t));
+        Ok(Self { setup, events })
+    }
+
+    /// Reads a file, or standard input if the path is `-`.
+    pub fn open(path: &Path) -> Result<Self> {
+        if path == Path::new("-") {
+            return Self::read(io::stdin().lock());
+        }
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::read(BufReader::new(file))
+    }
+
+    /// Parses JSON Lines.
+    pub fn read(input: impl BufRead) -> Result<Self> {
+        let (mut setup, mut events) = (None, Vec::new());
+        for (index, line) in input.lines().enumerate() {
+            let line = line?;
+            if line.trim().is_empty() {
+                continue;
+            }
+            let parsed = match setup {
+                None => serde_json::from_str(&line).map(|first: Header| setup = Some(first.setup)),
+                Some(_) => serde_json::from_str(&line).map(|event| events.push(event)),
+            };
+            parsed.with_context(|| format!("line {} of the trace is wrong", index + 1))?;
+        }
+        Self::new(setup.context("the trace is empty")?, events)
+    }
+
+    /// Writes JSON Lines.
+    pub fn write(&self, mut output: impl Write) -> io::Result<()> {
+        writeln!(output, "{}", serde_json::to_string(&Header { setup: self.setup.clone() })?)?;
+        for event in &self.events {
+            writeln!(output, "{}", serde_json::to_string(event)?)?;
+        }
+        output.flush()
+    }
+
+    /// Each revocation, as the revoker and its target.
+    pub fn revocations(&self) -> impl Iterator<Item = (DeviceNo, DeviceNo)> {
+        self.events.iter().filter_map(|event| match event.op {
+            Op::Revoke { by, device } => Some((by, device)),
+            _ => None,
+        })
+    }
+
+    /// The devices that get revoked.
+    pub fn targets(&self) -> BTreeSet<DeviceNo> {
+        self.revocations().map(|(_, target)| target).collect()
+    }
+}
+
+impl Setup {
+    /// The device that makes the space.
+    pub fn founder(&self) -> DeviceNo {
+        self.admins.first().copied().unwrap_or(0)
+    }
+
+    /// Whether a device is an admin.
+    pub fn is_admin(&self, device: DeviceNo) -> bool {
+        device == self.founder() || self.admins.contains(&device)
+    }
+
+    /// Every member's devices. The first of each can enrol the rest, and the founder leads.
+    pub fn owners(&self) -> Vec<Vec<DeviceNo>> {
+        let grouped: BTreeSet<_> = self.members.iter().flatten().copied().collect();
+        let alone = (0..self.devices).filter(|device| !grouped.contains(device));
+        let listed = self.members.iter().filter(|devices| !devices.is_empty()).cloned();
+        let mut owners: Vec<_> = listed.chain(alone.map(|device| vec![device])).collect();
+        for devices in &mut owners {
+            devices.sort_by_key(|&device| (device != self.founder(), !self.is_admin(device)));
+        }
+        owners.sort_by_key(|devices| devices[0] != self.founder());
+        owners
+    }
+
+    /// The folders that a device follows, or `None` for all.
+    pub fn followed(&self, device: DeviceNo) -> Option<Vec<DocPath>> {
+        let folders = self.follow.get(&device)?.iter();
+        Some(folders.filter_map(|folder| folder_path(folder).ok()).collect())
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(self.stores > 0 && self.devices > 0, "a trace needs a store and a device");
+        let mut owned = BTreeSet::new();
+        for &device in self.members.iter().flatten() {
+            ensure!(owned.insert(device), "device {device} is listed under two members");
+        }
+        let named = owned.iter().chain(&self.admins).chain(&self.measure).chain(self.follow.keys());
+        for &device in named {
+            self.check_device(device)?;
+        }
+        for folder in self.follow.values().flatten() {
+            folder_path(folder)?;
+        }
+        let [median, tail] = self.latency_ms;
+        ensure!(median <= tail, "latency_ms is the median and then the 99th percentile");
+        let lease = self.lease_s.unwrap_or_default();
+        [median, tail, self.stale_s, self.history_s, lease].into_iter().try_for_each(check_seconds)
+    }
+
+    fn check_device(&self, device: DeviceNo) -> Result<()> {
+        ensure!(device < self.devices, "there is no device {device}");
+        Ok(())
+    }
+}
+
+impl Event {
+    fn check(&self, setup: &Setup) -> Result<()> {
+        check_seconds(self.t.abs())?;
+        match self.op {
+            Op::Pause { device, store, .. } if device.is_some() == store.is_some() => {
+                bail!("a pause names either a device or a store")
+            }
+            Op::Pause { seconds, .. } | Op::KillRelays { seconds } => check_seconds(seconds)?,
+            Op::Revoke { device, .. } => setup.check_device(device)?,
+            _ => {}
+        }
+        if let Some(store) = self.op.store() {
+            ensure!(store < setup.stores, "there is no store {store}");
+        }
+        self.op.device().map_or(Ok(()), |device| setup.check_device(device))
+    }
+}
+
+impl Op {
+    /// The device on which this happens. Replay keeps each device's order.
+    pub fn device(&self) -> Option<DeviceNo> {
+        match *self {
+            Self::Write { device, .. }
+            | Self::Append { device, .. }
+            | Self::Edit { device, .. }
+            | Self::Rename { device, .. }
+            | Self::Delete { device, .. }
+            | Self::Read { device, .. }
+            | Self::Offline { device }
+            | Self::Online { device }
+            | Self::Kill { device }
+            | Self::Restart { device }
+            | Self::SnapshotDisk { device }
+            | Self::RestoreDisk { device }
+            | Self::Revoke { by: device, .. }
+            | Self::Compact { by: device } => Some(device),
+            Self::Pause { device, .. } => device,
+            _ => None,
+        }
+    }
+
+    /// The store to which this happens.
+    pub fn store(&self) -> Option<StoreNo> {
+        match *self {
+            Self::StoreDown { store } | Self::StoreUp { store } | Self::StoreWipe { store } => {
+                Some(store)
+            }
+            Self::Pause { store, .. } => store,
+            _ => None,
+        }
+    }
+
+    /// Whether this signals its device's process, which therefore must hold no other device.
+    pub fn signals_device(&self) -> bool {
+        matches!(
+            self,
+            Self::Kill { .. } | Self::SnapshotDisk { .. } | Self::Pause { device: Some(_), .. }
+        )
+    }
+}
+
+fn folder_path(folder: &str) -> Result<DocPath> {
+    DocPath::new(folder.trim_end_matches('/')).with_context(|| format!("cannot follow {folder:?}"))
+}
+
+fn check_seconds(seconds: f64) -> Result<()> {
+    ensure!((0.0..=SECONDS_MAX).contains(&seconds), "{seconds} is out of range for a time");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    const SETUP: &str = r#"{"setup": {"stores": 9, "devices": 4, "members": [[1, 0], [2, 3]],
+        "admins": [0], "latency_ms": [40, 300], "stale_s": 3, "follow": {"1": ["desk/"], "2": []}}}"#;
+
+    fn parse(event: &str) -> Result<Trace> {
+        Trace::read(format!("{}\n{event}\n", SETUP.replace('\n', "")).as_bytes())
+    }
+
+    #[test]
+    fn documented_lines_parse() {
+        let write = r#"{"t":1.5,"op":"write","device":1,"path":"desk/a.txt","size":4096,"seed":7}"#;
+        let Trace { setup, events } = parse(write).unwrap();
+        assert_eq!(events[0].op.device(), Some(1));
+        assert_eq!(setup.owners(), [[0, 1], [2, 3]]);
+        assert_eq!(setup.followed(0), None);
+        assert_eq!(setup.followed(1), Some(vec![DocPath::new("desk").unwrap()]));
+        assert_eq!(setup.followed(2), Some(vec![]));
+    }
+
+    #[test]
+    fn wrong_events_are_refused() {
+        for event in [
+            r#"{"t":1,"op":"kill","device":4}"#,
+            r#"{"t":1,"op":"store_down","store":9}"#,
+            r#"{"t":1,"op":"delete","device":0,"path":"../outside"}"#,
+            r#"{"t":1,"op":"pause","seconds":1}"#,
+            r#"{"t":1,"op":"pause","device":0,"seconds":-1}"#,
+            r#"{"t":1e30,"op":"wait"}"#,
+            r#"{"t":1,"op":"explode"}"#,
+        ] {
+            assert!(parse(event).is_err(), "{event}");
+        }
+    }
+
+    #[test]
+    fn built_in_traces_follow_their_seed_and_survive_printing() {
+        let scale = Scale { devices: Some(120), documents: Some(200), ..Scale::default() };
+        for name in Name::value_variants() {
+            let trace = name.trace(7, &scale).unwrap();
+            assert_eq!(trace, name.trace(7, &scale).unwrap());
+            assert_ne!(trace, name.trace(8, &scale).unwrap());
+            let mut printed = Vec::new();
+            trace.write(&mut printed).unwrap();
+            assert!(Trace::read(&printed[..]).unwrap() == trace, "{name:?}");
+        }
+    }
+}
