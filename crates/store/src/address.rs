@@ -25,6 +25,8 @@ pub(crate) struct Address {
     pub rate: Option<u32>,
     /// How long a new object may resist deletion. Deletes are repeated after this long.
     pub settle: Option<Duration>,
+    /// Whether the user knows of a trash or of snapshots that no probe can see.
+    pub can_undelete: bool,
 }
 
 /// Where a store is. A base URL or prefix is empty or ends in a slash.
@@ -69,7 +71,7 @@ pub fn spec_from_vars(
 /// The credential is a token for a plain store, `KEY:SECRET[:SESSION]` for S3, `USER:PASSWORD` for
 /// WebDAV, and otherwise empty.
 pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
-    let location = Address::parse(url)?.location;
+    let Address { location, can_undelete, .. } = Address::parse(url)?;
     if credential.chars().any(char::is_control) {
         return Err(invalid("the credential holds a line break or another control character"));
     }
@@ -80,7 +82,7 @@ pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
         credential: credential.to_owned(),
         staleness: STALENESS_DEFAULT,
         can_list: matches!(location, Location::File(_) | Location::Rclone(_)),
-        can_undelete: matches!(location, Location::Rclone(_)),
+        can_undelete: can_undelete || matches!(location, Location::Rclone(_)),
         state: StoreState::Active,
     })
 }
@@ -119,6 +121,7 @@ impl Address {
             return Err(invalid("a store's URL is shown to others, so it may not hold a password"));
         }
         let (mut rate, mut settle, mut endpoint, mut region) = (None, None, None, None);
+        let mut can_undelete = false;
         for (key, value) in url.query_pairs() {
             let bad = || AddressError(format!("{value:?} is not a valid value for {key:?}"));
             match (&*key, url.scheme()) {
@@ -127,9 +130,10 @@ impl Address {
                     let time = humantime::parse_duration(&value).ok();
                     settle = Some(time.filter(|time| time.as_secs() <= 60).ok_or_else(bad)?);
                 }
+                ("undelete", _) if value == "yes" => can_undelete = true,
                 ("endpoint", "s3") => endpoint = Some(web_base(&value)?),
                 ("region", "s3") if is_word(&value) => region = Some(value.into_owned()),
-                ("region", "s3") => return Err(bad()),
+                ("region", "s3") | ("undelete", _) => return Err(bad()),
                 _ => return Err(AddressError(format!("this store has no option {key:?}"))),
             }
         }
@@ -146,7 +150,7 @@ impl Address {
             "rclone" => rclone_location(&decode(url.path()))?,
             _ => return Err(unknown_kind()),
         };
-        Ok(Self { location, rate, settle })
+        Ok(Self { location, rate, settle, can_undelete })
     }
 }
 

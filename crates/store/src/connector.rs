@@ -1,9 +1,6 @@
 //! Makes one device's store clients.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,7 +21,6 @@ use crate::{
 pub struct Connector {
     dialer: Arc<Dialer>,
     label: Option<String>,
-    own_credentials: BTreeMap<String, String>,
     /// By URL and credential, so that spaces on one store share its connections and limits.
     clients: Mutex<HashMap<(String, String), Arc<Client>>>,
 }
@@ -55,18 +51,8 @@ impl Connector {
         Self { label: Some(label.into()), ..self }
     }
 
-    /// Uses this device's own credentials, given by store URL, in place of a space's shared ones.
-    pub fn with_credentials(self, own_credentials: BTreeMap<String, String>) -> Self {
-        Self { own_credentials, ..self }
-    }
-
     fn with(dialer: Dialer) -> Self {
-        Self {
-            dialer: Arc::new(dialer),
-            label: None,
-            own_credentials: BTreeMap::new(),
-            clients: Mutex::default(),
-        }
+        Self { dialer: Arc::new(dialer), label: None, clients: Mutex::default() }
     }
 
     pub(crate) fn client(&self, url: &str, credential: &str) -> Result<Arc<Client>, StoreError> {
@@ -89,8 +75,7 @@ impl Default for Connector {
 
 impl cranny_engine::Connector for Connector {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        let credential = self.own_credentials.get(&spec.url).unwrap_or(&spec.credential);
-        match self.client(&spec.url, credential) {
+        match self.client(&spec.url, &spec.credential) {
             Ok(client) => client,
             Err(error) => Arc::new(Unusable(error)),
         }

@@ -103,7 +103,8 @@ pub async fn probe(
         false => assumed,
     };
     spec.can_list = seen.powers.can_list;
-    spec.can_undelete = seen.powers.can_undelete || provider == Provider::Backblaze;
+    spec.can_undelete =
+        seen.powers.can_undelete || address.can_undelete || provider == Provider::Backblaze;
     let ignores_early_deletes = seen.ignores_early_deletes || provider == Provider::Backblaze;
     if ignores_early_deletes && address.settle.is_none() {
         let separator = if url.contains('?') { '&' } else { '?' };

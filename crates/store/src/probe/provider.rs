@@ -62,11 +62,11 @@ impl Provider {
                 "Turn off soft delete and object versioning: this probe cannot always see them."
             }
             Self::WebDav => {
-                "If the server keeps a trash that this login can open, say --can-undelete."
+                "If the server keeps a trash that this login can open, add ?undelete=yes to its URL."
             }
             Self::Directory => {
                 "Every device must mount it at this path. If the file system keeps snapshots that \
-                 devices can read, say --can-undelete."
+                 devices can read, add ?undelete=yes to its URL."
             }
             Self::Rclone => {
                 "Every device needs rclone, with a remote of this name. Google Drive can take \

@@ -209,16 +209,6 @@ async fn a_bad_proxy_is_never_gone_around() {
 }
 
 #[tokio::test]
-async fn a_device_can_use_its_own_credential() {
-    let store = StandIn::start(Faults::default()).await;
-    store.server.set_tokens(vec!["mine".into()]);
-    assert_eq!(store.client().get(NAME, 1, Control).await.unwrap_err().kind, Refused);
-    let own = [(store.spec().url, "mine".to_owned())].into();
-    let client = Connector::direct().with_credentials(own).connect(&store.spec());
-    assert_eq!(client.get(NAME, 1, Control).await, Ok(None));
-}
-
-#[tokio::test]
 async fn deletes_are_repeated_where_early_ones_are_ignored() {
     let faults = Faults { ignore_deletes_within: Duration::from_secs(1), ..Faults::default() };
     let store = StandIn::start(faults).await;

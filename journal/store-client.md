@@ -1,0 +1,59 @@
+# The store client and the stand-in server
+
+## A client driven by its caller
+
+The engine needs two things of a store client that stock HTTP clients do not promise. A get must
+send nothing once its future stops being polled, because that is how a lapsed lease stops a device.
+A put must never be sent twice, because a second put of a pickup share could undo its deletion.
+
+| option | why not, or why |
+|---|---|
+| reqwest, or hyper-util's pooled client | Each connection is a task of its own, so the caller does not control when a queued request is written. |
+| opendal, object_store | They add their own retries and credential look-ups, and map statuses before we see them: an HTML 404 reads as "not found". |
+| hyper's connections, polled by the request's own future | Chosen. It costs a pool of 70 lines. TLS, proxy handshakes and S3 signing still come from libraries. |
+
+The first two were ruled out on those grounds and not built, so there is no speed comparison.
+
+Closing the connection of a dropped get would be simplest. But every quorum read drops its slowest
+get, so each would pay for a new TCP and TLS handshake. A dropped get therefore hands its connection
+to a task that may read and may not write.
+
+## Which "not found" to believe
+
+S3 says 403 `AccessDenied` both for a missing name and for a key that has lost its rights. A WebDAV
+404 looks the same from a gateway whose back end is down. A false absence can hide a manifest, and a
+false deletion can end a revocation early.
+
+Each such store holds one known object, and a doubtful answer counts only if that object is served
+afterwards. Remembering a good check for a few seconds would save requests, but in those seconds an
+object of any age could read as absent, which no staleness bound covers. So the check always starts
+after the doubtful answer, and concurrent requests share one. The price is one more get and one more
+round trip for each batch of misses on WebDAV, on rclone, and on Amazon with a key that cannot list.
+Plain stores, MinIO and SeaweedFS give unambiguous answers and pay nothing.
+
+## Consumer drives
+
+opendal has the three big drives, but each user would have to register an OAuth application, and
+its endpoints are fixed, so none of it could be tested here. rclone already has the login flow.
+`rclone serve webdav` caches directory listings. `rclone serve restic --stdio` looks up single names,
+opens no port and ends with its parent, so that is what runs. Only named remotes are accepted,
+because URLs arrive in invites and rclone's inline settings can run commands.
+
+## The server's puts
+
+Objects are plain files, so that a deletion really frees the bytes and a test can wipe, copy or
+corrupt a store with ordinary tools. Concurrent changes to a folder share one sync.
+
+The guess was that syncs would dominate a put. `perf` showed 40% of all samples in `osq_lock`
+instead: 64 disk threads were spinning on the kernel's directory and rename locks. Making them take
+turns on a sleeping lock gave this, with `cranny-lab load --time 2s --devices 500` on a busy 32-core
+machine with ext4, two alternating runs each:
+
+| | processor time a put | puts a second |
+|---|---|---|
+| kernel's locks | 11.4 ms, 16.9 ms | 1,104, 742 |
+| taking turns | 0.9 ms, 1.3 ms | 1,686, 1,094 |
+
+Taking turns did not win everywhere. One run that only overwrote existing names fell from 2,723 to
+906 puts a second, though it used 1.4 ms of processor time a put instead of 3.4 ms. What remains is
+the file system's: on tmpfs a put takes 0.19 ms, at 12,800 a second.
