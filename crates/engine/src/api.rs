@@ -288,6 +288,8 @@ pub struct Status {
     pub stores: Vec<StoreStatus>,
     /// Revocations that this device made, and others that are not done.
     pub revocations: Vec<Revocation>,
+    /// Whether this device is relaying news for the others.
+    pub relaying: bool,
     /// The move under way.
     pub moving: Option<MoveProgress>,
 }

@@ -1,12 +1,40 @@
 //! Cranny's sync and revocation protocol.
+//!
+//! A [`Space`] is one shared folder as one device sees it. The engine does no I/O of its own: it is
+//! handed a clock, randomness, stores and a disk in an [`Env`], so a simulator runs the same code
+//! as the product. `docs/protocol.md` explains the order of operations.
+//!
+//! | module | job |
+//! |---|---|
+//! | `state` | what a device knows, and how manifests change it; touches no store |
+//! | `reach` | requests and quorums, under the read lease |
+//! | `logs` | following epochs, and reading and writing logs and their archives |
+//! | `news` | deciding which logs to read, and when |
+//! | `content`, `blobs` | chunking and packing; placing and finding blobs |
+//! | `entry` | creating, joining and recovering a space |
+//! | `revocation` | cut off, rotate, drain, move |
+//! | `upkeep` | compaction, repair and the loop that runs every duty |
 
 mod api;
-#[allow(dead_code)]
+mod blobs;
+mod browse;
 mod content;
-#[allow(dead_code)]
+mod entry;
 mod env;
 mod error;
+mod logs;
+mod news;
+mod reach;
+mod revocation;
+mod save;
+mod space;
+mod state;
+mod status;
+pub mod tables;
+mod tasks;
+mod upkeep;
 
 pub use api::*;
 pub use env::*;
 pub use error::{Error, Result};
+pub use space::Space;

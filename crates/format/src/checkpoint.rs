@@ -44,8 +44,8 @@ pub struct Closing {
 /// A run of pages, stored like a document's content.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layer {
-    /// The upload that holds the pages.
-    pub upload: Upload,
+    /// The uploads that hold the pages.
+    pub uploads: Vec<Upload>,
     /// The pages, in the order in which they apply.
     pub pages: Vec<Page>,
 }
@@ -82,7 +82,8 @@ impl Closing {
     /// Whether every size in it is within the format's limits.
     pub fn is_valid(&self) -> bool {
         self.layers.iter().all(|layer| {
-            layer.upload.is_valid() && layer.pages.iter().all(|page| page.content.is_valid())
+            layer.uploads.iter().all(Upload::is_valid)
+                && layer.pages.iter().all(|page| page.content.is_valid())
         })
     }
 }

@@ -23,6 +23,9 @@ pub struct Version {
     pub id: VersionId,
     /// The versions of the same document that this one supersedes.
     pub parents: Vec<VersionId>,
+    /// One more than its parents' highest. The most edited side of a conflict keeps the name, so
+    /// editing it further never makes two files swap.
+    pub generation: u32,
     /// What the document now is, or `None` if this version deletes it.
     pub node: Option<Node>,
 }

@@ -26,7 +26,6 @@ use cranny_format::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-#[allow(unused_imports)]
 pub(crate) use self::{load::load, store::store};
 use crate::{DiskError, Error, Result, Runtime, Sink, Source};
 

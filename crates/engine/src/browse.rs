@@ -1,0 +1,86 @@
+//! Looking at the catalogue. Nothing here touches a store, and this device's own changes show at
+//! once, even while they are queued.
+
+use std::cmp::Reverse;
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    Entry, Result, Revision, Space, VersionRef,
+    state::{
+        catalogue::{VersionRow, file_info, version_of},
+        tree,
+    },
+    tables::{self, Key, Table},
+};
+
+impl Space {
+    /// The winner at `path`, then that path's conflict copies, each with its own path.
+    ///
+    /// A file whose path is also a folder appears only as a conflict copy.
+    pub fn entries_at(&self, path: &DocPath) -> Result<Vec<Entry>> {
+        tree::entries_at(&self.db, path)
+    }
+
+    /// What appears at exactly this path, conflict names included.
+    pub fn entry(&self, path: &DocPath) -> Result<Option<Entry>> {
+        tree::entry(&self.db, path)
+    }
+
+    /// Every entry at or below `under`, or in the whole space, read a page at a time.
+    pub fn entries(&self, under: Option<&DocPath>) -> impl Iterator<Item = Result<Entry>> + use<> {
+        tree::entries_under(&self.db, under)
+    }
+
+    /// A document's kept versions. Each comes before those that it descends from.
+    pub fn history(&self, doc: DocId) -> Result<Vec<Revision>> {
+        let mut history = self.generations(Table::Version.key(doc)).collect::<Result<Vec<_>>>()?;
+        history.sort_by_key(|(generation, revision)| {
+            Reverse((*generation, revision.time, revision.version))
+        });
+        Ok(history.into_iter().map(|(_, revision)| revision).collect())
+    }
+
+    /// One version, if it is kept.
+    pub fn revision(&self, version: VersionRef) -> Result<Option<Revision>> {
+        Ok(describe(version, self.version_row(version)?).map(|(_, revision)| revision))
+    }
+
+    /// Every kept version, grouped by document.
+    pub fn revisions(&self) -> impl Iterator<Item = Result<Revision>> + use<> {
+        self.generations(Table::Version.key(())).map(|row| row.map(|(_, revision)| revision))
+    }
+
+    /// The rows of the version table that start with `prefix`.
+    pub(crate) fn version_rows(
+        &self,
+        prefix: Key,
+    ) -> impl Iterator<Item = Result<(VersionRef, VersionRow)>> + use<> {
+        tables::rows(&self.db, prefix).map(|row| {
+            let (key, value) = row?;
+            Ok((version_of(&key), tables::parse(&value)?))
+        })
+    }
+
+    fn generations(&self, prefix: Key) -> impl Iterator<Item = Result<(u32, Revision)>> + use<> {
+        self.version_rows(prefix)
+            .filter_map(|row| row.map(|(version, row)| describe(version, row)).transpose())
+    }
+}
+
+fn describe(version: VersionRef, row: VersionRow) -> Option<(u32, Revision)> {
+    let live = row.is_live();
+    let body = row.body?;
+    let revision = Revision {
+        version,
+        parents: body.parents,
+        file: body.node.as_ref().and_then(file_info),
+        path: body.node.map(|node| node.path),
+        author: body.origin.author,
+        sequence: body.origin.sequence,
+        time: body.origin.time,
+        seen_at: body.origin.seen_at,
+        live,
+    };
+    Some((body.generation, revision))
+}

@@ -1,0 +1,130 @@
+//! Founding a space.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    Signed, SpaceId,
+    code::Kit,
+    enrolment::{Consent, Enrolment, Profile, Request, Role},
+    epoch::{Epoch, EpochId, Settings, Stratum},
+    keys::{ContentKey, DeviceKeys, MemberKey, Secret},
+    limits::HOMES_MAX,
+    names::EpochKey,
+    pickup::{Anchor, SealedTicket, WardenKey},
+};
+use rand::CryptoRng;
+
+use super::pickup::{make_pickup, suitable_lease};
+use crate::{Env, Error, NewSpace, Result, Space, reach::Reach, state::local::Local};
+
+impl Space {
+    /// Creates a space with this device as its admin. The kit is not kept anywhere.
+    pub async fn create(env: Env, profile: Profile, new: NewSpace) -> Result<(Self, Kit)> {
+        let ids: Vec<_> = new.stores.iter().map(|store| store.id).collect();
+        if ids.is_empty() || ids.iter().collect::<BTreeSet<_>>().len() < ids.len() {
+            return Err(Error::Invalid("a space needs at least one store, each named once".into()));
+        }
+        let mut rng = env.runtime.rng();
+        let mut secret = || Secret::random(&mut rng);
+        let (keys, kit_keys) = (DeviceKeys::new(secret()), DeviceKeys::new(secret()));
+        let (warden, member_key, key) = (secret(), MemberKey(secret()), EpochKey(secret()));
+        let settings = Settings {
+            content_key: ContentKey(secret()),
+            space: SpaceId::random(&mut rng),
+            warden: WardenKey::of(&warden),
+            kit: (kit_keys.identity(), kit_keys.wrap_key()),
+            lease: new.lease,
+            history: new.history,
+        };
+        let (space, homes) = (settings.space, new.stores[..ids.len().min(HOMES_MAX)].to_vec());
+        let mut epoch = Epoch {
+            stratum: Stratum {
+                id: EpochId::new(&key, &[]),
+                key,
+                parents: Vec::new(),
+                homes: ids[..homes.len()].to_vec(),
+                stores: ids,
+                roles: BTreeMap::new(),
+                excluded: BTreeSet::new(),
+                staleness: new.stores.iter().map(|store| store.staleness).max().unwrap_or_default(),
+                receives_moves: false,
+                emptied: false,
+            },
+            ancestors: Vec::new(),
+            issuer: keys.id(),
+            rotations: [(keys.id(), 1)].into(),
+            admins: vec![keys.identity()],
+            recipients: [keys.id()].into(),
+            revocations: BTreeMap::new(),
+            roots: Vec::new(),
+            stores: new.stores,
+            settings,
+        };
+        if !epoch.is_valid() || new.lease.is_zero() {
+            return Err(Error::Invalid(
+                "the lease must be above 0 and at most 2 minutes, and the staleness at most 7 days"
+                    .into(),
+            ));
+        }
+
+        let reach = Reach::new(env.clone(), &epoch.stores, None);
+        let lease = suitable_lease(&reach, &homes, new.lease).await?;
+        let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
+        let visible = reach.now() + epoch.stratum.staleness;
+        let request = request(&keys, profile, &anchor, None);
+        epoch.roots.push(enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?);
+        let (db, wall) = (env.disk.open(&keys.database_key())?, env.runtime.wall().as_secs());
+        Self::initialise(
+            &db,
+            &Local::new(member_key, Some(warden), wall),
+            vec![epoch.clone()],
+            wall,
+        )?;
+        let kit = Kit { space, secret: kit_keys.root().clone(), founder: keys.identity(), homes };
+        let this = Self::assemble(reach, space, keys, db, true)?;
+        this.issue(&epoch).await?;
+        this.clock().sleep_until(visible).await;
+        this.reach.set_anchor(anchor)?;
+        this.mark_covered(this.now())?;
+        Ok((this, kit))
+    }
+}
+
+/// What a device tells its sponsor.
+pub(super) fn request(
+    keys: &DeviceKeys,
+    profile: Profile,
+    anchor: &Anchor,
+    sponsor: Option<cranny_format::DeviceId>,
+) -> Request {
+    Request {
+        identity: keys.identity(),
+        wrap_key: keys.wrap_key(),
+        profile,
+        consent: Signed::new(&Consent(sponsor), anchor.space, keys),
+        ticket: anchor.ticket.clone(),
+    }
+}
+
+/// The roster entry for a device that is handed `epoch`.
+pub(super) fn enrolment(
+    request: Request,
+    role: Role,
+    owner: &MemberKey,
+    epoch: &Epoch,
+    rng: &mut impl CryptoRng,
+) -> Result<Enrolment> {
+    let Request { identity, wrap_key, profile, consent, ticket } = request;
+    Ok(Enrolment {
+        ticket: SealedTicket::new(&ticket, identity.id(), &epoch.settings.warden, owner, rng)?,
+        lease: ticket.lease,
+        identity,
+        wrap_key,
+        profile,
+        consent,
+        member: owner.id(),
+        role,
+        epoch: epoch.id(),
+        rotations: epoch.rotations.clone(),
+    })
+}

@@ -1,0 +1,141 @@
+//! Asking to join a space, and opening one.
+
+use std::time::Duration;
+
+use cranny_format::{
+    Signed,
+    code::Invite,
+    enrolment::{Answer, Profile, Welcome},
+    envelope::unwrap,
+    epoch::Epoch,
+    keys::{DeviceKeys, Secret},
+    limits::HOMES_MAX,
+    pickup::Anchor,
+};
+
+use super::{
+    create::request,
+    pickup::{make_pickup, suitable_lease},
+};
+use crate::{
+    Env, Error, Result, Space, Traffic,
+    reach::{Need, Reach},
+    state::local::Local,
+    tables::Table,
+};
+
+/// The sponsor's clock decides when an invite expires. The joiner's may be this far ahead.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+
+impl Space {
+    /// Makes this device's pickup, asks the invite's sponsor for entry, and saves the anchor.
+    ///
+    /// [`Self::open`] then fails with [`Error::Waiting`] until the sponsor has answered.
+    pub async fn request_entry(env: &Env, profile: Profile, invite: Invite) -> Result<Anchor> {
+        if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
+            return Err(Error::Invalid(
+                "the invite names no usable stores; ask for a new one".into(),
+            ));
+        }
+        let reach = Reach::new(env.clone(), &invite.homes, None);
+        let mut rng = env.runtime.rng();
+        let keys = DeviceKeys::new(Secret::random(&mut rng));
+        read_answer(&reach, &invite, &keys).await?;
+        let lease = suitable_lease(&reach, &invite.homes, invite.lease).await?;
+        let mut anchor =
+            make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease, false).await?;
+        let place = invite.request();
+        let sealed = place.seal(&request(&keys, profile, &anchor, Some(invite.sponsor)), &mut rng);
+        // If this device died between these two steps, the other order would wait for ever.
+        reach.put_quorum(&anchor.ticket.homes, place.name, sealed).await?;
+        anchor.joining = Some(invite);
+        env.disk.save_anchor(&anchor)?;
+        Ok(anchor)
+    }
+
+    /// Fetches this device's pickup and opens its database. It does not catch up.
+    ///
+    /// Fails with [`Error::Revoked`] on a notice, and with [`Error::PickupLost`] if the shares are
+    /// gone without one.
+    pub async fn open(env: Env, anchor: Anchor) -> Result<Self> {
+        let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+        let keys = DeviceKeys::new(fetch_pickup_patiently(&reach, &anchor).await?);
+        let Some(invite) = &anchor.joining else {
+            let db = env.disk.open(&keys.database_key())?;
+            return Self::assemble(reach, anchor.space, keys, db, false);
+        };
+        let answer = read_answer(&reach, invite, &keys).await?;
+        let answer =
+            answer.ok_or(Error::Waiting("the inviter's device has not admitted this one yet"))?;
+        let db = env.disk.open(&keys.database_key())?;
+        let fresh = db.get(&Table::Local.key(()).0)?.is_none();
+        if fresh {
+            let Welcome { tips, member_key, warden, seen, .. } =
+                open_welcome(invite, &keys, &answer)?;
+            let wall = env.runtime.wall().as_secs();
+            let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
+            local.pickup_postdates =
+                tips.iter().flat_map(|tip| &tip.stratum.excluded).copied().collect();
+            Self::initialise(&db, &local, tips, wall)?;
+        }
+        reach.set_anchor(Anchor { joining: None, ..anchor.clone() })?;
+        let space = Self::assemble(reach, anchor.space, keys, db, fresh)?;
+        space.reach.spawn(spend_invite(space.clone(), invite.clone(), answer));
+        Ok(space)
+    }
+}
+
+/// Fresh shares, and a notice that was put with a deletion, may stay unseen for S.
+async fn fetch_pickup_patiently(reach: &Reach, anchor: &Anchor) -> Result<Secret> {
+    let staleness = anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
+    // The revoker's notice and deletions are sent together, and may land a little apart.
+    let deadline = reach.now() + staleness + anchor.ticket.lease;
+    loop {
+        let last = reach.now() >= deadline;
+        match reach.fetch_pickup().await {
+            Err(Error::PickupLost) if !last => reach.runtime().sleep(anchor.ticket.lease / 4).await,
+            result => return result,
+        }
+    }
+}
+
+/// The sponsor's answer to this device, if there is one and the invite is still good.
+async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Result<Option<Answer>> {
+    let (place, homes) =
+        (invite.answer(), invite.homes.iter().map(|home| home.id).collect::<Vec<_>>());
+    let open = |bytes| {
+        place.open::<Answer>(bytes).ok().filter(|answer| answer.sponsor.id() == invite.sponsor)
+    };
+    let answers =
+        reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?.values;
+    match answers.into_iter().max_by_key(|answer| answer.welcome.len()) {
+        Some(answer) if answer.admitted == keys.id() => Ok(Some(answer)),
+        Some(_) => {
+            Err(Error::Invalid("another device has used this invite; ask for a new one".into()))
+        }
+        None if reach.runtime().wall().saturating_sub(CLOCK_SLACK).as_secs() > invite.expires => {
+            Err(Error::Invalid("this invite has expired; ask for a new one".into()))
+        }
+        None => Ok(None),
+    }
+}
+
+fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<Welcome> {
+    let signed: Signed<Welcome> = unwrap(keys, invite.answer().name, &answer.welcome)?;
+    let welcome = signed.open(invite.space, &answer.sponsor)?;
+    let sound = |tip: &Epoch| tip.is_valid() && tip.settings.space == invite.space;
+    if welcome.to != keys.id() || welcome.tips.is_empty() || !welcome.tips.iter().all(sound) {
+        return Err(cranny_format::FormatError::Forged.into());
+    }
+    Ok(welcome)
+}
+
+/// Leaves only the fact that the invite is used. The sponsor deletes that when it expires, and
+/// all of it if this fails.
+async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
+    let (place, homes) =
+        (invite.answer(), invite.homes.iter().map(|home| home.id).collect::<Vec<_>>());
+    let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
+    let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
+    let _ = space.reach.put_quorum(&homes, place.name, spent).await;
+}

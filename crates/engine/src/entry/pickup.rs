@@ -1,0 +1,217 @@
+//! Making and moving this device's pickup.
+//!
+//! A share's name is put at most once, since a second put could undo a revoker's deletion. So a
+//! lost share is mended by making a whole new pickup.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    DeviceId, Name, SpaceId,
+    enrolment::Role,
+    epoch::StoreSpec,
+    keys::Secret,
+    limits::{LEASE_MAX, SMALL_RECORD_BYTES_MAX},
+    manifest::Fact,
+    pickup::{Anchor, SealedTicket, Share, Ticket, write_quorum},
+};
+
+use crate::{
+    Result, Space, Traffic,
+    reach::{Need, Reach},
+    state::State,
+    tasks::concurrently,
+    upkeep::{
+        Next,
+        litter::{Litter, When},
+    },
+};
+
+/// A lease lasts this many round trips, so that renewing it leaves time to use it.
+const ROUND_TRIPS_PER_LEASE: u32 = 4;
+/// Devices spread their moves over this much time for each device in the space.
+const SPREAD_AFTER_LOSS: Duration = Duration::from_millis(50);
+const SPREAD_AT_LEISURE: Duration = Duration::from_secs(5);
+
+/// A read lease of at least `least` that suits this device's link to the home stores.
+pub(super) async fn suitable_lease(
+    reach: &Reach,
+    homes: &[StoreSpec],
+    least: Duration,
+) -> Result<Duration> {
+    let homes: Vec<_> = homes.iter().map(|home| home.id).collect();
+    let mut lease = LEASE_MAX;
+    // The first requests also pay for connecting.
+    for _ in 0..3 {
+        let sent = reach.now();
+        let name = Name::random(&mut reach.runtime().rng());
+        reach.find(&homes, name, Need::Quorum, Traffic::Control, |_| Some(())).await?;
+        lease = lease.min((reach.now() - sent) * ROUND_TRIPS_PER_LEASE);
+        if lease <= least {
+            break;
+        }
+    }
+    Ok(lease.max(least))
+}
+
+/// Stores `root` as a new pickup on a write quorum of `homes`, or with `everywhere` on all of them.
+/// The returned anchor is not on disk yet.
+pub(super) async fn make_pickup(
+    reach: &Reach,
+    space: SpaceId,
+    root: &Secret,
+    homes: &[StoreSpec],
+    lease: Duration,
+    everywhere: bool,
+) -> Result<Anchor> {
+    let mut rng = reach.runtime().rng();
+    let mut usable: Vec<_> = (0..homes.len()).collect();
+    loop {
+        let ticket = Ticket {
+            seed: Secret::random(&mut rng),
+            homes: homes.iter().map(|home| home.id).collect(),
+            lease,
+        };
+        let unwrap_key = Secret::random(&mut rng);
+        let shares = Share::split(root, homes.len(), &mut rng);
+        let puts = usable.iter().map(|&index| {
+            let place = ticket.share(index, &unwrap_key);
+            let put = reach.put(
+                homes[index].id,
+                place.name,
+                place.seal(&shares[index], &mut rng),
+                Traffic::Control,
+            );
+            async move { put.await.err().map(|error| (index, error)) }
+        });
+        let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
+        let Some((_, error)) = failed.first() else {
+            return Ok(Anchor { space, unwrap_key, ticket, homes: homes.to_vec(), joining: None });
+        };
+        // A failed put may land after a deletion, so this ticket must never reach the disk.
+        usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));
+        let deletions = usable
+            .iter()
+            .map(|&i| reach.delete(homes[i].id, ticket.share_name(i), Traffic::Control));
+        concurrently(homes.len(), deletions).await;
+        if everywhere || usable.len() < write_quorum(homes.len()) {
+            return Err(error.clone());
+        }
+    }
+}
+
+impl State {
+    /// The revoked devices that could open this device's tickets.
+    pub fn revoked_confidants(&self) -> BTreeSet<DeviceId> {
+        let knew = |id: &&DeviceId| {
+            self.roster.devices.get(id).is_some_and(|device| {
+                device.member == self.local.member_key.id()
+                    || device.first_role.max(self.role(**id)) == Role::Admin
+            })
+        };
+        self.standing.revoked.iter().filter(knew).copied().collect()
+    }
+}
+
+impl Space {
+    /// Moves this device's pickup if a share is lost, the home stores have changed, or a revoked
+    /// device knows its names.
+    pub(crate) async fn mend_pickup(&self) -> Result<Next> {
+        let Some(mut anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
+        let described: Vec<_> =
+            anchor.ticket.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
+        if described != anchor.homes {
+            anchor.homes = described;
+            self.reach.set_anchor(anchor.clone())?;
+        }
+        let top = self.top();
+        let (settled, confidants, exposed, devices) = self.with(|state| {
+            let confidants = state.revoked_confidants();
+            let exposed = !confidants.is_subset(&state.local.pickup_postdates);
+            (state.standing.is_settled(), confidants, exposed, state.roster.devices.len() as u32)
+        });
+        let rehoused = anchor.ticket.homes != top.stratum.homes;
+        let spread = match (rehoused || !self.reach.discounted().is_empty(), exposed) {
+            (true, _) => SPREAD_AFTER_LOSS,
+            (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
+            _ => return Ok(Next::Idle),
+        };
+        // While an older epoch is open, a revoker may not hold the key to this one, and would miss
+        // the announcement.
+        if !settled || !self.is_caught_up() {
+            return Ok(Next::Idle);
+        }
+        let turn = self.staleness() + (spread * devices).mul_f64(self.draw("pickup", top.id()));
+        if let Some(wait) = self.wait_left(turn, "pickup", top.id()) {
+            return Ok(Next::After(wait));
+        }
+        if rehoused || exposed || self.lacks_a_share(&anchor).await? {
+            self.move_pickup(anchor, confidants).await?;
+        }
+        self.with_session(|session| session.noticed.remove(&("pickup", top.id())));
+        Ok(Next::Idle)
+    }
+
+    /// Whether the pickup is on stores that are no longer the homes, and can be moved now.
+    pub(crate) fn owes_pickup_move(&self) -> bool {
+        let homes = self.reach.anchor().map(|anchor| anchor.ticket.homes);
+        self.with(|state| {
+            state.standing.is_settled()
+                && homes.is_some_and(|homes| homes != state.standing.top.stratum.homes)
+        })
+    }
+
+    async fn lacks_a_share(&self, anchor: &Anchor) -> Result<bool> {
+        for (index, home) in anchor.ticket.homes.iter().enumerate() {
+            if self.reach.discounted().contains(home) {
+                let place = anchor.ticket.share(index, &anchor.unwrap_key);
+                let share = self
+                    .reach
+                    .get(*home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control)
+                    .await?;
+                if share.is_none_or(|share| place.open::<Share>(share).is_err()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Announces a new pickup, waits S, looks for a notice, and only then writes it to disk. The
+    /// revoker puts its notice, waits S and looks for announcements, so one of them sees the other.
+    async fn move_pickup(&self, old: Anchor, confidants: BTreeSet<DeviceId>) -> Result<()> {
+        self.reach.heed_notice(&old).await?;
+        let top = self.hold_clean_epoch().await?.epoch;
+        let homes: Vec<_> =
+            top.stratum.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
+        let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;
+        let anchor =
+            make_pickup(&self.reach, self.space, self.keys.root(), &homes, lease, true).await?;
+        let owner = self.with(|state| state.local.member_key.clone());
+        let ticket = SealedTicket::new(
+            &anchor.ticket,
+            self.me,
+            &top.settings.warden,
+            &owner,
+            &mut self.rng(),
+        )?;
+        self.publish(vec![Fact::Pickup { ticket, lease }]).await?;
+        self.clock().sleep_until(self.now() + self.staleness()).await;
+        self.reach.heed_notice(&old).await?;
+        self.reach.hold_lease().await?;
+        self.with(State::check_writable)?;
+        self.reach.set_anchor(anchor)?;
+        self.reach.rare("a pickup was moved");
+        self.update(|state, update| {
+            state.edit_local(update, |local| local.pickup_postdates = confidants);
+            for (index, home) in old.ticket.homes.iter().enumerate() {
+                Litter {
+                    name: old.ticket.share_name(index),
+                    stores: vec![*home],
+                    when: When::Saved(0),
+                }
+                .record(update);
+            }
+            Ok(())
+        })
+    }
+}

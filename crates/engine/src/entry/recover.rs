@@ -1,0 +1,78 @@
+//! Restoring a space from its recovery kit.
+//!
+//! The kit is an admin with no pickup. It reads the space as a device that has slept since the
+//! founding would, then issues an epoch that lets a new device in.
+
+use cranny_format::{
+    code::Kit,
+    enrolment::{Profile, Role},
+    keys::{DeviceKeys, MemberKey, Secret},
+};
+
+use super::{
+    create::{enrolment, request},
+    pickup::{make_pickup, suitable_lease},
+};
+use crate::{
+    Env, Error, Result, Space,
+    logs::{Lead, walk},
+    reach::Reach,
+    state::local::Local,
+};
+
+impl Space {
+    /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
+    /// had revoked each other. `env.disk` must be empty, also when trying again.
+    pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
+        let reach = Reach::new(env.clone(), &kit.homes, None);
+        let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
+        let (kit_keys, keys) =
+            (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
+        let homes: Vec<_> = kit.homes.iter().map(|home| home.id).collect();
+        let first = Lead { issuer: kit.founder, number: 1, homes };
+        let found = walk(&reach, &kit_keys, kit.space, [first].into()).await?;
+        if found.epochs.is_empty() {
+            return Err(Error::Invalid(
+                "the kit's stores hold no trace of its space; check that they are the same stores"
+                    .into(),
+            ));
+        }
+        let (db, owner) =
+            (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
+        Self::initialise(&db, &Local::new(owner.clone(), found.warden, wall), found.epochs, wall)?;
+
+        let as_kit = Self::assemble(reach.clone(), kit.space, kit_keys, db.clone(), true)?;
+        as_kit.refresh().await?;
+        // An earlier attempt may have left a rotation half made, and devices look for it first.
+        if let Some(draft) = as_kit.find_draft().await? {
+            as_kit.issue(&draft).await?;
+        }
+        let top = as_kit.top();
+        let homes: Vec<_> = top.stratum.homes.iter().filter_map(|home| reach.spec(*home)).collect();
+        let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
+        let anchor = make_pickup(&reach, kit.space, keys.root(), &homes, lease, false).await?;
+        let visible = reach.now() + as_kit.staleness();
+        let mut epoch = as_kit.with(|state| state.successor(&mut rng))?;
+        let root = enrolment(
+            request(&keys, profile, &anchor, None),
+            Role::Admin,
+            &owner,
+            &epoch,
+            &mut rng,
+        )?;
+        epoch.roots.push(root);
+        epoch.admins.push(keys.identity());
+        as_kit.begin_rotation(epoch).await?;
+        let excluded = as_kit.top().stratum.excluded.clone();
+        as_kit.edit_local(|local| {
+            local.pickup_postdates = excluded;
+            (local.last_rotation, local.grants_incomplete) = Default::default();
+        })?;
+        as_kit.clock().sleep_until(visible).await;
+        as_kit.close().await;
+
+        env.disk.save_anchor(&anchor)?;
+        let reach = Reach::new(env, &anchor.homes, Some(anchor.clone()));
+        Self::assemble(reach, kit.space, keys, db, true)
+    }
+}

@@ -1,0 +1,253 @@
+//! Inviting and admitting devices.
+
+use std::time::Duration;
+
+use cranny_format::{
+    Signed, StoreId,
+    code::Invite,
+    enrolment::{Answer, Consent, Request, Role, Welcome},
+    envelope::wrap,
+    keys::{MemberKey, Secret},
+    manifest::Fact,
+};
+use serde::{Deserialize, Serialize};
+
+use super::create::enrolment;
+use crate::{
+    Error, InviteTerms, Result, Space, Traffic,
+    logs::Draft,
+    reach::Need,
+    state::{State, Update},
+    tables::{self, Key, Table},
+    tasks::{concurrently, try_concurrently},
+    upkeep::{
+        Next,
+        litter::{Litter, When},
+    },
+};
+
+/// Someone is probably waiting at a screen for an invite this young, so it is polled often.
+const FRESH_SECONDS: u64 = 600;
+const POLL_FRESH: Duration = Duration::from_millis(500);
+const POLL_STALE: Duration = Duration::from_secs(10);
+/// A joiner whose clock is slow, or who was admitted at the last moment, can still collect.
+const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
+const INVITES_AT_ONCE: usize = 128;
+/// The most bytes in a device's or a member's name.
+const NAME_BYTES_MAX: usize = 256;
+
+/// An invite that this device made.
+#[derive(Clone, Serialize, Deserialize)]
+struct Offered {
+    invite: Invite,
+    role: Role,
+    owner: MemberKey,
+    made_at: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Stage {
+    Open,
+    /// The enrolment is in this device's chain.
+    Enrolled(Box<Request>),
+    Answered,
+}
+
+impl Offered {
+    fn key(&self) -> Key {
+        Table::Invite.key(self.invite.request().name)
+    }
+
+    fn homes(&self) -> Vec<StoreId> {
+        self.invite.homes.iter().map(|home| home.id).collect()
+    }
+}
+
+impl Space {
+    /// Makes a single-use invite. [`Self::run`] or [`Self::tend`] admits whoever uses it first.
+    pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
+        let mut rng = self.rng();
+        self.update(|state, update| {
+            let role = state.role(self.me);
+            if terms.role > role {
+                return Err(Error::Forbidden(
+                    "a device cannot invite with more rights than its own",
+                ));
+            }
+            if !terms.mine && role != Role::Admin {
+                return Err(Error::Forbidden("only an admin can invite another person"));
+            }
+            let top = &state.standing.top;
+            let invite = Invite {
+                space: self.space,
+                secret: Secret::random(&mut rng),
+                sponsor: self.me,
+                homes: top
+                    .stratum
+                    .homes
+                    .iter()
+                    .map(|home| state.standing.stores[home].clone())
+                    .collect(),
+                lease: top.settings.lease,
+                expires: update.wall.saturating_add(terms.valid_for.as_secs()),
+            };
+            let owner = if terms.mine {
+                state.local.member_key.clone()
+            } else {
+                MemberKey(Secret::random(&mut rng))
+            };
+            let offered = Offered {
+                invite: invite.clone(),
+                role: terms.role,
+                owner,
+                made_at: update.wall,
+                stage: Stage::Open,
+            };
+            update.tx.put(offered.key(), &offered);
+            self.reach.wake_duties();
+            Ok(invite)
+        })
+    }
+
+    /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
+    pub(crate) async fn admit_joiners(&self) -> Result<Next> {
+        let _alone = self.admitting.lock().await;
+        let wall = self.wall();
+        let mut open = self.offered()?;
+        self.forget_expired(&open, wall)?;
+        open.retain(|offered| {
+            matches!(offered.stage, Stage::Open) && wall <= offered.invite.expires
+        });
+        let youngest = open.iter().map(|offered| wall.saturating_sub(offered.made_at)).min();
+        let reads = open.into_iter().map(|offered| self.read_request(offered));
+        let requests: Vec<_> =
+            try_concurrently(INVITES_AT_ONCE, reads).await?.into_iter().flatten().collect();
+        for batch in requests.chunks(4 * INVITES_AT_ONCE) {
+            self.enrol(batch).await?;
+        }
+        self.answer_enrolled().await?;
+        let Some(age) = youngest else { return Ok(Next::Idle) };
+        Ok(Next::After(if age < FRESH_SECONDS { POLL_FRESH } else { POLL_STALE }))
+    }
+
+    fn offered(&self) -> Result<Vec<Offered>> {
+        tables::values(&self.db, Table::Invite.key(())).collect()
+    }
+
+    fn forget_expired(&self, invites: &[Offered], wall: u64) -> Result<()> {
+        let expired = |offered: &&Offered| {
+            wall > offered.invite.expires.saturating_add(KEEP_AFTER_EXPIRY_SECONDS)
+        };
+        self.update(|_, update| {
+            for offered in invites.iter().filter(expired) {
+                update.tx.remove(offered.key());
+                for place in [offered.invite.request(), offered.invite.answer()] {
+                    Litter { name: place.name, stores: offered.homes(), when: When::Saved(0) }
+                        .record(update);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// A request that would make readers refuse this device's manifest counts as absent.
+    async fn read_request(&self, offered: Offered) -> Result<Option<(Offered, Request)>> {
+        let place = offered.invite.request();
+        let sound = |request: &Request| {
+            request.consent.open(self.space, &request.identity) == Ok(Consent(Some(self.me)))
+                && request.ticket.is_valid()
+                && request.profile.device.len().max(request.profile.member.len()) <= NAME_BYTES_MAX
+                && wrap(&request.wrap_key, place.name, &(), &mut self.rng()).is_ok()
+        };
+        let open = |bytes| place.open(bytes).ok().filter(sound);
+        let found = self
+            .reach
+            .find(&offered.homes(), place.name, Need::Quorum, Traffic::Control, open)
+            .await?;
+        Ok(found.values.into_iter().next().map(|request| (offered, request)))
+    }
+
+    async fn enrol(&self, requests: &[(Offered, Request)]) -> Result<()> {
+        self.catch_up_once().await?;
+        self.hold_clean_epoch().await?;
+        let draft = |state: &State| {
+            state.check_writable()?;
+            let (mut rng, role) = (self.rng(), state.role(self.me));
+            let entitled = |(offered, _): &&(Offered, Request)| {
+                role == Role::Admin || offered.owner == state.local.member_key
+            };
+            let enrolments = requests.iter().filter(entitled).map(|(offered, request)| {
+                let entry = enrolment(
+                    request.clone(),
+                    offered.role.min(role),
+                    &offered.owner,
+                    &state.standing.top,
+                    &mut rng,
+                );
+                Ok(Fact::Enrol(Box::new(entry?)))
+            });
+            enrolments.collect::<Result<Vec<_>>>().map(Draft::from)
+        };
+        let spend = |_: &mut State, update: &mut Update| {
+            for (offered, request) in requests {
+                update.tx.put(
+                    offered.key(),
+                    &Offered {
+                        stage: Stage::Enrolled(Box::new(request.clone())),
+                        ..offered.clone()
+                    },
+                );
+            }
+            Ok(())
+        };
+        self.publish_with(draft, spend).await
+    }
+
+    /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.
+    async fn answer_enrolled(&self) -> Result<()> {
+        let mut enrolled = self.offered()?;
+        enrolled.retain(|offered| matches!(offered.stage, Stage::Enrolled(_)));
+        if enrolled.is_empty() {
+            return Ok(());
+        }
+        self.flush().await?;
+        self.hold_clean_epoch().await?;
+        let answers =
+            concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|offered| self.answer(offered)))
+                .await;
+        self.update(|_, update| {
+            answers.iter().flatten().for_each(|offered| update.tx.put(offered.key(), offered));
+            Ok(())
+        })?;
+        answers.into_iter().try_for_each(|answer| answer.map(drop))
+    }
+
+    async fn answer(&self, mut offered: Offered) -> Result<Offered> {
+        let Stage::Enrolled(request) = std::mem::replace(&mut offered.stage, Stage::Answered)
+        else {
+            return Ok(offered);
+        };
+        let to = request.identity.id();
+        let welcome = self.with(|state| {
+            let admitted =
+                state.roster.devices.contains_key(&to) && !state.standing.revoked.contains(&to);
+            admitted.then(|| Welcome {
+                to,
+                tips: state.standing.tips.iter().map(|tip| (**tip).clone()).collect(),
+                member_key: offered.owner.clone(),
+                warden: state.local.warden.clone().filter(|_| state.role(to) == Role::Admin),
+                seen: state.chains.vector(),
+            })
+        });
+        if let Some(welcome) = welcome {
+            let (place, mut rng) = (offered.invite.answer(), self.rng());
+            let signed = Signed::new(&welcome, self.space, &self.keys);
+            let welcome = wrap(&request.wrap_key, place.name, &signed, &mut rng)?;
+            let sealed = place
+                .seal(&Answer { sponsor: self.keys.identity(), admitted: to, welcome }, &mut rng);
+            self.reach.put_quorum(&offered.homes(), place.name, sealed).await?;
+        }
+        Ok(offered)
+    }
+}

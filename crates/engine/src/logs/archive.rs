@@ -1,0 +1,299 @@
+//! Reading and writing the pages that stand in for closed logs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{
+    DeviceId, DocId, Hash,
+    checkpoint::{Closing, Head, Layer, Page, Record},
+    decode,
+    document::UploadId,
+    encode,
+    epoch::EpochId,
+    limits::RECORD_BYTES_MAX,
+    manifest::{Fact, Vector},
+};
+
+use super::Draft;
+use crate::{
+    Error, Result, Space, VersionRef,
+    blobs::Transfer,
+    content::{self, Item, Wanted},
+    save::Buffer,
+    state::{
+        State,
+        catalogue::VersionRow,
+        chains::{ManifestRow, is_report},
+        facts::{ViewRow, raise},
+        uploads::UploadRow,
+    },
+    tables::{self, Table},
+};
+
+/// A page is applied in one transaction, and is the least that a reader can skip.
+const PAGE_BYTES: usize = 1 << 20;
+/// A layer is held in memory while it is written or read.
+const LAYER_BYTES: usize = 16 << 20;
+
+impl Space {
+    /// Reads the pages that this device lacks of every closing that it has found.
+    pub(crate) async fn read_closings(&self) -> Result<()> {
+        if self.with(|state| state.archive.unread.is_empty()) {
+            return Ok(());
+        }
+        let _alone = self.archiving.lock().await;
+        let highest = |state: &State| {
+            let unread =
+                state.archive.unread.iter().map(|(hash, closing)| (*hash, closing.clone()));
+            unread.max_by_key(|(_, closing)| closing.below)
+        };
+        while let Some((hash, closing)) = self.with(highest) {
+            let surpassed = self.with(|state| state.standing.closed.contains(&closing.below));
+            let read = match surpassed && self.with(|state| state.has_archived(&closing)) {
+                true => Err(Error::Missing),
+                false => self.read_pages(&closing).await,
+            };
+            self.update(|state, update| match read {
+                Ok(()) => state.finish_closing(update, hash, &closing),
+                // A later closing holds all that was saved, so this one's pages may be long gone.
+                Err(Error::Missing | Error::Format(_))
+                    if surpassed || state.archive.belows().any(|below| below == closing.below) =>
+                {
+                    state.archive.discard_unread(update, hash);
+                    Ok(())
+                }
+                Err(Error::Missing) => {
+                    Err(Error::Waiting("the space's archive is not readable yet"))
+                }
+                Err(error) => Err(error),
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn read_pages(&self, closing: &Closing) -> Result<()> {
+        for layer in &closing.layers {
+            let lacks = |page: &&Page| self.with(|state| state.lacks_page(closing, &page.covers));
+            let pages: Vec<_> = layer.pages.iter().filter(lacks).collect();
+            for page in self.fetch_pages(layer, &pages).await? {
+                self.reach.rare("caught up from an archive page");
+                let records: Vec<Record> = decode(&page)?;
+                self.update(|state, update| {
+                    records.iter().try_for_each(|record| state.apply_record(update, record))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
+        if pages.iter().map(|page| page.content.size()).sum::<u64>() > 2 * RECORD_BYTES_MAX as u64 {
+            return Err(cranny_format::FormatError::TooLarge.into());
+        }
+        let buffers: Vec<_> = pages.iter().map(|page| Buffer::new(page.content.size())).collect();
+        let wanted = pages.iter().zip(&buffers).map(|(page, buffer)| Wanted {
+            content: page.content.clone(),
+            have: None,
+            sink: buffer.clone(),
+        });
+        let (wanted, transfer) = (wanted.collect(), Transfer::of_archive(self, &layer.uploads));
+        let results = content::load(&self.runtime(), &self.content_key(), &transfer, wanted).await;
+        results
+            .into_iter()
+            .zip(buffers)
+            .map(|(result, buffer)| result.map(|()| buffer.take()))
+            .collect()
+    }
+
+    /// Archives every manifest that this device has applied, and publishes the closing of the
+    /// ancestors of `below`. The caller has drained them.
+    pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
+        let alone = self.archiving.lock().await;
+        let (mut closing, inherited, trim) = self.with(|state| {
+            (
+                state.blank_closing(below),
+                state.archive.current.values().cloned().collect::<Vec<_>>(),
+                state.local.trim,
+            )
+        });
+        for epoch in self.with(|state| &state.epochs.ancestors(below) - &state.standing.purged) {
+            let stored: Vector =
+                tables::get(&*self.db, &Table::ClosedLogs.key(epoch))?.unwrap_or_default();
+            raise(closing.logs.entry(epoch).or_default(), &stored);
+        }
+        let mut writer = LayerWriter::new(self);
+        let mut kept = BTreeSet::<UploadId>::new();
+        for layer in inherited.iter().flat_map(|closing| &closing.layers) {
+            if !layer.uploads.iter().all(|upload| kept.insert(upload.id)) {
+                continue;
+            }
+            if !trim {
+                closing.layers.push(layer.clone());
+                continue;
+            }
+            closing.retired.extend(layer.uploads.iter().map(|upload| upload.id));
+            for page in self.fetch_pages(layer, &layer.pages.iter().collect::<Vec<_>>()).await? {
+                for record in decode::<Vec<Record>>(&page)? {
+                    writer.push(self.trimmed(record)?).await?;
+                }
+            }
+        }
+        for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
+            if let Some(record) = self.record_of(row?, &closing.heads)? {
+                writer.push(if trim { self.trimmed(record)? } else { record }).await?;
+            }
+        }
+        writer.finish_layer().await?;
+        let uploads = writer.layers.iter().flat_map(|layer| layer.uploads.clone());
+        let mut facts: Vec<_> = uploads.map(Fact::Upload).collect();
+        closing.layers.append(&mut writer.layers);
+        drop(alone);
+        let draft = |state: &State| {
+            facts.extend(state.next_job(below).map(Fact::Clear));
+            Ok(Draft { facts, closing: Some(Box::new(closing)), carried: Vec::new() })
+        };
+        let done_trimming = |state: &mut State, update: &mut _| {
+            state.edit_local(update, |local| local.trim &= !trim);
+            Ok(())
+        };
+        self.publish_with(draft, done_trimming).await?;
+        self.read_closings().await
+    }
+
+    /// A manifest as an archive holds it, unless it lies beyond `heads`.
+    fn record_of(
+        &self,
+        row: ManifestRow,
+        heads: &BTreeMap<DeviceId, Head>,
+    ) -> Result<Option<Record>> {
+        let manifest = row.signed.unverified()?;
+        let (author, sequence) = (manifest.author, manifest.sequence);
+        if heads.get(&author).is_none_or(|head| head.sequence < sequence) {
+            return Ok(None);
+        }
+        let head = Head { sequence, hash: row.signed.hash() };
+        let (proven, mut facts): (Vec<_>, Vec<_>) =
+            manifest.facts.into_iter().partition(Fact::is_membership);
+        facts.retain(|fact| !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_))));
+        let identity = self.with(|state| state.identity(author)).filter(|_| !proven.is_empty());
+        let proof = identity.map(|identity| (identity, row.signed));
+        Ok(Some(Record { author, head, time: manifest.time, seen_at: row.seen_at, facts, proof }))
+    }
+
+    /// Leaves out the facts that compaction has made moot. The facts that made them so stay.
+    fn trimmed(&self, mut record: Record) -> Result<Record> {
+        let db = &*self.db;
+        for fact in std::mem::take(&mut record.facts) {
+            let moot = match &fact {
+                Fact::Version(version) => {
+                    let key = Table::Version.key(VersionRef { doc: version.doc, id: version.id });
+                    tables::get::<VersionRow>(db, &key)?.is_some_and(|row| row.dropped)
+                }
+                Fact::View { .. } => tables::get::<ViewRow>(db, &Table::View.key(record.author))?
+                    .is_some_and(|view| view.sequence > record.head.sequence),
+                Fact::Reserve { upload, .. }
+                | Fact::Upload(cranny_format::document::Upload { id: upload, .. }) => {
+                    let row = tables::get::<UploadRow>(db, &Table::Upload.key(*upload))?;
+                    row.is_some_and(|row| {
+                        self.with(|state| {
+                            row.blobs().all(|blob| state.is_forgotten(&row, blob.index))
+                        })
+                    })
+                }
+                Fact::Progress { below, moves, .. } => self.with(|state| {
+                    state.jobs.all.get(&(*below, *moves)).is_some_and(|job| job.cleared)
+                }),
+                _ => false,
+            };
+            record.facts.extend(Some(fact).filter(|_| !moot));
+        }
+        Ok(record)
+    }
+}
+
+impl State {
+    /// A closing of all that this device has applied, with no layers yet.
+    fn blank_closing(&self, below: EpochId) -> Closing {
+        let closed = self.epochs.ancestors(below);
+        let logs = self.chains.cursors.iter().filter(|(epoch, _)| closed.contains(epoch));
+        Closing {
+            below,
+            heads: self.chains.iter().map(|(device, chain)| (device, chain.head)).collect(),
+            layers: Vec::new(),
+            logs: logs.map(|(epoch, lengths)| (*epoch, lengths.clone())).collect(),
+            replaces: self.archive.current.keys().copied().collect::<Vec<Hash>>(),
+            retired: Vec::new(),
+        }
+    }
+
+    fn has_archived(&self, closing: &Closing) -> bool {
+        closing
+            .heads
+            .iter()
+            .all(|(device, head)| self.chains.get(*device).archived >= head.sequence)
+    }
+}
+
+/// Gathers records into pages, and uploads pages a layer at a time.
+struct LayerWriter<'a> {
+    space: &'a Space,
+    transfer: Transfer,
+    records: Vec<Record>,
+    page_bytes: usize,
+    pages: Vec<(Arc<Vec<u8>>, Vector)>,
+    layers: Vec<Layer>,
+}
+
+impl<'a> LayerWriter<'a> {
+    fn new(space: &'a Space) -> Self {
+        let (records, pages, layers) = Default::default();
+        Self { space, transfer: Transfer::new(space), records, page_bytes: 0, pages, layers }
+    }
+
+    async fn push(&mut self, record: Record) -> Result<()> {
+        if record.facts.is_empty() && record.proof.is_none() {
+            return Ok(());
+        }
+        self.page_bytes += encode(&record).len();
+        self.records.push(record);
+        if self.page_bytes >= PAGE_BYTES {
+            self.finish_page();
+            if self.pages.iter().map(|(page, _)| page.len()).sum::<usize>() >= LAYER_BYTES {
+                self.finish_layer().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_page(&mut self) {
+        let records = std::mem::take(&mut self.records);
+        self.page_bytes = 0;
+        let mut covers = Vector::new();
+        for record in &records {
+            raise(&mut covers, &[(record.author, record.head.sequence)].into());
+        }
+        if !records.is_empty() {
+            self.pages.push((Arc::new(encode(&records)), covers));
+        }
+    }
+
+    async fn finish_layer(&mut self) -> Result<()> {
+        self.finish_page();
+        let (pages, covers): (Vec<_>, Vec<_>) = std::mem::take(&mut self.pages).into_iter().unzip();
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let space = self.space;
+        let item =
+            |source| Item { doc: DocId::random(&mut space.rng()), source, reusable: Vec::new() };
+        let items = pages.into_iter().map(|page| item(page as Arc<dyn crate::Source>)).collect();
+        let stored =
+            content::store(&space.runtime(), &space.content_key(), &self.transfer, items).await?;
+        let pages = stored.contents.into_iter().zip(covers);
+        let pages = pages.map(|(content, covers)| Ok(Page { content: content?, covers }));
+        self.layers.push(Layer { uploads: stored.uploads, pages: pages.collect::<Result<_>>()? });
+        Ok(())
+    }
+}

@@ -1,0 +1,238 @@
+//! Making sure that what one device has accepted, every device gets.
+//!
+//! A thief can erase a log entry, a store can lose one, and a clone can overwrite one. A device
+//! keeps each manifest until a closing has archived it, and publishes it again if none did.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    Signed, VersionId,
+    document::{UploadId, Version},
+    enrolment::Role,
+    manifest::{Fact, Manifest},
+};
+
+use super::Draft;
+use crate::{
+    Error, Result, Safeguard, Space, Traffic, VersionRef,
+    reach::Need,
+    state::{
+        State,
+        catalogue::VersionRow,
+        chains::{ManifestRow, Verified},
+        uploads::UploadRow,
+    },
+    tables::{self, Table},
+    upkeep::{
+        Next,
+        litter::{Litter, When},
+    },
+};
+
+/// The most bytes of manifests that one entry carries.
+const CARRIED_BYTES_MAX: usize = 8 << 20;
+/// How long after it must be visible an own entry is read back.
+const AUDIT_SLACK: Duration = Duration::from_secs(1);
+
+/// An own log entry that was saved.
+pub(crate) struct Sent {
+    pub at: Duration,
+    pub verified: Verified,
+}
+
+impl Space {
+    pub(super) fn remember_sent(&self, sent: Sent) {
+        let first = self.with_session(|session| {
+            session.sent.extend(Some(sent).filter(|_| session.residents > 0));
+            session.sent.len() == 1
+        });
+        if first {
+            self.reach.wake_duties();
+        }
+    }
+
+    /// Reads this device's latest entries back. One that is gone is put again, and one that was
+    /// replaced shows up a clone.
+    pub(crate) async fn audit_own_log(&self) -> Result<Next> {
+        let wait = self.staleness() + AUDIT_SLACK;
+        loop {
+            let oldest =
+                self.with_session(|s| s.sent.first().map(|sent| (sent.at, sent.verified.clone())));
+            let Some((at, mine)) = oldest else { return Ok(Next::Idle) };
+            self.clock().sleep_until(at + wait).await;
+            let Manifest { epoch, position, .. } = mine.manifest;
+            let found = self.read_entry((epoch, self.me), position, Need::Quorum).await?;
+            if found.is_empty() {
+                self.put_own_entry_again(&mine).await?;
+            }
+            self.accept(found.into_iter().filter(|entry| *entry != mine).collect()).await?;
+            self.with_session(|session| session.sent.remove(0));
+        }
+    }
+
+    async fn put_own_entry_again(&self, mine: &Verified) -> Result<()> {
+        let lease = self.hold_epoch().await?;
+        let stratum = &lease.epoch.stratum;
+        if stratum.id == mine.manifest.epoch {
+            self.reach.rare("an erased manifest was put again");
+            let place = stratum.key.log(self.me, mine.manifest.position);
+            let put = self.reach.put_quorum(
+                &stratum.homes,
+                place.name,
+                place.seal(&mine.entry, &mut self.rng()),
+            );
+            self.announced(&lease, &mine.manifest, put).await?;
+            self.sweep_if_late(&lease, place.name, stratum.homes.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Publishes the manifests that a closing missed, and both sides of any fork.
+    pub(crate) async fn forward(&self) -> Result<Next> {
+        for (epoch, device, position) in self.with(|state| state.chains.reread.clone()) {
+            self.accept(self.read_entry((epoch, device), position, Need::Quorum).await?).await?;
+            self.state.lock().chains.reread.remove(&(epoch, device, position));
+        }
+        let missed = self.missed_manifests()?;
+        let cloned = self.with(|state| state.local.cloned);
+        if missed.is_empty() {
+            self.with_session(|session| session.noticed.retain(|(work, _), _| *work != "forward"));
+            return if cloned { Err(self.reach.stop(Error::Cloned)) } else { Ok(Next::Idle) };
+        }
+        // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
+        let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
+        let turn = if mine { Duration::ZERO } else { self.turn_in_crowd(self.top().id()) };
+        if let Some(wait) = self.wait_left(turn, "forward", self.top().id()) {
+            return Ok(Next::After(wait));
+        }
+        self.reach.rare("a manifest was forwarded");
+        let mut draft = Draft::default();
+        let mut old_copies = Vec::new();
+        for (manifest, signed) in missed {
+            if self.with(|state| !state.standing.open.contains(&manifest.epoch)) && !cloned {
+                self.rescue(&manifest, &mut draft.facts, &mut old_copies).await?;
+            }
+            draft.carried.push(signed);
+        }
+        let then = |state: &mut State, update: &mut _| {
+            let when = When::Saved(state.chains.get(self.me).head.sequence);
+            old_copies
+                .into_iter()
+                .for_each(|(name, stores)| Litter { name, stores, when }.record(update));
+            Ok(())
+        };
+        let published = self.publish_with(|_| Ok(draft), then).await;
+        if cloned {
+            return Err(self.reach.stop(Error::Cloned));
+        }
+        published.map(|()| Next::Again)
+    }
+
+    /// The applied manifests that no open log and no archive is known to hold.
+    pub(crate) fn missed_manifests(&self) -> Result<Vec<(Manifest, Signed<Manifest>)>> {
+        let suspect = |state: &State| state.chains.unchecked || !state.chains.forked.is_empty();
+        if !self.with(suspect) || !self.keeps(Safeguard::Forwarding) || !self.is_caught_up() {
+            return Ok(Vec::new());
+        }
+        let mut state = self.state.lock();
+        let (mut missed, mut bytes) = (Vec::new(), 0);
+        for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
+            let row = row?;
+            let closed = state.standing.closed.contains(&row.epoch)
+                || state.standing.shunned.contains(&row.epoch);
+            if !closed && state.chains.forked.is_empty() {
+                continue;
+            }
+            let manifest = row.signed.unverified()?;
+            let Manifest { author, sequence, .. } = manifest;
+            let applied = !state.chains.waiting.contains(&(author, sequence, row.signed.hash()));
+            if applied && (closed || state.chains.forked.contains(&(author, sequence))) {
+                bytes += row.signed.size();
+                missed.push((manifest, row.signed));
+                if bytes > CARRIED_BYTES_MAX {
+                    break;
+                }
+            }
+        }
+        if missed.is_empty() {
+            state.chains.unchecked = false;
+            state.chains.forked.clear();
+        }
+        Ok(missed)
+    }
+
+    /// Copies a missed manifest's blobs out of the closed epochs, where no move knows of them. A
+    /// version whose chunks nobody can supply is followed by one that brings back its parent.
+    async fn rescue(
+        &self,
+        manifest: &Manifest,
+        facts: &mut Vec<Fact>,
+        old_copies: &mut Vec<(cranny_format::Name, Vec<cranny_format::StoreId>)>,
+    ) -> Result<()> {
+        let stratum = self.with(|state| state.epochs.strata.get(&manifest.epoch).cloned());
+        old_copies.extend(
+            stratum.map(|s| (s.key.log(manifest.author, manifest.position).name, s.homes.clone())),
+        );
+        let uploads = manifest.facts.iter().filter_map(|fact| match fact {
+            Fact::Upload(upload) => Some(upload.id),
+            Fact::Reserve { upload, .. } => Some(*upload),
+            _ => None,
+        });
+        let mut lost = BTreeSet::<UploadId>::new();
+        for id in uploads {
+            let Some(row) = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))? else {
+                continue;
+            };
+            let mut epochs = BTreeSet::new();
+            for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
+                match self.find_blob(&row, blob, true, Traffic::Move).await? {
+                    Some((from, plain))
+                        if self.with(|state| !state.standing.open.contains(&from)) =>
+                    {
+                        epochs.insert(self.put_blob(blob, plain, Traffic::Move).await?);
+                        old_copies.push(self.blob_sites(&self.stratum(from), blob));
+                    }
+                    None if row.complete.is_some() => drop(lost.insert(id)),
+                    _ => {}
+                }
+            }
+            facts.extend(epochs.into_iter().map(|epoch| Fact::Copied { upload: id, epoch }));
+        }
+        if self.with(|state| state.role(self.me)) < Role::Writer {
+            return Ok(());
+        }
+        for fact in &manifest.facts {
+            let Fact::Version(version) = fact else { continue };
+            if version
+                .content()
+                .is_some_and(|c| c.chunks.iter().any(|chunk| lost.contains(&chunk.upload)))
+            {
+                facts.extend(self.revival(version)?.map(Fact::Version));
+            }
+        }
+        Ok(())
+    }
+
+    /// A version that puts back what `lost` superseded.
+    fn revival(&self, lost: &Version) -> Result<Option<Version>> {
+        let row = |id| {
+            tables::get::<VersionRow>(
+                &*self.db,
+                &Table::Version.key(VersionRef { doc: lost.doc, id }),
+            )
+        };
+        let (true, Some(parent)) =
+            (row(lost.id)?.is_some_and(|row| row.is_live()), lost.parents.first())
+        else {
+            return Ok(None);
+        };
+        self.reach.rare("a version with no chunks was undone");
+        Ok(row(*parent)?.and_then(|row| row.body).map(|parent| Version {
+            doc: lost.doc,
+            id: VersionId::random(&mut self.rng()),
+            parents: vec![lost.id],
+            generation: lost.generation.saturating_add(1),
+            node: parent.node,
+        }))
+    }
+}

@@ -1,0 +1,248 @@
+//! The epoch lease: a device writes, repairs or accepts what it has read only soon after it has
+//! seen that no admin has committed a newer epoch.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Signed, SpaceId, StoreId,
+    envelope::unwrap,
+    epoch::{Epoch, Grant, Offer},
+    keys::{DeviceKeys, Identity, Secret},
+    pickup::WardenKey,
+};
+use futures::FutureExt;
+
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    reach::{Found, Need, Reach},
+    state::{State, epochs::rotations},
+    tasks::try_concurrently,
+};
+
+/// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
+const LEADS_MAX: usize = 20_000;
+const LEADS_AT_ONCE: usize = 32;
+
+/// A place where a grant may be.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Lead {
+    pub issuer: Identity,
+    pub number: u32,
+    pub homes: Vec<StoreId>,
+}
+
+/// What following every lead turned up.
+#[derive(Default)]
+pub(crate) struct Walk {
+    /// Committed epochs.
+    pub epochs: Vec<Epoch>,
+    pub warden: Option<Secret>,
+    /// This device's own rotations that have grants and no commit.
+    pub uncommitted: Vec<u32>,
+}
+
+/// Permission to write in one epoch until a moment.
+#[derive(Clone)]
+pub(crate) struct EpochLease {
+    pub epoch: Arc<Epoch>,
+    pub until: Duration,
+}
+
+/// Follows grants from each lead until none is left. A grant whose commit is gone still names the
+/// next admins, so a device can sleep through any number of epochs.
+pub(crate) async fn walk(
+    reach: &Reach,
+    keys: &DeviceKeys,
+    space: SpaceId,
+    leads: BTreeSet<Lead>,
+) -> Result<Walk> {
+    let (mut seen, mut next) = (leads.clone(), leads);
+    let (mut walk, mut commits, mut wardens) = (Walk::default(), Vec::new(), Vec::new());
+    while !next.is_empty() && seen.len() < LEADS_MAX {
+        let looks =
+            std::mem::take(&mut next).into_iter().map(|lead| follow(reach, keys, space, lead));
+        for (lead, offer, commit) in
+            try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten()
+        {
+            let number = lead.number.saturating_add(1);
+            next.insert(Lead { number, ..lead.clone() });
+            let Some(offer) = offer else { continue };
+            let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
+            next.extend(offer.admins.iter().chain([&lead.issuer]).map(|&issuer| {
+                let number = offer.rotations.get(&issuer.id()).map_or(1, |n| n.saturating_add(1));
+                Lead { issuer, number, homes: homes.clone() }
+            }));
+            wardens.extend(offer.warden);
+            match commit {
+                Some(commit) => commits.push(commit),
+                None if lead.issuer == keys.identity() => walk.uncommitted.push(lead.number),
+                None => reach.rare("a grant had no commit"),
+            }
+        }
+        next.retain(|lead| seen.insert(lead.clone()));
+    }
+    let followed: BTreeSet<_> = commits
+        .iter()
+        .flat_map(|found| &found.values[0].ancestors)
+        .map(|stratum| stratum.id)
+        .collect();
+    for mut found in commits {
+        let Epoch { stratum, settings, .. } = &found.values[0];
+        // A commit that something follows may be half deleted, and must not be put back.
+        if !followed.contains(&stratum.id) {
+            reach.write_back(&stratum.homes, stratum.key.commit().name, &found).await?;
+        }
+        let genuine = wardens.iter().find(|secret| WardenKey::of(secret) == settings.warden);
+        walk.warden = genuine.cloned().or(walk.warden);
+        walk.epochs.push(found.values.swap_remove(0));
+    }
+    Ok(walk)
+}
+
+type Followed = (Lead, Option<Offer>, Option<Found<Epoch>>);
+
+/// Reads the grant at a lead, and the commit of the epoch that it offers.
+async fn follow(
+    reach: &Reach,
+    keys: &DeviceKeys,
+    space: SpaceId,
+    lead: Lead,
+) -> Result<Option<Followed>> {
+    let issuer = lead.issuer.id();
+    let name = keys.pair(&lead.issuer).grant(space, issuer, lead.number);
+    let open_grant = |bytes: bytes::Bytes| {
+        let grant =
+            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
+        (grant.to == keys.id() && grant.number == lead.number).then_some(grant)
+    };
+    let grants = reach.find(&lead.homes, name, Need::Quorum, Traffic::Control, open_grant).await?;
+    let Some(grant) = grants.values.into_iter().max_by_key(|grant| grant.offer.is_some()) else {
+        return Ok(None);
+    };
+    let Some(offer) = grant.offer else { return Ok(Some((lead, None, None))) };
+    reach.describe(offer.homes.iter().filter(|home| reach.spec(home.id).is_none()));
+    let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
+    let place = offer.key.commit();
+    let open_commit = |bytes| {
+        let epoch = place.open::<Signed<Epoch>>(bytes).ok()?.open(space, &lead.issuer).ok()?;
+        let sound = epoch.is_valid()
+            && epoch.issuer == issuer
+            && epoch.stratum.key == offer.key
+            && epoch.settings.space == space
+            && !epoch.stratum.emptied
+            && !epoch.stratum.excluded.contains(&issuer);
+        sound.then_some(epoch)
+    };
+    let commit =
+        reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open_commit).await?;
+    Ok(Some((lead, Some(offer), Some(commit).filter(|commit| !commit.values.is_empty()))))
+}
+
+impl State {
+    /// How many rotations each issuer has made. A contested epoch speaks only for its own issuer.
+    pub fn rotation_counts(&self) -> std::collections::BTreeMap<cranny_format::DeviceId, u32> {
+        let mut counts = rotations(&self.standing.trusted);
+        for epoch in self.epochs.records.values() {
+            let count = counts.entry(epoch.issuer).or_insert(0);
+            *count = epoch.rotations.get(&epoch.issuer).copied().unwrap_or(0).max(*count);
+        }
+        counts
+    }
+
+    /// Where the next grant of each admin would be. A revoked admin is heard until the epochs that
+    /// it could have written in are closed, so that what others saved in its epoch is drained.
+    fn leads(&self) -> BTreeSet<Lead> {
+        let counts = self.rotation_counts();
+        let open = self.epochs.records.values().filter(|e| self.standing.open.contains(&e.id()));
+        let issuers =
+            open.flat_map(|epoch| &epoch.admins).chain([&self.standing.top.settings.kit.0]);
+        let mut leads = BTreeSet::new();
+        for &issuer in issuers {
+            let number = counts.get(&issuer.id()).map_or(1, |count| count.saturating_add(1));
+            let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());
+            leads.extend(homes.map(|homes| Lead { issuer, number, homes }));
+        }
+        leads
+    }
+}
+
+impl Space {
+    /// Returns a lease with at least a quarter of its time left, looking for grants if need be.
+    pub(crate) async fn hold_epoch(&self) -> Result<EpochLease> {
+        let length = self.epoch_lease_length();
+        for attempt in 0..4 {
+            let margin = if attempt == 0 { length / 4 } else { Duration::ZERO };
+            if let Some(lease) =
+                self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
+            {
+                return Ok(lease);
+            }
+            self.look_for_grants().await?;
+        }
+        Err(Error::Waiting("the home stores answer too slowly to confirm the current keys"))
+    }
+
+    /// Looks for grants with requests sent from now on.
+    pub(crate) async fn recheck_epoch(&self) -> Result<EpochLease> {
+        let asked = self.now();
+        // The look in progress may have been sent before this call.
+        self.look_for_grants().await?;
+        while self.with_session(|session| session.epoch_checked) < Some(asked) {
+            self.look_for_grants().await?;
+        }
+        self.hold_epoch().await
+    }
+
+    /// Whether a put that was sent under `lease`, and has just been acknowledged, is sure to be
+    /// found by whoever closes that epoch.
+    pub(crate) async fn landed_in_time(&self, lease: &EpochLease) -> Result<bool> {
+        if self.now() < lease.until || !self.keeps(Safeguard::EpochLease) {
+            return Ok(true);
+        }
+        self.reach.rare("a put outlasted its epoch lease");
+        Ok(self.hold_epoch().await?.epoch.id() == lease.epoch.id())
+    }
+
+    /// The lease from the latest look, which may have run out.
+    pub(crate) fn epoch_lease(&self) -> Option<EpochLease> {
+        // Read in this order, the epoch is at least as new as the look.
+        let checked = self.with_session(|session| session.epoch_checked)?;
+        Some(EpochLease { until: checked + self.epoch_lease_length(), epoch: self.top() })
+    }
+
+    fn epoch_lease_length(&self) -> Duration {
+        self.with(|state| state.standing.epoch_lease).max(2 * self.reach.lease_length())
+    }
+
+    async fn look_for_grants(&self) -> Result<()> {
+        let space = self.clone();
+        self.epoch_check
+            .join(&self.reach, || async move { space.walk_grants().await }.boxed())
+            .await
+    }
+
+    async fn walk_grants(&self) -> Result<()> {
+        self.reach.hold_lease().await?;
+        let sent = self.now();
+        let walk = walk(&self.reach, &self.keys, self.space, self.with(State::leads)).await?;
+        self.update(|state, update| {
+            for epoch in walk.epochs {
+                state.adopt(update, epoch)?;
+            }
+            if state.local.warden.is_none() && walk.warden.is_some() {
+                state.edit_local(update, |local| local.warden = walk.warden);
+            }
+            Ok(())
+        })?;
+        let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
+        let unfinished = walk.uncommitted.iter().any(|number| *number > made);
+        let news = self.with_session(|session| {
+            session.epoch_checked = Some(sent);
+            !std::mem::replace(&mut session.own_rotation_unfinished, unfinished) && unfinished
+        });
+        if news {
+            self.reach.wake_duties();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+//! Following epochs, and reading and writing logs and their archives.
+
+mod archive;
+mod forward;
+mod grants;
+mod publish;
+mod pull;
+
+pub(crate) use self::{
+    forward::Sent,
+    grants::{EpochLease, Lead, walk},
+    publish::Draft,
+};

@@ -1,0 +1,202 @@
+//! Writing this device's log.
+//!
+//! A manifest is first committed to the local database, so its sequence number is never used for
+//! anything else. It stays in the outbox until a quorum has acknowledged it in time.
+
+use cranny_format::{
+    Signed,
+    checkpoint::Closing,
+    document::UploadId,
+    enrolment::Role,
+    limits::{MANIFEST_FACTS_MAX, RECORD_BYTES_MAX},
+    manifest::{Fact, LogEntry, Manifest},
+};
+
+use super::Sent;
+use crate::{
+    Error, Result, Space,
+    reach::Need,
+    state::{State, Update, chains::Verified},
+    tables::{self, Table},
+    upkeep::litter::{Litter, When},
+};
+
+/// The largest manifest. The rest of a record is room to carry it into a later epoch.
+const MANIFEST_BYTES_MAX: usize = RECORD_BYTES_MAX / 2;
+
+/// What a new manifest is to say.
+#[derive(Default)]
+pub(crate) struct Draft {
+    pub facts: Vec<Fact>,
+    pub closing: Option<Box<Closing>>,
+    pub carried: Vec<Signed<Manifest>>,
+}
+
+impl From<Vec<Fact>> for Draft {
+    fn from(facts: Vec<Fact>) -> Self {
+        Self { facts, ..Self::default() }
+    }
+}
+
+impl Space {
+    /// Writes a manifest, and returns once it is saved.
+    pub(crate) async fn publish(&self, draft: impl Into<Draft>) -> Result<()> {
+        let draft = draft.into();
+        self.publish_with(|_| Ok(draft), |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::publish`]. `draft` and `then` run atomically with the manifest's entry into the
+    /// chain, before and after it.
+    pub(crate) async fn publish_with(
+        &self,
+        draft: impl FnOnce(&State) -> Result<Draft>,
+        then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
+    ) -> Result<()> {
+        self.settle().await?;
+        // In an outage the caller keeps its work, instead of piling manifests up.
+        self.flush().await?;
+        self.hold_epoch().await?;
+        self.update(|state, update| {
+            let draft = draft(state)?;
+            if state.local.cloned && !draft.facts.is_empty() {
+                return Err(Error::Cloned);
+            }
+            self.compose(state, update, draft)?;
+            then(state, update)
+        })?;
+        let flushed = self.flush().await;
+        if flushed.is_err() {
+            self.reach.announce_change();
+        }
+        flushed
+    }
+
+    /// Reads this device's own log to its end, once per run, before anything is added to it. The
+    /// disk may be a restored backup that has forgotten manifests, the last of them still stale.
+    pub(crate) async fn settle(&self) -> Result<()> {
+        if self.with_session(|session| session.settled) {
+            return Ok(());
+        }
+        self.reach.hold_lease().await?;
+        self.clock().sleep_until(self.with_session(|session| session.quiet_at)).await;
+        self.recheck_epoch().await?;
+        self.look_for_closings().await?;
+        self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
+        if self.with(|state| state.chains.waiting.iter().any(|(author, ..)| *author == self.me)) {
+            self.catch_up().await?;
+        }
+        self.with(|state| {
+            match state.chains.waiting.iter().any(|(author, ..)| *author == self.me) {
+                true => Err(Error::Waiting("this device's own history is not all visible yet")),
+                false => Ok(()),
+            }
+        })?;
+        self.with_session(|session| session.settled = true);
+        Ok(())
+    }
+
+    /// Whether some manifest of this device's is not saved yet.
+    pub(crate) fn has_unsaved(&self) -> bool {
+        self.with(|state| state.chains.saved < state.chains.get(self.me).head.sequence)
+    }
+
+    /// Puts every manifest that is in the outbox now.
+    pub(crate) async fn flush(&self) -> Result<()> {
+        if !self.has_unsaved() {
+            return Ok(());
+        }
+        self.settle().await?;
+        let goal = self.with(|state| state.chains.get(self.me).head.sequence);
+        let _alone = self.flushing.lock().await;
+        while self.with(|state| state.chains.saved) < goal {
+            let lease = self.hold_epoch().await?;
+            let next =
+                tables::values::<LogEntry>(&self.db, Table::Outbox.key(())).next().transpose()?;
+            // Only a clone's manifests can be in this device's chain and not in its outbox.
+            let entry = next.ok_or(Error::Cloned)?;
+            let manifest = entry.manifest.unverified()?;
+            if manifest.epoch != lease.epoch.id() {
+                if manifest.epoch != self.top().id() {
+                    self.update(|state, update| self.compose(state, update, Draft::default()))?;
+                }
+                continue;
+            }
+            let stratum = &lease.epoch.stratum;
+            let place = stratum.key.log(self.me, manifest.position);
+            let bytes = place.seal(&entry, &mut self.rng());
+            self.announced(
+                &lease,
+                &manifest,
+                self.reach.put_quorum(&stratum.homes, place.name, bytes),
+            )
+            .await?;
+            if self.landed_in_time(&lease).await? {
+                self.update(|state, update| {
+                    state.chains.set_saved(&mut update.tx, manifest.sequence);
+                    Ok(())
+                })?;
+                self.remember_sent(Sent { at: self.now(), verified: Verified { entry, manifest } });
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a manifest to this device's chain and outbox. It carries any unsaved manifests of
+    /// earlier epochs, and releases the reservations that nothing in this run is using.
+    fn compose(&self, state: &mut State, update: &mut Update, mut draft: Draft) -> Result<()> {
+        let epoch = state.standing.top.id();
+        let head = state.chains.get(self.me).head;
+        let sequence = head.sequence + 1;
+        for entry in tables::values::<LogEntry>(&self.db, Table::Outbox.key(())) {
+            let entry = entry?;
+            let old = entry.manifest.unverified()?;
+            if old.epoch != epoch {
+                update.rare.push("an unsaved manifest was carried into a new epoch");
+                let stratum = &state.epochs.strata[&old.epoch];
+                let name = stratum.key.log(self.me, old.position).name;
+                Litter { name, stores: stratum.homes.clone(), when: When::Saved(sequence) }
+                    .record(update);
+                update.tx.remove(Table::Outbox.key(old.sequence));
+                draft.carried.extend(entry.carried.into_iter().chain([entry.manifest]));
+            }
+        }
+        if state.role(self.me) >= Role::Writer {
+            draft.facts.extend(self.abandoned_reservations()?.into_iter().map(Fact::Release));
+        }
+        let manifest = Manifest {
+            author: self.me,
+            sequence,
+            previous: head.hash,
+            epoch,
+            position: state.chains.cursor(epoch, self.me),
+            time: update.wall,
+            carried: draft.carried.iter().map(Signed::hash).collect(),
+            facts: draft.facts,
+            closing: draft.closing,
+        };
+        let signed = Signed::new(&manifest, self.space, &self.keys);
+        if signed.size() > MANIFEST_BYTES_MAX || manifest.facts.len() > MANIFEST_FACTS_MAX {
+            return Err(Error::Invalid(
+                "too many changes for one manifest; save fewer at a time".into(),
+            ));
+        }
+        let verified =
+            Verified { entry: LogEntry { manifest: signed, carried: draft.carried }, manifest };
+        if !state.roster.devices.contains_key(&self.me) {
+            return Err(Error::Waiting("this device has not read its own enrolment yet"));
+        }
+        if !state.accept(update, &verified, true)? {
+            return Err(Error::Forbidden("this device's role does not allow that"));
+        }
+        update.tx.put(Table::Outbox.key(sequence), &verified.entry);
+        Ok(())
+    }
+
+    /// This device's open reservations that nothing in this run will complete.
+    pub(crate) fn abandoned_reservations(&self) -> Result<Vec<UploadId>> {
+        let mut open =
+            tables::values(&self.db, Table::Reservation.key(())).collect::<Result<Vec<_>>>()?;
+        self.with_session(|session| open.retain(|upload| !session.reserved.contains(upload)));
+        Ok(open)
+    }
+}

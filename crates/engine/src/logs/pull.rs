@@ -1,0 +1,249 @@
+//! Reading logs.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{DeviceId, epoch::EpochId, manifest::LogEntry};
+use futures::{StreamExt, stream};
+
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    reach::Need,
+    state::{State, chains::Verified},
+    tasks::try_concurrently,
+};
+
+/// One device's log in one epoch.
+pub(crate) type Log = (EpochId, DeviceId);
+
+const LOGS_AT_ONCE: usize = 256;
+/// The most positions of one log that are asked for together.
+const READ_AHEAD_MAX: u64 = 32;
+/// A longer log is taken in several goes, to bound memory.
+const BYTES_AT_ONCE: usize = 8 << 20;
+
+impl State {
+    /// Every log that may hold news.
+    pub fn open_logs(&self) -> BTreeSet<Log> {
+        self.logs_of(self.roster.devices.keys().copied())
+    }
+
+    /// These devices' logs in the open epochs that they hold keys to.
+    pub fn logs_of(&self, devices: impl IntoIterator<Item = DeviceId>) -> BTreeSet<Log> {
+        let open = |device| self.standing.open.iter().map(move |epoch| (*epoch, device));
+        let logs = devices.into_iter().flat_map(open);
+        logs.filter(|(epoch, device)| !self.epochs.strata[epoch].excluded.contains(device))
+            .collect()
+    }
+
+    /// The logs in which a closing may be, by epoch from the highest down.
+    fn admin_logs(&self) -> Vec<BTreeSet<Log>> {
+        let records = self.epochs.records.values().rev();
+        let open = records.filter(|epoch| self.standing.open.contains(&epoch.id()));
+        open.map(|epoch| epoch.admins.iter().map(|admin| (epoch.id(), admin.id())).collect())
+            .collect()
+    }
+}
+
+impl Space {
+    /// Sees everything that was saved before this call, and publishes what is queued.
+    pub async fn refresh(&self) -> Result<()> {
+        let visible = self.now() + self.staleness();
+        // An outage shows at once, and not only after the wait.
+        self.reach.hold_lease().await?;
+        self.clock().sleep_until(visible).await;
+        self.catch_up().await?;
+        self.flush().await
+    }
+
+    /// Reads every open log to its end.
+    pub(crate) async fn catch_up(&self) -> Result<()> {
+        let began = self.now();
+        self.recheck_epoch().await?;
+        self.look_for_closings().await?;
+        self.scan_all(State::open_logs, Need::Quorum).await?;
+        self.mark_covered(began.saturating_sub(self.staleness()))
+    }
+
+    /// Catches up unless that has happened in this run.
+    pub(crate) async fn catch_up_once(&self) -> Result<()> {
+        let _alone = self.catching_up.lock().await;
+        if !self.is_caught_up() {
+            self.catch_up().await?;
+        }
+        Ok(())
+    }
+
+    /// Records that everything saved before `moment` has been read.
+    pub(crate) fn mark_covered(&self, moment: std::time::Duration) -> Result<()> {
+        let complete = |state: &State| {
+            state.chains.covers(&state.local.floor)
+                && (state.roster.devices.contains_key(&self.me) || self.reach.anchor().is_none())
+        };
+        if !self.is_caught_up() {
+            if !self.with(complete) {
+                return Err(Error::Waiting("the space's history is not all visible yet"));
+            }
+            if self.with(|state| !state.local.floor.is_empty()) {
+                self.edit_local(|local| local.floor.clear())?;
+            }
+            self.with_session(|session| session.caught_up = true);
+            self.reach.announce_change();
+        }
+        self.with_session(|session| session.covered = session.covered.max(Some(moment)));
+        Ok(())
+    }
+
+    /// Reads the logs that `wanted` names, and then any more that it names as a result.
+    pub(crate) async fn scan_all(
+        &self,
+        wanted: impl Fn(&State) -> BTreeSet<Log>,
+        need: Need,
+    ) -> Result<()> {
+        let mut done = BTreeSet::new();
+        loop {
+            let logs = &self.with(&wanted) - &done;
+            if logs.is_empty() {
+                return Ok(());
+            }
+            self.scan(logs.clone(), need).await?;
+            done.extend(logs);
+        }
+    }
+
+    /// Reads these logs to their ends. One that fails does not stop the others.
+    pub(crate) async fn scan(&self, logs: BTreeSet<Log>, need: Need) -> Result<()> {
+        self.scan_with(logs, need, true).await
+    }
+
+    /// Takes in entries that were read from logs or from a digest.
+    pub(crate) async fn accept(&self, entries: Vec<Verified>) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.hold_epoch().await?;
+        // A thief can go on writing in an old epoch for ever. That is harmless only if a reader
+        // first learns whether the epoch has closed.
+        let revoked = |state: &State, entry: &Verified| {
+            state.standing.revoked.contains(&entry.manifest.author)
+        };
+        if self.with(|state| entries.iter().any(|entry| revoked(state, entry))) {
+            Box::pin(self.look_for_closings()).await?;
+        }
+        self.accept_unguarded(entries).await
+    }
+
+    /// Reads the admins' logs, newest epoch first, so that closed logs are never read.
+    pub(crate) async fn look_for_closings(&self) -> Result<()> {
+        for mut logs in self.with(State::admin_logs) {
+            let revoked = self.with(|state| state.standing.revoked.clone());
+            logs.retain(|(_, admin)| !revoked.contains(admin));
+            self.scan_with(logs, Need::Quorum, false).await?;
+        }
+        self.read_closings().await
+    }
+
+    async fn scan_with(&self, mut logs: BTreeSet<Log>, need: Need, guarded: bool) -> Result<()> {
+        let mut result = Ok(());
+        while !logs.is_empty() {
+            let reads = std::mem::take(&mut logs).into_iter();
+            let reads =
+                stream::iter(reads).map(|log| async move { (log, self.read_log(log, need).await) });
+            let mut batches = reads.buffer_unordered(LOGS_AT_ONCE).chunks(LOGS_AT_ONCE).boxed();
+            while let Some(batch) = batches.next().await {
+                let (mut entries, mut unfinished) = (Vec::new(), Vec::new());
+                for (log, read) in batch {
+                    match read {
+                        Ok((read, more)) => {
+                            unfinished.extend(
+                                read.last().filter(|_| more).map(|e| (log, e.manifest.position)),
+                            );
+                            entries.extend(read);
+                        }
+                        Err(error) => result = Err(error),
+                    }
+                }
+                // Older epochs first, so that few manifests have to wait for their predecessors.
+                entries.sort_by_key(|entry| entry.manifest.epoch);
+                if guarded {
+                    self.accept(entries).await?;
+                } else if !entries.is_empty() {
+                    self.hold_epoch().await?;
+                    self.accept_unguarded(entries).await?;
+                }
+                let taken = |((epoch, device), last): &(Log, u64)| {
+                    self.with(|state| state.chains.cursor(*epoch, *device)) > *last
+                };
+                logs.extend(unfinished.into_iter().filter(taken).map(|(log, _)| log));
+            }
+        }
+        result
+    }
+
+    async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
+        self.update(|state, update| {
+            for entry in &entries {
+                state.accept(update, entry, false)?;
+            }
+            state.release_waiting(update)
+        })?;
+        self.read_closings().await
+    }
+
+    /// Reads a log from this device's cursor, and says whether it may go on.
+    async fn read_log(&self, log: Log, need: Need) -> Result<(Vec<Verified>, bool)> {
+        let start = self.with(|state| state.chains.cursor(log.0, log.1));
+        // Without its high-water mark, a reader believes whichever entry a store shows it last.
+        let start = if self.keeps(Safeguard::HighWaterMark) { start } else { 0 };
+        let (mut entries, mut next, mut bytes) = (Vec::new(), start, 0);
+        while bytes < BYTES_AT_ONCE {
+            let largest = entries.last().map_or(0, |entry: &Verified| entry.entry.manifest.size());
+            let room = (BYTES_AT_ONCE / largest.max(1)).max(1) as u64;
+            let window = next..next + (next - start).clamp(1, READ_AHEAD_MAX.min(room));
+            let reads = window.map(|position| async move {
+                Ok((position, self.read_entry(log, position, need).await?))
+            });
+            let mut found = try_concurrently(READ_AHEAD_MAX as usize, reads).await?;
+            found.sort_by_key(|(position, _)| *position);
+            for (_, values) in found {
+                if values.is_empty() {
+                    return Ok((entries, false));
+                }
+                bytes += values[0].entry.manifest.size();
+                entries.extend(values);
+                next += 1;
+            }
+        }
+        Ok((entries, true))
+    }
+
+    /// Reads one position of a log. Anything but that device's signed entry for that very place
+    /// counts as absent.
+    pub(crate) async fn read_entry(
+        &self,
+        log: Log,
+        position: u64,
+        need: Need,
+    ) -> Result<Vec<Verified>> {
+        let (epoch, device) = log;
+        let author = self
+            .with(|state| state.identity(device).filter(|_| state.standing.open.contains(&epoch)));
+        let Some(author) = author else { return Ok(Vec::new()) };
+        let stratum = self.stratum(epoch);
+        let place = stratum.key.log(device, position);
+        let open = |bytes| {
+            let entry = Verified::new(place.open::<LogEntry>(bytes).ok()?, self.space, &author)?;
+            (entry.manifest.epoch == epoch && entry.manifest.position == position).then_some(entry)
+        };
+        let found =
+            self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?;
+        // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
+        // store.
+        if !found.values.is_empty()
+            && self.keeps(Safeguard::WriteBack)
+            && self.hold_epoch().await?.epoch.id() == epoch
+        {
+            self.reach.write_back(&stratum.homes, place.name, &found).await?;
+        }
+        Ok(found.values)
+    }
+}

@@ -1,0 +1,185 @@
+//! The read lease: a device touches a space only soon after it has seen its own pickup.
+
+use std::{collections::BTreeSet, future::poll_fn, pin::pin, task::Poll, time::Duration};
+
+use cranny_format::{
+    StoreId,
+    keys::Secret,
+    limits::SMALL_RECORD_BYTES_MAX,
+    pickup::{Anchor, Notice, Share, read_quorum},
+};
+use futures::FutureExt;
+
+use super::{Need, Reach};
+use crate::{Error, Result, Runtime, Safeguard, Traffic};
+
+/// The lease that paces a device with no pickup.
+const NOMINAL_LEASE: Duration = Duration::from_secs(2);
+
+pub(super) struct Lease {
+    anchor: Option<Anchor>,
+    until: Duration,
+    /// Advances with each renewal, so that the device does not always ask the same stores.
+    turn: usize,
+    /// Home stores that have lost this device's share. Their "not found" proves nothing.
+    discounted: BTreeSet<StoreId>,
+}
+
+impl Lease {
+    pub fn new(anchor: Option<Anchor>, runtime: &dyn Runtime) -> Self {
+        let turn = runtime.seed()[0].into();
+        Self { anchor, until: Duration::ZERO, turn, discounted: BTreeSet::new() }
+    }
+}
+
+impl Reach {
+    pub fn anchor(&self) -> Option<Anchor> {
+        self.lease.lock().anchor.clone()
+    }
+
+    /// Writes a new anchor to disk and goes by it from now on.
+    pub fn set_anchor(&self, anchor: Anchor) -> Result<()> {
+        self.check_running()?;
+        self.env.disk.save_anchor(&anchor)?;
+        let mut lease = self.lease.lock();
+        if lease.anchor.as_ref().is_some_and(|old| old.ticket != anchor.ticket) {
+            lease.discounted.clear();
+        }
+        lease.anchor = Some(anchor);
+        Ok(())
+    }
+
+    /// The length of this device's read lease.
+    pub fn lease_length(&self) -> Duration {
+        self.lease.lock().anchor.as_ref().map_or(NOMINAL_LEASE, |anchor| anchor.ticket.lease)
+    }
+
+    /// The home stores that have lost this device's share.
+    pub fn discounted(&self) -> BTreeSet<StoreId> {
+        self.lease.lock().discounted.clone()
+    }
+
+    pub(super) fn turn(&self) -> usize {
+        self.lease.lock().turn
+    }
+
+    /// Returns once the lease is valid.
+    pub async fn hold_lease(&self) -> Result<()> {
+        self.under_lease(async { Ok(()) }).await
+    }
+
+    /// Drives `request` only while the lease is valid, renewing it as needed. A reply that arrives
+    /// after a lapse is not looked at unless a later renewal succeeds.
+    pub(super) async fn under_lease<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.check_running()?;
+        if self.lease.lock().anchor.is_none() || !self.env.keeps(Safeguard::ReadLease) {
+            return request.await;
+        }
+        let mut request = pin!(request);
+        // The keeper runs in this task, so its renewal polls the gate again.
+        let gate = poll_fn(|context| match self.now() < self.lease.lock().until {
+            true => request.as_mut().poll(context),
+            false => Poll::Pending,
+        });
+        tokio::select! {
+            biased;
+            error = self.keep_lease() => Err(error),
+            result = gate => result,
+        }
+    }
+
+    /// Renews the lease whenever half of it is gone, until that fails.
+    async fn keep_lease(&self) -> Error {
+        loop {
+            let until = self.lease.lock().until;
+            self.runtime().sleep_until(until.saturating_sub(self.lease_length() / 2)).await;
+            if self.lease.lock().until > until {
+                continue;
+            }
+            let reach = self.clone();
+            let renewal = self.renewal.join(self, || async move { reach.renew().await }.boxed());
+            if let Err(error) = renewal.await {
+                return self.check_running().err().unwrap_or(error);
+            }
+        }
+    }
+
+    async fn renew(&self) -> Result<()> {
+        // One slow answer is not a slow link.
+        for _ in 0..3 {
+            self.fetch_pickup().await?;
+            if self.now() < self.lease.lock().until {
+                return Ok(());
+            }
+        }
+        self.rare("the link was too slow for the read lease");
+        Err(Error::Waiting("the home stores answer too slowly for this device's read lease"))
+    }
+
+    /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
+    pub async fn fetch_pickup(&self) -> Result<Secret> {
+        let anchor = self.anchor().ok_or(Error::PickupLost)?;
+        let ticket = &anchor.ticket;
+        self.lease.lock().turn += 1;
+        let sent = self.now();
+        let share = |store| {
+            let index = ticket.homes.iter().position(|home| *home == store).unwrap_or_default();
+            let place = ticket.share(index, &anchor.unwrap_key);
+            async move {
+                let bytes =
+                    self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+                Ok(bytes.await?.and_then(|bytes| place.open::<Share>(bytes).ok()))
+            }
+        };
+        let survey = self.survey(&ticket.homes, Need::Present, share).await;
+        let opens = survey.found.len() >= read_quorum(ticket.homes.len());
+        let newly_lost = {
+            let mut lease = self.lease.lock();
+            let current = lease.anchor.as_ref().is_some_and(|now| now.ticket == *ticket);
+            let before = lease.discounted.len();
+            if current {
+                survey.found.iter().for_each(|(store, _)| drop(lease.discounted.remove(store)));
+                lease.discounted.extend(&survey.lacking);
+            }
+            if opens {
+                lease.until = lease.until.max(sent + ticket.lease);
+            }
+            lease.discounted.len() > before
+        };
+        if opens {
+            if newly_lost {
+                self.announce_change();
+            }
+            let shares: Vec<_> = survey.found.into_iter().map(|(_, share)| share).collect();
+            return Ok(Share::combine(&shares, ticket.homes.len())?);
+        }
+        if !survey.lacking.is_empty() {
+            self.heed_notice(&anchor).await?;
+        }
+        Err(survey.error.unwrap_or(Error::PickupLost))
+    }
+
+    /// Looks for a revocation notice. On finding one, wipes this device's keys and stops.
+    pub async fn heed_notice(&self, anchor: &Anchor) -> Result<()> {
+        let place = &anchor.ticket.notice();
+        let notice = |store| async move {
+            let bytes =
+                self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+            Ok(bytes.await?.and_then(|bytes| place.open::<Notice>(bytes).ok()))
+        };
+        let survey = self.survey(&anchor.ticket.homes, Need::Present, notice).await;
+        if !survey.found.is_empty() {
+            self.env.disk.mark_revoked()?;
+            return Err(self.stop(Error::Revoked));
+        }
+        match survey.error {
+            Some(error) if survey.lacking.len() < read_quorum(anchor.ticket.homes.len()) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! A device's reach into the stores: single requests, quorums, and the read lease over both.
+
+mod lease;
+mod quorum;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cranny_format::{
+    Name, StoreId,
+    epoch::{StoreSpec, StoreState},
+    limits::SMALL_RECORD_BYTES_MAX,
+    pickup::Anchor,
+};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+pub(crate) use self::quorum::{Found, Need, Rest};
+use crate::{
+    Env, Error, Event, Result, Runtime, Store, StoreError, StoreErrorKind, Traffic,
+    tasks::{Signal, SingleFlight},
+};
+
+/// How long a store that failed or dawdled is asked last.
+const SHUN_FOR: Duration = Duration::from_secs(15);
+
+/// The stores of one space as one device sees them. Clones share everything.
+#[derive(Clone)]
+pub(crate) struct Reach(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub env: Env,
+    stores: Mutex<BTreeMap<StoreId, Known>>,
+    lease: Mutex<lease::Lease>,
+    renewal: SingleFlight,
+    stopped: Signal<Option<Error>>,
+    /// Changes whenever a duty may have something new to do.
+    pub changed: Signal<u64>,
+    /// The bytes of acknowledged puts whose last copies are still on their way.
+    pub trailing: Signal<usize>,
+    /// Stores that failed and then answered, and so may have come back with another disk.
+    pub returned: Mutex<BTreeSet<StoreId>>,
+    subscribers: Mutex<Vec<mpsc::UnboundedSender<Event>>>,
+}
+
+struct Known {
+    spec: StoreSpec,
+    client: Option<Arc<dyn Store>>,
+    trouble: Option<StoreError>,
+    shunned_until: Duration,
+}
+
+impl Deref for Reach {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Reach {
+    /// Without an anchor there is no read lease: that is for a device that has no pickup yet.
+    pub fn new(env: Env, stores: &[StoreSpec], anchor: Option<Anchor>) -> Self {
+        let reach = Self(Arc::new(Shared {
+            lease: Mutex::new(lease::Lease::new(anchor, &*env.runtime)),
+            env,
+            stores: Mutex::default(),
+            renewal: SingleFlight::default(),
+            stopped: Signal::new(None),
+            changed: Signal::new(0),
+            trailing: Signal::new(0),
+            returned: Mutex::default(),
+            subscribers: Mutex::default(),
+        }));
+        reach.describe(stores);
+        reach
+    }
+
+    pub fn runtime(&self) -> &(dyn Runtime + 'static) {
+        &*self.env.runtime
+    }
+
+    pub fn now(&self) -> Duration {
+        self.env.runtime.now()
+    }
+
+    /// Sets how to reach these stores.
+    pub fn describe<'a>(&self, specs: impl IntoIterator<Item = &'a StoreSpec>) {
+        let mut stores = self.stores.lock();
+        for spec in specs {
+            if stores.get(&spec.id).is_none_or(|known| known.spec != *spec) {
+                let (spec, shunned_until) = (spec.clone(), Duration::ZERO);
+                stores.insert(spec.id, Known { spec, client: None, trouble: None, shunned_until });
+            }
+        }
+    }
+
+    pub fn spec(&self, store: StoreId) -> Option<StoreSpec> {
+        self.stores.lock().get(&store).map(|known| known.spec.clone())
+    }
+
+    /// Those of `stores` that have not been declared destroyed.
+    pub fn existing(&self, stores: &[StoreId]) -> Vec<StoreId> {
+        let known = self.stores.lock();
+        let exists =
+            |id: &&StoreId| known.get(id).is_some_and(|k| k.spec.state != StoreState::Destroyed);
+        stores.iter().filter(exists).copied().collect()
+    }
+
+    /// Why a store's latest request failed, if it did.
+    pub fn trouble(&self, store: StoreId) -> Option<StoreError> {
+        self.stores.lock().get(&store)?.trouble.clone()
+    }
+
+    /// Whether a store failed or dawdled lately.
+    pub fn is_shunned(&self, store: StoreId) -> bool {
+        self.stores.lock().get(&store).is_some_and(|known| known.shunned_until > self.now())
+    }
+
+    pub fn shun(&self, store: StoreId) {
+        if let Some(known) = self.stores.lock().get_mut(&store) {
+            known.shunned_until = self.now() + SHUN_FOR;
+        }
+    }
+
+    /// Fetches from one store under the read lease.
+    pub async fn get(
+        &self,
+        store: StoreId,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        self.under_lease(self.get_unleased(store, name, limit, traffic)).await
+    }
+
+    /// Whether a store serves anything at all under a name.
+    pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
+        self.under_lease(async {
+            match self.client(store)?.get(name, SMALL_RECORD_BYTES_MAX, traffic).await {
+                Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(true),
+                result => self.record(store, result).map(|bytes| bytes.is_some()),
+            }
+        })
+        .await
+    }
+
+    /// Fetches from one store. An oversized object counts as tampering, and so as absent.
+    async fn get_unleased(
+        &self,
+        store: StoreId,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        match self.client(store)?.get(name, limit, traffic).await {
+            Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
+                self.report_tampering(store);
+                Ok(None)
+            }
+            result => self.record(store, result),
+        }
+    }
+
+    /// Puts to one store. The caller has checked the read lease.
+    pub async fn put(
+        &self,
+        store: StoreId,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<()> {
+        self.record(store, self.client(store)?.put(name, bytes, traffic).await)
+    }
+
+    /// Deletes from one store.
+    pub async fn delete(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
+        self.hold_lease().await?;
+        self.record(store, self.client(store)?.delete(name, traffic).await)
+    }
+
+    pub fn report_tampering(&self, store: StoreId) {
+        self.emit(Event::Tampering(self.url(store)));
+    }
+
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<Event> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.subscribers.lock().push(sender);
+        receiver
+    }
+
+    pub fn emit(&self, event: Event) {
+        self.subscribers.lock().retain(|subscriber| subscriber.send(event.clone()).is_ok());
+    }
+
+    pub fn rare(&self, path: &'static str) {
+        self.emit(Event::Rare(path));
+    }
+
+    pub fn wake_duties(&self) {
+        self.changed.change(|count| *count += 1);
+    }
+
+    /// Wakes the duties and tells subscribers.
+    pub fn announce_change(&self) {
+        self.wake_duties();
+        self.emit(Event::StatusChanged);
+    }
+
+    /// Runs a task until it ends or the space stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let reach = self.clone();
+        self.env.runtime.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                _ = reach.until_stopped() => {}
+                () = task => {}
+            }
+        }));
+    }
+
+    /// Stops the space for good in this run. The first reason stands, and is returned.
+    pub fn stop(&self, reason: Error) -> Error {
+        self.stopped.change(|stopped| _ = stopped.get_or_insert(reason.clone()));
+        self.emit(Event::StatusChanged);
+        self.check_running().err().unwrap_or(reason)
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        self.stopped.get().map_or(Ok(()), Err)
+    }
+
+    pub async fn until_stopped(&self) -> Error {
+        self.stopped.wait_for(Option::is_some).await.unwrap_or(Error::Closed)
+    }
+
+    fn client(&self, store: StoreId) -> Result<Arc<dyn Store>> {
+        self.check_running()?;
+        let mut stores = self.stores.lock();
+        let known = stores.get_mut(&store).ok_or(Error::Waiting("a store is not described yet"))?;
+        Ok(known.client.get_or_insert_with(|| self.env.connector.connect(&known.spec)).clone())
+    }
+
+    fn url(&self, store: StoreId) -> String {
+        self.spec(store).map(|spec| spec.url).unwrap_or_default()
+    }
+
+    /// Notes a store's health from the result of a request.
+    fn record<T>(&self, store: StoreId, result: Result<T, StoreError>) -> Result<T> {
+        let trouble = result.as_ref().err().cloned();
+        let fails = trouble.is_some();
+        let mut stores = self.stores.lock();
+        let before =
+            stores.get_mut(&store).and_then(|k| std::mem::replace(&mut k.trouble, trouble));
+        drop(stores);
+        if fails {
+            self.shun(store);
+        } else if before.as_ref().is_some_and(|error| error.kind == StoreErrorKind::Unreachable) {
+            self.returned.lock().insert(store);
+        }
+        if fails != before.is_some() {
+            self.emit(Event::StatusChanged);
+        }
+        result.map_err(|cause| Error::Unavailable { url: self.url(store), cause })
+    }
+}

@@ -1,0 +1,232 @@
+//! Clearing closed epochs: who does which piece of a job, and when the job is done.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    manifest::{Fact, Job},
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Result, Safeguard, Space, Traffic,
+    state::{
+        State,
+        jobs::{HELPERS_MAX, JobState},
+    },
+    tasks::try_concurrently,
+    upkeep::Next,
+};
+
+/// Less than this is quicker for one device to move than to share out.
+const BLOBS_WORTH_SHARING: u64 = 200;
+/// How often finished pieces are reported.
+const REPORT_PAUSE: Duration = Duration::from_secs(2);
+/// How often a helper shows that it is alive: in a young job, and in one older than [`LONG_JOB`].
+const HEARTBEATS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
+const LONG_JOB: Duration = Duration::from_secs(120);
+const STORES_AT_ONCE: usize = 64;
+
+impl Space {
+    /// Offers to help with the move that the newest epoch will bring. About [`HELPERS_MAX`] offer.
+    pub(crate) async fn volunteer(&self) -> Result<Next> {
+        let top = self.top();
+        let wanted = self.with(|state| {
+            let odds = HELPERS_MAX as f64 / top.recipients.len() as f64;
+            top.stratum.receives_moves
+                && state.standing.open.len() > 1
+                && state.role(self.me) >= Role::Writer
+                && state.check_writable().is_ok()
+                && state.totals.blobs >= BLOBS_WORTH_SHARING
+                && self.draw("volunteer", top.id()) < odds
+                && state
+                    .jobs
+                    .volunteers
+                    .get(&top.id())
+                    .is_none_or(|heard| !heard.contains(&self.me))
+        });
+        if wanted && self.is_resident() && self.is_caught_up() {
+            self.publish(vec![Fact::Volunteer(top.id())]).await?;
+        }
+        Ok(Next::Idle)
+    }
+
+    /// Does this device's share of the active job. An admin also starts and finishes jobs.
+    pub(crate) async fn clear(&self) -> Result<Next> {
+        if !self.is_caught_up() || self.with(|state| state.check_writable().is_err()) {
+            return Ok(Next::Idle);
+        }
+        let is_admin = self.with(State::is_acting_admin);
+        let Some((job, progress)) =
+            self.with(|state| state.active_job().map(|(j, p)| (j.clone(), p.clone())))
+        else {
+            return if is_admin { self.start_job().await } else { Ok(Next::Idle) };
+        };
+        if !is_admin && !job.helpers.contains(&self.me) {
+            return Ok(Next::Idle);
+        }
+        // Only the closing knows every upload and log in those epochs.
+        if !self.with(|state| job.from.iter().all(|epoch| state.standing.closed.contains(epoch))) {
+            return Ok(Next::Idle);
+        }
+        self.settle().await?;
+        if progress.pieces_left().next().is_none() {
+            return if is_admin { self.finish_job(&job, &progress).await } else { Ok(Next::Idle) };
+        }
+        let pieces = self.my_pieces(&job, &progress);
+        if pieces.is_empty() {
+            // The helpers' reports reach everyone, but sooner this way.
+            if is_admin && progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me) {
+                self.clock().sleep(REPORT_PAUSE / 2).await;
+                self.scan(
+                    self.with(|state| state.logs_of(job.helpers.clone())),
+                    crate::reach::Need::One,
+                )
+                .await?;
+                return Ok(Next::Again);
+            }
+            return Ok(Next::After(REPORT_PAUSE));
+        }
+        let finished = Mutex::new(Vec::new());
+        let result = tokio::select! {
+            biased;
+            result = self.clear_pieces(&job, &pieces, &finished) => result,
+            result = self.keep_reporting(&job, &finished) => result,
+        };
+        self.report(&job, &finished, false).await?;
+        result.map(|()| Next::Again)
+    }
+
+    /// How long a helper may be silent before others take its pieces.
+    fn helper_patience(&self, job: &Job) -> Duration {
+        3 * self.staleness() + 2 * self.heartbeat(job, LONG_JOB / 2)
+    }
+
+    /// Readers lengthen their patience before helpers slow their heartbeat.
+    fn heartbeat(&self, job: &Job, young_for: Duration) -> Duration {
+        HEARTBEATS[usize::from(self.waited("job", job.below) > young_for)]
+    }
+
+    /// The pieces that fall to this device: its own, and a share of those of silent helpers.
+    fn my_pieces(&self, job: &Job, progress: &JobState) -> BTreeSet<u16> {
+        let (patience, age, now) =
+            (self.helper_patience(job), self.waited("job", job.below), self.now());
+        self.with(|state| {
+            let owner = |piece: u16| {
+                job.helpers.get(usize::from(piece) % job.helpers.len().max(1)).copied()
+            };
+            let busy: BTreeSet<_> = progress.pieces_left().filter_map(owner).collect();
+            let heard = |device: &DeviceId| {
+                state.chains.heard.get(device).is_some_and(|at| now < *at + patience)
+            };
+            let is_alive = |device: &DeviceId| {
+                !state.standing.revoked.contains(device)
+                    && (*device == self.me || age < patience || heard(device))
+            };
+            // An admin that is no helper steps in only when none is left.
+            let outsider = !job.helpers.contains(&self.me);
+            let alive: Vec<_> = job.helpers.iter().copied().filter(is_alive).collect();
+            let stand_in =
+                outsider && alive.is_empty() && age >= patience * (1 + state.admin_rank());
+            let takes = |piece: &u16| match owner(*piece)
+                .filter(|owner| alive.contains(owner) && busy.contains(owner))
+            {
+                Some(owner) => owner == self.me,
+                None if outsider => stand_in,
+                // Dividing first spreads one helper's pieces, which all leave the same remainder.
+                None => alive[usize::from(*piece) / job.helpers.len() % alive.len()] == self.me,
+            };
+            let mine: BTreeSet<_> = progress.pieces_left().filter(takes).collect();
+            if mine.iter().any(|piece| owner(*piece) != Some(self.me)) {
+                self.reach.rare("a helper's pieces were taken over");
+            }
+            mine
+        })
+    }
+
+    /// Reports progress until the job is no longer the active one.
+    async fn keep_reporting(&self, job: &Job, finished: &Mutex<Vec<u16>>) -> Result<()> {
+        let mut reported = self.now();
+        while self
+            .with(|state| state.active_job().is_some_and(|(active, _)| active.from == job.from))
+        {
+            let heartbeat = self.heartbeat(job, LONG_JOB);
+            self.clock()
+                .sleep(if heartbeat == HEARTBEATS[0] { REPORT_PAUSE } else { heartbeat })
+                .await;
+            // A report that fails is made again, and is no reason to stop moving.
+            if self.report(job, finished, self.now() >= reported + heartbeat).await == Ok(true) {
+                reported = self.now();
+            }
+        }
+        Ok(())
+    }
+
+    async fn report(
+        &self,
+        job: &Job,
+        finished: &Mutex<Vec<u16>>,
+        even_if_none: bool,
+    ) -> Result<bool> {
+        let pieces = finished.lock().clone();
+        let count = pieces.len();
+        if count == 0 && !even_if_none {
+            return Ok(false);
+        }
+        self.publish(vec![Fact::Progress { below: job.below, moves: job.moves, pieces }]).await?;
+        finished.lock().drain(..count);
+        Ok(true)
+    }
+
+    async fn start_job(&self) -> Result<Next> {
+        let next = |state: &State| state.next_job(state.archive.latest()?.1.below);
+        let Some(job) = self.with(next) else { return Ok(Next::Idle) };
+        let turn = self.helper_patience(&job) * self.with(State::admin_rank);
+        if let Some(wait) = self.wait_left(turn, "start job", job.below) {
+            return Ok(Next::After(wait));
+        }
+        self.publish(vec![Fact::Clear(job)]).await.map(|()| Next::Again)
+    }
+
+    /// Deletes the markers last, so that a store restored from any earlier backup shows one.
+    async fn finish_job(&self, job: &Job, progress: &JobState) -> Result<Next> {
+        let is_mine = progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me);
+        let turn = if is_mine { 0 } else { 1 + self.with(State::admin_rank) };
+        if let Some(wait) =
+            self.wait_left(self.helper_patience(job) * turn, "finish job", job.below)
+        {
+            return Ok(Next::After(wait));
+        }
+        if job.moves {
+            let excluded = self.stratum(job.below).excluded.clone();
+            if !self.with(State::cuts_owed).is_disjoint(&excluded) {
+                return Ok(Next::Idle);
+            }
+            let mut markers = Vec::new();
+            for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+                let name = stratum.key.marker().name;
+                markers.extend(
+                    self.reach.existing(&stratum.stores).into_iter().map(|store| (store, name)),
+                );
+            }
+            let deletions =
+                markers.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
+            try_concurrently(STORES_AT_ONCE, deletions).await?;
+            self.wait_out_staleness(job).await;
+            self.confirm_gone(markers, Traffic::Move).await?;
+        }
+        self.publish(vec![Fact::Cleared { below: job.below, moves: job.moves }])
+            .await
+            .map(|()| Next::Again)
+    }
+
+    /// Waits until nothing that was just deleted from a job's epochs can be served.
+    pub(super) async fn wait_out_staleness(&self, job: &Job) {
+        let bounds = job.from.iter().map(|epoch| self.stratum(*epoch).staleness);
+        let staleness = bounds.fold(self.staleness(), Duration::max);
+        if self.keeps(Safeguard::StalenessWait) {
+            self.clock().sleep_until(self.now() + staleness).await;
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The cut-off: destroying a device's pickups, so that its client and its disk can fetch nothing.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    enrolment::Role,
+    pickup::{Notice, Ticket, write_quorum},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    reach::Need,
+    state::{State, local::Cut, roster::Papers},
+    tables::{self, Table},
+    tasks::try_concurrently,
+    upkeep::Next,
+};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REQUESTS_AT_ONCE: usize = 32;
+
+impl State {
+    /// How far this device has taken a cut-off, counting only if no pickup was announced since.
+    pub fn cut_reaches(&self, device: DeviceId, reach: impl Fn(&Cut) -> usize) -> bool {
+        let pickups = self.roster.devices.get(&device).map_or(0, |device| device.pickups);
+        self.local.cuts.get(&device).map_or(0, reach) >= pickups
+    }
+
+    /// The devices that this one has still to cut off, or to clear off every home store. Every
+    /// admin does so for every revoked device, since the one that asked may have died.
+    pub fn cuts_owed(&self) -> BTreeSet<DeviceId> {
+        if self.standing.revoked.contains(&self.me) {
+            return BTreeSet::new();
+        }
+        let mut owed: BTreeSet<_> =
+            self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect();
+        if self.role(self.me) == Role::Admin {
+            let issued = self.local.last_rotation.0 > 0;
+            let unfinished = |id: &&DeviceId| {
+                issued || !self.is_locked_out(**id) || self.local.cuts.contains_key(id)
+            };
+            owed.extend(self.standing.revoked.iter().filter(unfinished));
+        }
+        owed.retain(|device| {
+            self.can_cut(*device) && !self.cut_reaches(*device, |cut| cut.everywhere)
+        });
+        owed
+    }
+
+    /// Whether this device can open another's tickets.
+    pub fn can_cut(&self, device: DeviceId) -> bool {
+        let is_mine = self
+            .roster
+            .devices
+            .get(&device)
+            .is_some_and(|d| d.member == self.local.member_key.id());
+        is_mine || self.local.warden.is_some()
+    }
+}
+
+impl Space {
+    /// Starts each cut-off that is owed. They run side by side, so none waits for another's store.
+    pub(crate) fn start_cut_offs(&self) -> Next {
+        for device in self.with(State::cuts_owed) {
+            if self.with_session(|s| {
+                !s.cutting.contains_key(&device) && s.cutting.insert(device, None).is_none()
+            }) {
+                self.reach.spawn(self.clone().cut_off(device));
+            }
+        }
+        Next::Idle
+    }
+
+    async fn cut_off(self, device: DeviceId) {
+        while self.with(|state| state.cuts_owed().contains(&device)) && self.background.get().0 > 0
+        {
+            let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
+            let trouble = self.destroy_pickups(device, everywhere).await.err();
+            let before =
+                self.with_session(|session| session.cutting.insert(device, trouble.clone()));
+            if before.flatten() != trouble {
+                self.reach.announce_change();
+            }
+            if trouble.is_some() {
+                self.clock().sleep(RETRY_PAUSE).await;
+            }
+        }
+        self.with_session(|session| session.cutting.remove(&device));
+        self.reach.wake_duties();
+    }
+
+    /// One pass over the pickups known now. It counts only if no other turns up meanwhile.
+    async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
+        let (count, tickets) = self.tickets(device)?;
+        let removals = tickets.iter().map(|ticket| self.remove_pickup(ticket, everywhere));
+        let deleted: Vec<_> = try_concurrently(REQUESTS_AT_ONCE, removals).await?.concat();
+        if everywhere {
+            self.withdraw_grants(device, &tickets).await?;
+        }
+        let stale = deleted
+            .iter()
+            .filter_map(|(store, _)| self.reach.spec(*store))
+            .map(|spec| spec.staleness);
+        let staleness = stale.fold(self.staleness(), Duration::max);
+        let unseen = self.now()
+            + if self.keeps(Safeguard::StalenessWait) { staleness } else { Duration::ZERO };
+        self.clock().sleep_until(unseen).await;
+
+        let announcements = async {
+            self.recheck_epoch().await?;
+            self.look_for_closings().await?;
+            self.scan(self.with(|state| state.logs_of([device])), Need::Quorum).await
+        };
+        let (announcements, gone) =
+            tokio::join!(biased; announcements, self.confirm_gone(deleted, Traffic::Control));
+        announcements.and(gone)?;
+        let leases = tickets.iter().map(|ticket| ticket.lease);
+        if !everywhere {
+            self.clock().sleep_until(unseen + leases.max().unwrap_or_default()).await;
+        }
+        if self.with(|state| state.roster.devices[&device].pickups) > count {
+            self.reach.rare("a device was moving its pickup while it was cut off");
+        }
+        self.edit_local(|local| {
+            let cut = local.cuts.entry(device).or_default();
+            *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;
+        })
+    }
+
+    /// How many pickups a device has announced, and those of their tickets that open.
+    pub(crate) fn tickets(&self, device: DeviceId) -> Result<(usize, Vec<Ticket>)> {
+        let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))? else {
+            return Ok((0, Vec::new()));
+        };
+        let (warden, owner) =
+            self.with(|state| (state.local.warden.clone(), state.local.member_key.clone()));
+        let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);
+        let tickets = sealed.filter_map(|ticket| {
+            let as_admin = || ticket.open_as_admin(device, warden.as_ref()?).ok();
+            ticket.open_as_owner(device, &owner).ok().or_else(as_admin)
+        });
+        Ok((1 + papers.later_tickets.len(), tickets.collect()))
+    }
+
+    /// Puts the notice and deletes the shares. Returns the deletions that were confirmed.
+    async fn remove_pickup(
+        &self,
+        ticket: &Ticket,
+        everywhere: bool,
+    ) -> Result<Vec<(StoreId, Name)>> {
+        let homes = self.reach.existing(&ticket.homes);
+        if homes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let needed = if everywhere {
+            homes.len()
+        } else {
+            write_quorum(ticket.homes.len()).min(homes.len())
+        };
+        let place = ticket.notice();
+        let notice =
+            self.reach.put_until(&homes, place.name, place.seal(&Notice, &mut self.rng()), needed);
+        let deletions = async {
+            let shares = ticket.homes.iter().enumerate().filter(|(_, home)| homes.contains(home));
+            let mut flight = FuturesUnordered::new();
+            for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
+                flight.push(async move {
+                    self.reach.delete(store, name, Traffic::Control).await.map(|()| (store, name))
+                });
+            }
+            let mut deleted = Vec::new();
+            while deleted.len() < needed {
+                match flight.next().await.expect("enough deletions are on their way") {
+                    Ok(share) => deleted.push(share),
+                    Err(error) if deleted.len() + flight.len() < needed => return Err(error),
+                    Err(_) => {}
+                }
+            }
+            Ok(deleted)
+        };
+        let (notice, deleted) = tokio::join!(biased; notice, deletions);
+        notice.and(deleted)
+    }
+
+    /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
+    async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
+        let (identity, count) = self
+            .with(|state| (state.identity(device), state.rotation_counts().get(&self.me).copied()));
+        let (Some(identity), Some(count)) = (identity, count) else { return Ok(()) };
+        let (pair, top) = (self.keys.pair(&identity), self.top());
+        let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
+        let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
+        let names = (1..=count + 1).map(|number| pair.grant(self.space, self.me, number));
+        let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
+        try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)
+    }
+
+    /// Reads deletions back. The caller has waited out staleness.
+    pub(crate) async fn confirm_gone(
+        &self,
+        deleted: Vec<(StoreId, Name)>,
+        traffic: Traffic,
+    ) -> Result<()> {
+        if !self.keeps(Safeguard::StalenessWait) {
+            return Ok(());
+        }
+        let checks = futures::stream::iter(deleted).map(|(store, name)| async move {
+            match self.reach.holds(store, name, traffic).await? {
+                true => {
+                    Err(Error::Waiting("a store still serves an object that it confirmed deleting"))
+                }
+                false => Ok(()),
+            }
+        });
+        futures::TryStreamExt::try_collect(checks.buffer_unordered(4 * REQUESTS_AT_ONCE).boxed())
+            .await
+    }
+}

@@ -1,0 +1,201 @@
+//! What a user asks of the space's membership and stores, recorded before anything is done.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    epoch::{Revocations, StoreSpec, StoreState},
+    limits::WAIT_MAX,
+    manifest::Fact,
+};
+
+use crate::{
+    Error, Result, Space,
+    logs::Draft,
+    reach::Need,
+    state::{State, Update, epochs::restate, local::Intent, roster::accumulate},
+    upkeep::Next,
+};
+
+/// An enrolment this young may be a thief's, so the user is asked about it.
+const RECENT_SECONDS: u64 = 14 * 24 * 3600;
+
+impl Space {
+    /// Records durably that these devices are to be revoked. [`Self::run`] or [`Self::tend`]
+    /// carries it out, and [`Self::revocation`] says how far it is. Repeating it is harmless.
+    ///
+    /// Devices that they enrolled at or after `since`, in seconds from 1970, go with them.
+    /// `u64::MAX` means now, and `None` that the user has not said.
+    pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
+        self.update(|state, update| {
+            for device in devices {
+                if !state.roster.devices.contains_key(device) {
+                    return Err(Error::Invalid(format!("this space has no device {device}")));
+                }
+                if *device == self.me {
+                    return Err(Error::Forbidden(
+                        "a device cannot revoke itself; use another device",
+                    ));
+                }
+                if !state.roster.may_revoke(self.me, *device, &state.standing.top.stratum) {
+                    return Err(Error::Forbidden(
+                        "only an admin can revoke another person's device",
+                    ));
+                }
+            }
+            let asked_at = update.wall;
+            state.edit_local(update, |local| {
+                for device in devices {
+                    let intent = local.intents.entry(*device).or_insert(Intent {
+                        since,
+                        asked_at,
+                        stated: false,
+                    });
+                    if since.is_some_and(|since| intent.since.is_none_or(|old| since < old)) {
+                        (intent.since, intent.stated) = (since, false);
+                    }
+                }
+            });
+            Ok(())
+        })
+    }
+
+    /// Adds a store, or replaces the description of the one with the same id. It takes effect with
+    /// the rotation that [`Self::run`] or [`Self::tend`] then makes.
+    pub fn set_store(&self, spec: StoreSpec) -> Result<()> {
+        self.update(|state, update| {
+            state.require_admin()?;
+            let mut stores = state.standing.stores.clone();
+            state.local.store_changes.values().chain([&spec]).for_each(|spec| restate(&mut stores, spec));
+            if stores.values().all(|store| store.state != StoreState::Active) {
+                return Err(Error::Invalid("a space needs at least one store; add another first".into()));
+            }
+            if stores[&spec.id].state != spec.state || spec.staleness > WAIT_MAX {
+                return Err(Error::Invalid("that store was removed for good, or its staleness is over 7 days; use another path on it".into()));
+            }
+            state.edit_local(update, |local| local.store_changes.insert(spec.id, spec));
+            Ok(())
+        })
+    }
+
+    /// Changes a device's role, with the rotation that [`Self::run`] or [`Self::tend`] then makes.
+    pub fn set_role(&self, device: DeviceId, role: Role) -> Result<()> {
+        self.update(|state, update| {
+            state.require_admin()?;
+            if !state.active().any(|active| active == device) {
+                return Err(Error::Invalid(format!("this space has no active device {device}")));
+            }
+            let will_be = |id| state.local.role_changes.get(&id).copied().unwrap_or(state.role(id));
+            if role != Role::Admin
+                && !state.active().any(|id| id != device && will_be(id) == Role::Admin)
+            {
+                return Err(Error::Forbidden(
+                    "the space would have no admin; make another device one first",
+                ));
+            }
+            if will_be(device) != role {
+                state.edit_local(update, |local| local.role_changes.insert(device, role));
+            }
+            Ok(())
+        })
+    }
+
+    /// Puts this device's new revocations in its log, where any admin can take them up.
+    pub(crate) async fn state_revocations(&self) -> Result<Next> {
+        let unstated = |state: &State| -> Vec<_> {
+            state
+                .local
+                .intents
+                .iter()
+                .filter(|(_, intent)| !intent.stated)
+                .map(|(id, intent)| (*id, *intent))
+                .collect()
+        };
+        let intents = self.with(unstated);
+        if intents.is_empty() {
+            return Ok(Next::Idle);
+        }
+        // Whatever the targets enrolled that this device has not seen goes with them.
+        self.settle().await?;
+        self.catch_up_once().await?;
+        self.scan(
+            self.with(|state| state.logs_of(intents.iter().map(|(id, _)| *id))),
+            Need::Quorum,
+        )
+        .await?;
+        let draft = |state: &State| {
+            let revocations: Revocations =
+                intents.iter().map(|(id, intent)| (*id, state.spared(*id, intent))).collect();
+            let mut all = state.standing.revocations.clone();
+            accumulate(&mut all, &revocations);
+            Ok(Draft::from(Vec::from_iter(
+                (all != state.standing.revocations).then_some(Fact::Revoke(revocations)),
+            )))
+        };
+        let mark = |state: &mut State, update: &mut Update| {
+            state.edit_local(update, |local| {
+                for (device, stated) in &intents {
+                    local
+                        .intents
+                        .entry(*device)
+                        .and_modify(|intent| intent.stated |= intent == stated);
+                }
+            });
+            Ok(())
+        };
+        self.publish_with(draft, mark).await.map(|()| Next::Again)
+    }
+}
+
+impl State {
+    fn require_admin(&self) -> Result<()> {
+        match self.role(self.me) {
+            Role::Admin => Ok(()),
+            _ => Err(Error::Forbidden("only an admin can change stores and roles")),
+        }
+    }
+
+    /// The devices that `lost` enrolled and that stay in.
+    fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
+        let forebears = self.forebears(self.me);
+        let stays = |(id, device): &(DeviceId, &crate::state::roster::Device)| {
+            intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
+        };
+        self.roster.children(lost).filter(stays).map(|(id, _)| id).collect()
+    }
+
+    /// The devices that `lost` enrolled lately, and that the user has said nothing about.
+    pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let Some(intent) = self.local.intents.get(&lost).filter(|intent| intent.since.is_none())
+        else {
+            return Vec::new();
+        };
+        let forebears = self.forebears(self.me);
+        let recent = self
+            .roster
+            .children(lost)
+            .filter(|(_, device)| device.seen_at + RECENT_SECONDS >= intent.asked_at);
+        recent
+            .map(|(id, _)| id)
+            .filter(|id| !self.standing.revoked.contains(id) && !forebears.contains(id))
+            .collect()
+    }
+
+    /// A device, its sponsor, that one's sponsor, and so on.
+    fn forebears(&self, device: DeviceId) -> Vec<DeviceId> {
+        let sponsor = |id: &DeviceId| self.roster.devices.get(id)?.sponsor;
+        std::iter::successors(Some(device), sponsor).take(self.roster.devices.len()).collect()
+    }
+
+    /// `lost`, and the devices that are revoked only because it enrolled them.
+    pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let standing = &self.standing;
+        let implied = standing
+            .revoked
+            .iter()
+            .copied()
+            .filter(|id| *id != lost && !standing.revocations.contains_key(id));
+        [lost].into_iter().chain(implied.filter(|id| self.forebears(*id).contains(&lost))).collect()
+    }
+}

@@ -1,0 +1,278 @@
+//! Rotation: a fresh key, a grant for each remaining device, and then one commit.
+//!
+//! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{
+    DeviceId, Name, Signed, StoreId,
+    envelope::wrap,
+    epoch::{Epoch, Grant, Offer},
+    keys::{Identity, WrapKey},
+    pickup::write_quorum,
+};
+
+use crate::{
+    Result, Space, Traffic,
+    content::offload,
+    reach::{Need, Rest},
+    state::{State, roster::Papers},
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+    upkeep::{
+        Next,
+        litter::{Litter, When},
+    },
+};
+
+const GRANTS_AT_ONCE: usize = 256;
+/// How long, beyond S, each admin leaves a rotation to the one before it in the queue.
+const TAKEOVER_STEP: Duration = Duration::from_secs(4);
+
+impl Space {
+    /// Rotates if the space needs it and it is this admin's turn.
+    pub(crate) async fn rotate(&self) -> Result<Next> {
+        if !self.owes_rotation() {
+            return Ok(Next::Idle);
+        }
+        let (top, turn) = self.with(|state| {
+            let asked_by_admin =
+                |(author, targets): (&DeviceId, &cranny_format::epoch::Revocations)| {
+                    *author != self.me
+                        && state.acting_admins().any(|admin| admin == *author)
+                        && targets
+                            .keys()
+                            .any(|target| !state.standing.top.stratum.excluded.contains(target))
+                };
+            let behind = u32::from(state.roster.requests.iter().any(asked_by_admin));
+            let turn = if state.wants_rotation() || state.standing.frozen {
+                0
+            } else {
+                behind + state.admin_rank()
+            };
+            (state.standing.top.id(), turn)
+        });
+        if let Some(wait) = self.wait_left((self.staleness() + TAKEOVER_STEP) * turn, "rotate", top)
+        {
+            return Ok(Next::After(wait));
+        }
+        self.settle().await?;
+        if self.recheck_epoch().await?.epoch.id() != top || !self.owes_rotation() {
+            return Ok(Next::Again);
+        }
+        if let Some(draft) = self.find_draft().await? {
+            self.reach.rare("a rotation was resumed");
+            self.issue(&draft).await?;
+        } else {
+            let knows =
+                |state: &State, device: &DeviceId| state.roster.devices.contains_key(device);
+            if !self.with(|state| {
+                state
+                    .standing
+                    .tips
+                    .iter()
+                    .flat_map(|tip| &tip.recipients)
+                    .all(|id| knows(state, id))
+            }) {
+                self.catch_up().await?;
+            }
+            let epoch = self.with(|state| state.successor(&mut self.rng()))?;
+            if epoch.stratum.parents.len() > 1 {
+                self.reach.rare("concurrent epochs were merged");
+            }
+            self.begin_rotation(epoch).await?;
+        }
+        self.with_session(|session| session.own_rotation_unfinished = false);
+        Ok(Next::Again)
+    }
+
+    pub(crate) fn owes_rotation(&self) -> bool {
+        let (caught_up, unfinished) =
+            self.with_session(|s| (s.caught_up, s.own_rotation_unfinished));
+        caught_up
+            && self.with(|state| state.is_acting_admin() && (unfinished || state.needs_rotation()))
+    }
+
+    /// The rotation that this device began and did not commit. Devices look for its grants before
+    /// any later ones, so it must be finished with the same key.
+    pub(crate) async fn find_draft(&self) -> Result<Option<Epoch>> {
+        let number = self.with(State::rotation_counts).get(&self.me).map_or(1, |count| count + 1);
+        let is_next = |draft: &Epoch| draft.rotations.get(&self.me) == Some(&number);
+        let (place, homes) = (self.keys.draft(number), self.top().stratum.homes.clone());
+        if let Some(draft) = self.with_session(|session| session.draft.clone()).filter(is_next) {
+            self.reach.put_quorum(&homes, place.name, place.seal(&draft, &mut self.rng())).await?;
+            return Ok(Some(draft));
+        }
+        let open = |bytes| place.open(bytes).ok().filter(is_next);
+        Ok(self
+            .reach
+            .find(&homes, place.name, Need::Quorum, Traffic::Control, open)
+            .await?
+            .values
+            .pop())
+    }
+
+    /// Records a new epoch as a draft, and issues it.
+    pub(crate) async fn begin_rotation(&self, epoch: Epoch) -> Result<()> {
+        let place = self.keys.draft(epoch.rotations[&self.me]);
+        self.with_session(|session| session.draft = Some(epoch.clone()));
+        self.reach
+            .put_quorum(&self.top().stratum.homes, place.name, place.seal(&epoch, &mut self.rng()))
+            .await?;
+        self.issue(&epoch).await
+    }
+
+    /// Puts an epoch's grants and then its commit.
+    pub(crate) async fn issue(&self, epoch: &Epoch) -> Result<()> {
+        let (number, old_homes) = (epoch.rotations[&self.me], self.top().stratum.homes.clone());
+        self.reach
+            .describe(epoch.stores.iter().filter(|store| self.reach.spec(store.id).is_none()));
+        self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
+        let rests = self.put_grants(epoch, false).await?;
+        let place = epoch.stratum.key.commit();
+        let commit = place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng());
+        self.reach.put_quorum(&epoch.stratum.homes, place.name, commit).await?;
+        self.update(|state, update| {
+            state.adopt(update, epoch.clone())?;
+            state.edit_local(update, |local| {
+                local.store_changes.retain(|_, spec| {
+                    !epoch
+                        .stores
+                        .iter()
+                        .any(|s| s.id == spec.id && (s == spec || s.state > spec.state))
+                });
+                local
+                    .role_changes
+                    .retain(|device, role| epoch.stratum.roles.get(device) != Some(role));
+                local.last_rotation = (number, epoch.recipients.clone());
+                local.grants_incomplete = true;
+            });
+            Litter { name: self.keys.draft(number).name, stores: old_homes, when: When::Saved(0) }
+                .record(update);
+            Ok(())
+        })?;
+        self.with_session(|session| session.draft = None);
+
+        let (space, stratum) = (self.clone(), epoch.stratum.clone());
+        self.reach.trail(1, async move {
+            let complete = async {
+                if concurrently(rests.len().max(1), rests.into_iter().map(Rest::landed))
+                    .await
+                    .into_iter()
+                    .all(|all| all)
+                {
+                    // If this fails, the grants are only put once more.
+                    let _ = space.edit_local(|local| {
+                        local.grants_incomplete &= local.last_rotation.0 != number
+                    });
+                }
+            };
+            // A store that misses its marker is taken for wiped, and is repaired later.
+            let markers = stratum.stores.iter().map(|store| space.put_marker(&stratum, *store));
+            tokio::join!(biased; complete, concurrently(GRANTS_AT_ONCE, markers));
+        });
+        Ok(())
+    }
+
+    /// Puts the grants of this admin's latest rotation on every home store.
+    pub(crate) async fn complete_grants(&self) -> Result<()> {
+        let latest = |state: &State| {
+            let mut mine = state.epochs.records.values().filter(|epoch| epoch.issuer == self.me);
+            mine.next_back().cloned()
+        };
+        let number = self.with(|state| state.local.last_rotation.0);
+        if let Some(epoch) = self.with(latest) {
+            self.put_grants(&epoch, true).await?;
+        }
+        self.edit_local(|local| local.grants_incomplete &= local.last_rotation.0 != number)
+    }
+
+    async fn put_grants(&self, epoch: &Epoch, everywhere: bool) -> Result<Vec<Rest>> {
+        // A device looks on the home stores of the epoch that it is in.
+        let (mut places, revoked) = self.with(|state| {
+            let open = state.standing.open.iter().map(|id| state.epochs.strata[id].homes.clone());
+            (open.collect::<BTreeSet<_>>(), state.standing.revoked.clone())
+        });
+        places.insert(epoch.stratum.homes.clone());
+        places.retain(|homes| !self.reach.existing(homes).is_empty());
+        let kit = epoch.settings.kit.0.id();
+        let devices = [kit].into_iter().chain(&epoch.recipients - &revoked);
+        let grants = devices.map(|device| self.grant(epoch, device, &places, everywhere));
+        Ok(try_concurrently(GRANTS_AT_ONCE, grants).await?.into_iter().flatten().collect())
+    }
+
+    /// Puts one device's grant, and a pointer at each of this admin's numbers that missed it.
+    async fn grant(
+        &self,
+        epoch: &Epoch,
+        to: DeviceId,
+        places: &BTreeSet<Vec<StoreId>>,
+        everywhere: bool,
+    ) -> Result<Vec<Rest>> {
+        let number = epoch.rotations[&self.me];
+        let (kit, kit_key) = &epoch.settings.kit;
+        let (identity, wrap_key, handed) =
+            match tables::get::<Papers>(&*self.db, &Table::Enrolment.key(to))? {
+                Some(Papers { enrolment, .. }) => (
+                    enrolment.identity,
+                    enrolment.wrap_key,
+                    enrolment.rotations.get(&self.me).copied().unwrap_or(0),
+                ),
+                None if to == kit.id() => (*kit, kit_key.clone(), number),
+                // A restored disk may not have read this enrolment yet.
+                None => return Err(crate::Error::Waiting("the roster is not all visible yet")),
+            };
+        let is_admin = identity == *kit || epoch.admins.contains(&identity);
+        let offer = Offer {
+            key: epoch.stratum.key.clone(),
+            admins: epoch.admins.clone(),
+            rotations: epoch.rotations.clone(),
+            homes: epoch
+                .stores
+                .iter()
+                .filter(|store| epoch.stratum.homes.contains(&store.id))
+                .cloned()
+                .collect(),
+            warden: self.with(|state| state.local.warden.clone()).filter(|_| is_admin),
+        };
+        let mut grants = vec![Grant { to, number, offer: Some(offer) }];
+        let served = self.with(|state| {
+            state.local.last_rotation.0 + 1 >= number && state.local.last_rotation.1.contains(&to)
+        });
+        for missed in (handed.saturating_add(1)..number).rev().filter(|_| !served) {
+            let name = self.keys.pair(&identity).grant(self.space, self.me, missed);
+            let found = self
+                .reach
+                .find(&self.top().stratum.homes, name, Need::Quorum, Traffic::Control, |_| Some(()))
+                .await?;
+            if found.values.is_empty() {
+                self.reach.rare("a rotation had missed a device");
+                grants.push(Grant { to, number: missed, offer: None });
+            }
+        }
+        let mut rests = Vec::new();
+        for grant in grants {
+            // A device whose key does not work has only itself to blame, and must not stop the rest.
+            let Some((name, wrapped)) = self.wrap_grant(grant, identity, wrap_key.clone()).await
+            else {
+                continue;
+            };
+            for homes in places {
+                let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
+                rests.push(self.reach.put_until(homes, name, wrapped.clone(), needed).await?);
+            }
+        }
+        Ok(rests)
+    }
+
+    async fn wrap_grant(&self, grant: Grant, to: Identity, key: WrapKey) -> Option<(Name, Bytes)> {
+        let (space, mut rng) = (self.clone(), self.rng());
+        offload(&self.runtime(), move || {
+            let name = space.keys.pair(&to).grant(space.space, space.me, grant.number);
+            let signed = Signed::new(&grant, space.space, &space.keys);
+            Some((name, wrap(&key, name, &signed, &mut rng).ok()?))
+        })
+        .await
+    }
+}

@@ -1,0 +1,254 @@
+//! Saving and fetching documents.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use cranny_format::{
+    DocId, VersionId,
+    document::{Body, Content, Node, Version},
+    enrolment::Role,
+    limits::FILE_BYTES_MAX,
+    manifest::Fact,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
+    blobs::Transfer,
+    content::{self, Item, Wanted},
+    logs::Draft,
+    state::catalogue::{VersionRow, file_info},
+    tables::{self, Table},
+};
+
+impl Space {
+    /// Uploads the changes' content, then writes one manifest. Calls may overlap.
+    ///
+    /// `remember` runs once, when the manifest enters this device's chain, and its batch is
+    /// committed with it. It must not call back into the space.
+    ///
+    /// `Ok` means saved in the stores. After an error, if `remember` ran, the manifest is queued,
+    /// and [`Self::run`] or [`Self::refresh`] will publish it. If it did not, nothing has changed.
+    pub async fn save(
+        &self,
+        changes: Vec<Change>,
+        remember: impl FnOnce(&[Outcome]) -> Batch + Send,
+    ) -> Result<Vec<Outcome>> {
+        if self.with(|state| state.role(self.me)) < Role::Writer && self.is_caught_up() {
+            return Err(Error::Forbidden("this device may only read this space"));
+        }
+        self.settle().await?;
+        self.catch_up_once().await?;
+        let epoch = self.hold_clean_epoch().await?.epoch.id();
+
+        // Until the manifest is in the chain, no view may release the chunks that it reuses.
+        let _pin = Pin::new(self);
+        let mut rng = self.rng();
+        let mut fresh = DocId::random(&mut rng);
+        let (mut plans, mut items) = (Vec::new(), Vec::new());
+        for change in &changes {
+            let plan = self.plan(change, &mut fresh)?;
+            if let (Ok(plan), Target::File { source, .. }) = (&plan, &change.target) {
+                items.push(Item {
+                    doc: plan.doc,
+                    source: source.clone(),
+                    reusable: self.reusable(&change.base)?,
+                });
+            }
+            plans.push(plan);
+        }
+        let transfer = Transfer::new(self);
+        let stored = content::store(&self.runtime(), &self.content_key(), &transfer, items).await?;
+
+        let uploaded = !stored.uploads.is_empty();
+        let mut facts: Vec<_> = stored.uploads.into_iter().map(Fact::Upload).collect();
+        let (mut contents, mut outcomes) = (stored.contents.into_iter(), Vec::new());
+        for (change, plan) in changes.into_iter().zip(plans) {
+            outcomes.push(plan.and_then(|plan| {
+                let node = match change.target {
+                    Target::File { path, attributes, .. } => {
+                        let content = contents.next().expect("each planned file was stored")?;
+                        Some(Node { path, body: Body::File(content, attributes) })
+                    }
+                    Target::Folder(path) => Some(Node { path, body: Body::Folder }),
+                    Target::Deleted => None,
+                };
+                Ok(plan.write(node, &mut facts, &mut rng))
+            }));
+        }
+        if facts.is_empty() {
+            self.db.write(remember(&outcomes), true)?;
+            return Ok(outcomes);
+        }
+        let wants_spare = uploaded && self.with_session(|s| s.residents > 0 && s.spares.is_empty());
+        let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
+        facts.extend(reservation);
+        self.hold_clean_epoch().await?;
+        let commit = |_: &mut _, update: &mut crate::state::Update| {
+            update.tx.batch.append(&mut remember(&outcomes));
+            Ok(())
+        };
+        self.publish_with(|state| state.check_writable().map(|()| Draft::from(facts)), commit)
+            .await?;
+        spare.into_iter().for_each(|spare| transfer.keep_spare(spare));
+        Ok(outcomes)
+    }
+
+    /// Fetches many files at once, each blob once, in bounded memory. Gives a result for each.
+    pub async fn fetch(&self, fetches: Vec<Fetch>) -> Vec<Result<()>> {
+        let (mut results, mut wanted) = (Vec::new(), Vec::new());
+        for Fetch { version, have, sink } in fetches {
+            results.push(self.content_of(version).map(|content| {
+                wanted.push(Wanted {
+                    content,
+                    have: have.and_then(|old| self.content_of(old).ok()),
+                    sink,
+                });
+            }));
+        }
+        let loaded =
+            content::load(&self.runtime(), &self.content_key(), &Transfer::new(self), wanted).await;
+        for (result, loaded) in results.iter_mut().filter(|result| result.is_ok()).zip(loaded) {
+            *result = loaded;
+        }
+        results
+    }
+
+    /// Fetches one version of a file into memory.
+    pub async fn read(&self, version: VersionRef) -> Result<Vec<u8>> {
+        let buffer = Buffer::new(self.content_of(version)?.size());
+        self.fetch(vec![Fetch { version, have: None, sink: buffer.clone() }]).await.remove(0)?;
+        Ok(buffer.take())
+    }
+
+    pub(crate) fn version_row(&self, version: VersionRef) -> Result<VersionRow> {
+        Ok(tables::get(&*self.db, &Table::Version.key(version))?.unwrap_or_default())
+    }
+
+    fn content_of(&self, version: VersionRef) -> Result<Content> {
+        let content = self.version_row(version)?.content().cloned();
+        content.ok_or_else(|| {
+            Error::Invalid("that version is not a file, or is no longer kept".into())
+        })
+    }
+
+    /// Works out which document a change continues. The inner error refuses only this change.
+    fn plan(&self, change: &Change, fresh: &mut DocId) -> Result<Result<Plan>> {
+        match &change.target {
+            Target::File { source, .. } if source.size() > FILE_BYTES_MAX => {
+                return Ok(Err(Error::Invalid(
+                    "files over 256 GiB cannot be synced; split it".into(),
+                )));
+            }
+            Target::Deleted if change.base.is_empty() => {
+                return Ok(Err(Error::Invalid("there is nothing to delete".into())));
+            }
+            _ => {}
+        }
+        let doc = change.base.first().map_or_else(|| next_doc(fresh), |base| base.doc);
+        let mut plan = Plan { doc, parents: BTreeMap::from([(doc, Vec::new())]), generation: 0 };
+        for base in &change.base {
+            plan.parents.entry(base.doc).or_default().push(base.id);
+            let generation = self.version_row(*base)?.body.map_or(0, |body| body.generation);
+            plan.generation = plan.generation.max(generation.saturating_add(1));
+        }
+        Ok(Ok(plan))
+    }
+
+    /// The chunks of those bases that are live. No view of this device's has seen them superseded,
+    /// so no compactor can be deleting them.
+    fn reusable(&self, bases: &[VersionRef]) -> Result<Vec<cranny_format::document::Chunk>> {
+        let mut chunks = Vec::new();
+        for base in bases {
+            let row = self.version_row(*base)?;
+            chunks.extend(
+                row.content().filter(|_| row.is_live()).into_iter().flat_map(|c| &c.chunks),
+            );
+        }
+        self.with_session(|s| {
+            chunks
+                .retain(|chunk: &cranny_format::document::Chunk| !s.damaged.contains(&chunk.upload))
+        });
+        Ok(chunks)
+    }
+}
+
+/// Documents made together get consecutive ids, which keeps their rows together in every database.
+fn next_doc(fresh: &mut DocId) -> DocId {
+    let (_, counter) = fresh.0.split_last_chunk_mut().expect("an id has more than four bytes");
+    *counter = u32::from_be_bytes(*counter).wrapping_add(1).to_be_bytes();
+    *fresh
+}
+
+/// The versions that one change will supersede.
+struct Plan {
+    doc: DocId,
+    parents: BTreeMap<DocId, Vec<VersionId>>,
+    generation: u32,
+}
+
+impl Plan {
+    /// Adds the new version, and a deletion for each other document that it replaces.
+    fn write(
+        self,
+        mut node: Option<Node>,
+        facts: &mut Vec<Fact>,
+        rng: &mut rand::rngs::StdRng,
+    ) -> Written {
+        let written = Written {
+            version: VersionRef { doc: self.doc, id: VersionId::random(rng) },
+            file: node.as_ref().and_then(file_info),
+        };
+        for (doc, parents) in self.parents {
+            let (id, node) = match doc == self.doc {
+                true => (written.version.id, node.take()),
+                false => (VersionId::random(rng), None),
+            };
+            facts.push(Fact::Version(Version {
+                doc,
+                id,
+                parents,
+                generation: self.generation,
+                node,
+            }));
+        }
+        written
+    }
+}
+
+/// Holds back this device's view while a save is in progress.
+struct Pin<'a>(&'a Space);
+
+impl<'a> Pin<'a> {
+    fn new(space: &'a Space) -> Self {
+        space.with_session(|session| session.reusing += 1);
+        Self(space)
+    }
+}
+
+impl Drop for Pin<'_> {
+    fn drop(&mut self) {
+        self.0.with_session(|session| session.reusing -= 1);
+    }
+}
+
+/// A sink in memory.
+pub(crate) struct Buffer(Mutex<Vec<u8>>);
+
+impl Buffer {
+    pub fn new(size: u64) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(vec![0; size as usize])))
+    }
+
+    pub fn take(&self) -> Vec<u8> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+impl Sink for Buffer {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut buffer = self.0.lock();
+        let target = buffer.get_mut(offset as usize..offset as usize + bytes.len());
+        target.ok_or(io::ErrorKind::WriteZero)?.copy_from_slice(bytes);
+        Ok(())
+    }
+}

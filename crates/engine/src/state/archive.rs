@@ -1,0 +1,174 @@
+//! Closings, and applying the archives that they point to.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Hash,
+    checkpoint::{Closing, Head, Record},
+    enrolment::Consent,
+    epoch::EpochId,
+    manifest::{Fact, Manifest, Vector},
+};
+
+use super::{
+    State, Update,
+    facts::{Origin, raise},
+};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// The closings that matter, by the hash of their manifest.
+#[derive(Default)]
+pub(crate) struct Archive {
+    /// Found in a log, with pages still to read.
+    pub unread: BTreeMap<Hash, Arc<Closing>>,
+    /// Read in full, and not replaced. Concurrent closings merge by union.
+    pub current: BTreeMap<Hash, Arc<Closing>>,
+}
+
+impl Archive {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        Ok(Self {
+            unread: tables::values(db, Table::NewClosing.key(())).collect::<Result<_>>()?,
+            current: tables::values(db, Table::Closing.key(())).collect::<Result<_>>()?,
+        })
+    }
+
+    /// The epochs whose ancestors are closed.
+    pub fn belows(&self) -> impl Iterator<Item = EpochId> + '_ {
+        self.current.values().map(|closing| closing.below)
+    }
+
+    /// The closing that reaches furthest.
+    pub fn latest(&self) -> Option<(Hash, &Arc<Closing>)> {
+        let closings = self.current.iter().map(|(hash, closing)| (*hash, closing));
+        closings.max_by_key(|(_, closing)| closing.below)
+    }
+
+    pub fn note(&mut self, update: &mut Update, hash: Hash, closing: &Closing) -> Result<()> {
+        let read = update.tx.get::<Vector>(&Table::ClosingHeads.key(hash))?.is_some();
+        if !read && !self.current.values().any(|newer| newer.replaces.contains(&hash)) {
+            update.tx.put(Table::NewClosing.key(hash), &(hash, closing));
+            self.unread.insert(hash, Arc::new(closing.clone()));
+        }
+        Ok(())
+    }
+
+    pub fn discard_unread(&mut self, update: &mut Update, hash: Hash) {
+        self.unread.remove(&hash);
+        update.tx.remove(Table::NewClosing.key(hash));
+    }
+}
+
+impl State {
+    /// Whether a page of `closing` with this coverage may hold anything new.
+    pub fn lacks_page(&self, closing: &Closing, covers: &Vector) -> bool {
+        let forked = |device| {
+            let mine = self.chains.get(device).head;
+            let theirs = closing.heads.get(&device);
+            theirs.is_some_and(|head| head.sequence == mine.sequence && head.hash != mine.hash)
+        };
+        !self.chains.covers(covers) || covers.keys().copied().any(forked)
+    }
+
+    /// Applies one archived manifest.
+    pub fn apply_record(&mut self, update: &mut Update, record: &Record) -> Result<()> {
+        let Record { author, head, time, seen_at, .. } = *record;
+        let origin =
+            Origin { author, sequence: head.sequence, time, seen_at: seen_at.min(update.wall) };
+        let proven = record.proof.as_ref().and_then(|(identity, signed)| {
+            let manifest: Manifest = signed.open(self.space, identity).ok()?;
+            (identity.id() == author && manifest.author == author).then_some(manifest.facts)
+        });
+        let space = self.space;
+        let is_proven = |fact: &&Fact| match fact {
+            Fact::Enrol(joiner) => {
+                joiner.consent.open(space, &joiner.identity) == Ok(Consent(Some(author)))
+            }
+            other => other.is_membership(),
+        };
+        let vouched = record.facts.iter().filter(|fact| !fact.is_membership() && fact.is_valid());
+        for fact in proven.iter().flatten().filter(is_proven).chain(vouched) {
+            self.apply(update, origin, fact)?;
+        }
+        self.raise_from_archive(update, author, head, origin.seen_at);
+        Ok(())
+    }
+
+    /// Lets a closing whose pages have been read stand in for the logs below it.
+    pub fn finish_closing(
+        &mut self,
+        update: &mut Update,
+        hash: Hash,
+        closing: &Arc<Closing>,
+    ) -> Result<()> {
+        for (&device, &head) in &closing.heads {
+            self.raise_from_archive(update, device, head, update.wall);
+            let chain = self.chains.get(device);
+            let forked = chain.head.sequence == head.sequence && chain.head.hash != head.hash;
+            if forked {
+                self.chains.forked.insert((device, head.sequence));
+            }
+            if chain.archived >= head.sequence {
+                continue;
+            }
+            self.chains.edit(&mut update.tx, device, |chain| chain.archived = head.sequence);
+            for row in tables::rows(&update.tx.db, Table::Manifest.key(device)) {
+                let key = tables::Key(row?.0);
+                let last = if forked { head.sequence } else { head.sequence + 1 };
+                if key >= Table::Manifest.key((device, last)) {
+                    break;
+                }
+                update.tx.remove(key);
+            }
+        }
+        for (epoch, logs) in &closing.logs {
+            let key = Table::ClosedLogs.key(*epoch);
+            let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
+            raise(&mut lengths, logs);
+            update.tx.put(key, &lengths);
+        }
+        for replaced in &closing.replaces {
+            self.archive.discard_unread(update, *replaced);
+            self.archive.current.remove(replaced);
+            update.tx.remove(Table::Closing.key(*replaced));
+        }
+        // A sleeper's closing is replaced too, though by one that it never saw.
+        let below = self.epochs.ancestors(closing.below);
+        let sequences: Vector =
+            closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
+        let is_covered = |old: &Arc<Closing>| {
+            let has = |(id, head): (_, &Head)| {
+                sequences.get(id).is_some_and(|sequence| *sequence >= head.sequence)
+            };
+            below.contains(&old.below) && old.heads.iter().all(has)
+        };
+        for (old, _) in self.archive.current.extract_if(.., |_, old| is_covered(old)) {
+            update.tx.remove(Table::Closing.key(old));
+        }
+        self.archive.discard_unread(update, hash);
+        self.archive.current.insert(hash, closing.clone());
+        update.tx.put(Table::Closing.key(hash), &(hash, &**closing));
+        update.tx.put(Table::ClosingHeads.key(hash), &sequences);
+        update.standing_changed = true;
+        self.chains.unchecked = true;
+        self.release_waiting(update)
+    }
+
+    fn raise_from_archive(
+        &mut self,
+        update: &mut Update,
+        device: DeviceId,
+        head: Head,
+        seen_at: u64,
+    ) {
+        if head.sequence > self.chains.get(device).head.sequence {
+            if device == self.me {
+                self.note_foreign_self(update, head.sequence);
+            }
+            self.chains.raise(update, device, head, seen_at);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The merge: every version of every document, and an index of the live ones by path.
+//!
+//! A version is live until any other names it as a parent. That rule needs no order and no clock,
+//! so the same manifests give the same catalogue. Concurrent edits both stay live, and so does an
+//! edit that is concurrent with a deletion.
+
+use cranny_format::{
+    DeviceId, DocPath, VersionId,
+    document::{Body, Content, Node, Version},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Update, facts::Origin};
+use crate::{FileInfo, Result, VersionRef, tables::Table};
+
+/// What is known of one version. Its child or its drop can arrive before it does.
+#[derive(Default, Serialize, Deserialize)]
+pub struct VersionRow {
+    /// The version, if it has arrived and is still kept.
+    pub body: Option<VersionBody>,
+    /// The first manifest seen to supersede it.
+    pub superseded: Option<Origin>,
+    /// Whether compaction has dropped it.
+    pub dropped: bool,
+}
+
+/// A version and where it came from.
+#[derive(Serialize, Deserialize)]
+pub struct VersionBody {
+    /// The versions that it supersedes.
+    pub parents: Vec<VersionId>,
+    /// Its distance from the document's first version.
+    pub generation: u32,
+    /// What the document is, or `None` for a deletion.
+    pub node: Option<Node>,
+    /// Its manifest.
+    pub origin: Origin,
+}
+
+/// A live version's entry in the path index.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PathRow {
+    pub file: Option<FileInfo>,
+    pub author: DeviceId,
+    pub generation: u32,
+}
+
+impl VersionRow {
+    /// The file content, if this is a kept version of a file.
+    pub fn content(&self) -> Option<&Content> {
+        match &self.body.as_ref()?.node.as_ref()?.body {
+            Body::File(content, _) => Some(content),
+            Body::Folder => None,
+        }
+    }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.superseded.is_none() && !self.dropped
+    }
+
+    pub(crate) fn path(&self) -> Option<&DocPath> {
+        Some(&self.body.as_ref()?.node.as_ref()?.path)
+    }
+}
+
+pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
+    match &node.body {
+        Body::File(content, attributes) => {
+            Some(FileInfo { size: content.size(), hash: content.hash, attributes: *attributes })
+        }
+        Body::Folder => None,
+    }
+}
+
+pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> Result<()> {
+    let this = VersionRef { doc: version.doc, id: version.id };
+    let mut row = read(update, this)?;
+    if row.body.is_some() {
+        return Ok(());
+    }
+    if !row.dropped {
+        let generation = version.generation;
+        if let Some(node) = version.node.as_ref().filter(|_| row.is_live()) {
+            let summary = PathRow { file: file_info(node), author: origin.author, generation };
+            update.tx.put(Table::Path.key((&node.path, this)), &summary);
+            touch(update, &node.path);
+        }
+        let (parents, node) = (version.parents.clone(), version.node.clone());
+        row.body = Some(VersionBody { parents, generation, node, origin });
+        update.tx.put(Table::Version.key(this), &row);
+        update.versions.push(this);
+    }
+    for parent in &version.parents {
+        let parent = VersionRef { doc: version.doc, id: *parent };
+        let mut row = read(update, parent)?;
+        if row.is_live() {
+            unlist(update, parent, &row);
+            row.superseded = Some(origin);
+            update.tx.put(Table::Version.key(parent), &row);
+        }
+    }
+    Ok(())
+}
+
+/// Forgets a version, and remembers that it is forgotten.
+pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<()> {
+    let row = read(update, version)?;
+    if row.is_live() {
+        unlist(update, version, &row);
+    }
+    update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
+    Ok(())
+}
+
+fn read(update: &Update, version: VersionRef) -> Result<VersionRow> {
+    Ok(update.tx.get(&Table::Version.key(version))?.unwrap_or_default())
+}
+
+fn unlist(update: &mut Update, version: VersionRef, row: &VersionRow) {
+    if let Some(path) = row.path() {
+        update.tx.remove(Table::Path.key((path, version)));
+        touch(update, path);
+    }
+}
+
+/// Reports a path and the folders above it, where a file may now clash with a folder.
+fn touch(update: &mut Update, path: &DocPath) {
+    let mut next = Some(path.clone());
+    while let Some(path) = next.take().filter(|path| update.paths.insert(path.clone())) {
+        next = path.parent();
+    }
+}
+
+/// The version that a key of the version table or of the path index ends with.
+pub(crate) fn version_of(key: &[u8]) -> VersionRef {
+    let (rest, id) = key.split_last_chunk().expect("the key ends with a version id");
+    let (_, doc) = rest.split_last_chunk().expect("a document id precedes it");
+    VersionRef { doc: cranny_format::DocId(*doc), id: VersionId(*id) }
+}

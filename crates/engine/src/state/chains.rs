@@ -1,0 +1,371 @@
+//! Each device's chain of manifests, and how far each log has been read.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, Hash, Signed, SpaceId,
+    checkpoint::Head,
+    enrolment::{Consent, Role},
+    epoch::EpochId,
+    keys::Identity,
+    manifest::{Fact, LogEntry, Manifest, Vector},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update, facts::Origin};
+use crate::{
+    Db, Result,
+    tables::{self, Table, Tx},
+};
+
+/// Names one manifest. A clone can give two of them the same author and sequence.
+pub(crate) type ManifestId = (DeviceId, u64, Hash);
+
+/// The chains and logs of all devices.
+#[derive(Default)]
+pub(crate) struct Chains {
+    chains: BTreeMap<DeviceId, Chain>,
+    /// For each open epoch, the number of entries read from each log.
+    pub cursors: BTreeMap<EpochId, Vector>,
+    /// Manifests that wait for a predecessor, or for their author's enrolment.
+    pub waiting: BTreeSet<ManifestId>,
+    /// How much of this device's chain the stores have acknowledged.
+    pub saved: u64,
+    /// Manifests that others may lack because a clone wrote another in the same place.
+    pub forked: BTreeSet<(DeviceId, u64)>,
+    /// Whether a closing has been read since this device last looked for manifests that it missed.
+    pub unchecked: bool,
+    /// Log positions to read again, to find the other side of a fork.
+    pub reread: BTreeSet<(EpochId, DeviceId, u64)>,
+    /// When a manifest from each device last arrived in this run.
+    pub heard: BTreeMap<DeviceId, Duration>,
+}
+
+/// The end of one device's chain: its high-water mark.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    pub head: Head,
+    /// The highest sequence that a closing stands in for.
+    pub archived: u64,
+    /// The highest sequence that changed a document.
+    pub wrote: u64,
+    /// When the head was first seen, in seconds.
+    pub seen_at: u64,
+}
+
+/// A manifest that no closing has archived yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ManifestRow {
+    /// The manifest.
+    pub signed: Signed<Manifest>,
+    /// The highest epoch whose logs are known to hold it.
+    pub epoch: EpochId,
+    /// When it was first seen, in seconds.
+    pub seen_at: u64,
+    /// Whether its author was known to be revoked by then.
+    pub late: bool,
+}
+
+/// A log entry whose signature and contents have been checked.
+#[derive(Clone)]
+pub(crate) struct Verified {
+    pub entry: LogEntry,
+    pub manifest: Manifest,
+}
+
+impl Verified {
+    /// Checks all that can be checked without knowing the state of the space.
+    pub fn new(entry: LogEntry, space: SpaceId, author: &Identity) -> Option<Self> {
+        let manifest = entry.manifest.open(space, author).ok()?;
+        let carried = entry.carried.iter().map(Signed::hash);
+        let sound = manifest.author == author.id()
+            && manifest.is_valid()
+            && carried.eq(manifest.carried.iter().copied());
+        sound.then_some(Self { entry, manifest })
+    }
+}
+
+impl PartialEq for Verified {
+    fn eq(&self, other: &Self) -> bool {
+        self.entry == other.entry
+    }
+}
+
+impl Chains {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let mut chains = Self {
+            chains: tables::values(db, Table::Chain.key(())).collect::<Result<_>>()?,
+            waiting: tables::values(db, Table::Waiting.key(())).collect::<Result<_>>()?,
+            saved: tables::get(&**db, &Table::Saved.key(()))?.unwrap_or(0),
+            unchecked: true,
+            ..Self::default()
+        };
+        for row in tables::values(db, Table::Cursor.key(())) {
+            let (epoch, device, length) = row?;
+            chains.cursors.entry(epoch).or_default().insert(device, length);
+        }
+        Ok(chains)
+    }
+
+    pub fn get(&self, device: DeviceId) -> Chain {
+        self.chains.get(&device).copied().unwrap_or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (DeviceId, &Chain)> {
+        self.chains.iter().map(|(device, chain)| (*device, chain))
+    }
+
+    /// Every device's highest sequence.
+    pub fn vector(&self) -> Vector {
+        self.iter().map(|(device, chain)| (device, chain.head.sequence)).collect()
+    }
+
+    /// Whether this device has read at least as far as `vector`.
+    pub fn covers(&self, vector: &Vector) -> bool {
+        vector.iter().all(|(device, sequence)| self.get(*device).head.sequence >= *sequence)
+    }
+
+    /// The next position to read in a log.
+    pub fn cursor(&self, epoch: EpochId, device: DeviceId) -> u64 {
+        self.cursors.get(&epoch).and_then(|logs| logs.get(&device)).copied().unwrap_or(0)
+    }
+
+    pub fn edit(&mut self, tx: &mut Tx, device: DeviceId, edit: impl FnOnce(&mut Chain)) {
+        let chain = self.chains.entry(device).or_default();
+        edit(chain);
+        tx.put(Table::Chain.key(device), &(device, &*chain));
+    }
+
+    /// Raises a device's head. It never goes down.
+    pub fn raise(&mut self, update: &mut Update, device: DeviceId, head: Head, seen_at: u64) {
+        if head.sequence > self.get(device).head.sequence || !update.keeps_high_water {
+            self.edit(&mut update.tx, device, |chain| {
+                (chain.head, chain.seen_at) = (head, seen_at)
+            });
+            update.heads.insert(device, head.sequence);
+        }
+    }
+
+    pub fn set_saved(&mut self, tx: &mut Tx, sequence: u64) {
+        for done in self.saved + 1..=sequence {
+            tx.remove(Table::Outbox.key(done));
+        }
+        self.saved = self.saved.max(sequence);
+        tx.put(Table::Saved.key(()), &self.saved);
+    }
+
+    pub fn forget_cursors(&mut self, tx: &mut Tx, open: &BTreeSet<EpochId>) {
+        for (epoch, logs) in self.cursors.extract_if(.., |epoch, _| !open.contains(epoch)) {
+            logs.keys().for_each(|device| tx.remove(Table::Cursor.key((epoch, *device))));
+        }
+    }
+}
+
+impl State {
+    /// Takes in an entry from a log, and returns whether it was the next one there.
+    ///
+    /// `mine` says that this device is writing the entry now.
+    pub fn accept(&mut self, update: &mut Update, verified: &Verified, mine: bool) -> Result<bool> {
+        let Verified { entry, manifest } = verified;
+        let (epoch, author) = (manifest.epoch, manifest.author);
+        let cursor = self.chains.cursor(epoch, author);
+        if !self.standing.open.contains(&epoch) || manifest.position > cursor {
+            return Ok(false);
+        }
+        let known = self.roster.devices.contains_key(&author);
+        if known && !self.is_allowed(manifest, epoch) {
+            update.rare.push("refused a manifest beyond its author's role");
+            return Ok(false);
+        }
+        let next = manifest.position == cursor;
+        if next {
+            self.chains.cursors.entry(epoch).or_default().insert(author, cursor + 1);
+            update.tx.put(Table::Cursor.key((epoch, author)), &(epoch, author, cursor + 1));
+            self.chains.heard.insert(author, update.now);
+        }
+        for signed in &entry.carried {
+            let Some(carried) = signed.unverified().ok().filter(Manifest::is_valid) else {
+                continue;
+            };
+            // A demoted device cannot regain its role by carrying a backdated manifest.
+            if carried.author != author || !known || self.is_allowed(&carried, epoch) {
+                self.chains.forked.remove(&(carried.author, carried.sequence));
+                if carried.author == author {
+                    self.note_closing(update, signed, &carried, author)?;
+                }
+                self.admit(update, signed, &carried, epoch, Trust::Carried)?;
+            }
+        }
+        self.note_closing(update, &entry.manifest, manifest, author)?;
+        if manifest.sequence > self.chains.get(author).archived || !update.keeps_high_water {
+            let trust = if mine { Trust::Mine } else { Trust::Verified };
+            self.admit(update, &entry.manifest, manifest, epoch, trust)?;
+        }
+        Ok(next)
+    }
+
+    /// Applies the waiting manifests whose turn has come.
+    pub fn release_waiting(&mut self, update: &mut Update) -> Result<()> {
+        loop {
+            let mut released = false;
+            for id in self.chains.waiting.clone() {
+                if !self.is_due(id.0, id.1) {
+                    continue;
+                }
+                self.chains.waiting.remove(&id);
+                update.tx.remove(Table::Waiting.key(id));
+                if let Some(row) = update.tx.get::<ManifestRow>(&Table::Manifest.key(id))? {
+                    self.link(update, &row, &row.signed.unverified()?, Trust::Carried)?;
+                }
+                released = true;
+            }
+            if !released {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Records a manifest, and applies it if its turn has come.
+    fn admit(
+        &mut self,
+        update: &mut Update,
+        signed: &Signed<Manifest>,
+        manifest: &Manifest,
+        epoch: EpochId,
+        trust: Trust,
+    ) -> Result<()> {
+        let id = (manifest.author, manifest.sequence, signed.hash());
+        let key = Table::Manifest.key(id);
+        let head = self.chains.get(id.0).head;
+        if (id.1 <= head.sequence || self.chains.waiting.contains(&id))
+            && let Some(mut row) = update.tx.get::<ManifestRow>(&key)?
+        {
+            row.epoch =
+                if self.standing.open.contains(&row.epoch) { row.epoch.max(epoch) } else { epoch };
+            update.tx.put(key, &row);
+            if !update.keeps_high_water {
+                self.chains.raise(update, id.0, Head { sequence: id.1, hash: id.2 }, row.seen_at);
+            }
+            return Ok(());
+        }
+        let late = self.standing.revoked.contains(&id.0);
+        let row = ManifestRow { signed: signed.clone(), epoch, seen_at: update.wall, late };
+        update.tx.put(key, &row);
+        if self.is_due(id.0, id.1) {
+            return self.link(update, &row, manifest, trust);
+        }
+        self.chains.waiting.insert(id);
+        update.tx.put(Table::Waiting.key(id), &id);
+        Ok(())
+    }
+
+    fn is_due(&self, author: DeviceId, sequence: u64) -> bool {
+        self.roster.devices.contains_key(&author)
+            && sequence <= self.chains.get(author).head.sequence + 1
+    }
+
+    /// Adds a manifest to its author's chain and applies its facts.
+    fn link(
+        &mut self,
+        update: &mut Update,
+        row: &ManifestRow,
+        manifest: &Manifest,
+        trust: Trust,
+    ) -> Result<()> {
+        let Manifest { author, sequence, .. } = *manifest;
+        let head = Head { sequence, hash: row.signed.hash() };
+        if trust == Trust::Carried {
+            let signed = row.signed.verify(self.space, &self.roster.devices[&author].identity);
+            if signed.is_err() || !self.is_allowed(manifest, manifest.epoch) {
+                update.tx.remove(Table::Manifest.key((author, sequence, head.hash)));
+                return Ok(());
+            }
+        }
+        let chain = self.chains.get(author);
+        if sequence > chain.head.sequence && manifest.previous != chain.head.hash {
+            update.rare.push("a chain forked");
+            self.chains.forked.insert((author, chain.head.sequence));
+            let before = manifest.position.checked_sub(1);
+            self.chains.reread.extend(before.map(|position| (manifest.epoch, author, position)));
+        } else if sequence <= chain.head.sequence && trust == Trust::Verified {
+            update.rare.push("two manifests had one sequence number");
+            self.chains.forked.insert((author, sequence));
+        }
+        if author == self.me && trust != Trust::Mine && sequence > chain.archived {
+            self.note_foreign_self(update, sequence);
+        }
+        self.chains.raise(update, author, head, row.seen_at);
+        let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
+        let heard = |fact: &&Fact| !(row.late && is_report(fact));
+        manifest.facts.iter().filter(heard).try_for_each(|fact| self.apply(update, origin, fact))
+    }
+
+    /// Deals with a manifest that this device's keys signed, and this disk does not remember.
+    pub(super) fn note_foreign_self(&mut self, update: &mut Update, sequence: u64) {
+        if update.settled {
+            self.edit_local(update, |local| local.cloned = true);
+        } else if sequence > self.chains.get(self.me).head.sequence {
+            update.rare.push("a restored disk read its own later manifests");
+            self.chains.set_saved(&mut update.tx, sequence);
+        }
+    }
+
+    /// Whether the author's role in `epoch` allows all that a manifest says.
+    fn is_allowed(&self, manifest: &Manifest, epoch: EpochId) -> bool {
+        let author = &self.roster.devices[&manifest.author];
+        let role =
+            self.epochs.strata.get(&epoch).and_then(|s| self.roster.role(manifest.author, s));
+        let role = role.unwrap_or(author.first_role);
+        let may_state = |fact: &Fact| match fact {
+            Fact::Enrol(joiner) => {
+                let consent = joiner.consent.open(self.space, &joiner.identity);
+                consent == Ok(Consent(Some(manifest.author)))
+                    && (role == Role::Admin
+                        || joiner.member == author.member && joiner.role <= role)
+            }
+            _ => true,
+        };
+        manifest.role_needed() <= role && manifest.facts.iter().all(may_state)
+    }
+
+    /// Queues a manifest's closing to be read. A device that has slept needs the closing to learn
+    /// the very chain and roster that lead up to it, so this does not wait for either.
+    fn note_closing(
+        &mut self,
+        update: &mut Update,
+        signed: &Signed<Manifest>,
+        manifest: &Manifest,
+        author: DeviceId,
+    ) -> Result<()> {
+        let Some(closing) = &manifest.closing else { return Ok(()) };
+        let verified =
+            self.identity(author).is_some_and(|keys| signed.verify(self.space, &keys).is_ok());
+        // An admin can close only what lies below the epoch that it writes in.
+        let reaches = closing.below == manifest.epoch
+            || self.epochs.ancestors(manifest.epoch).contains(&closing.below);
+        if verified && reaches {
+            self.archive.note(update, signed.hash(), closing)?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether a fact reports work that others cannot check. A revoked device's reports do not count.
+pub(crate) fn is_report(fact: &Fact) -> bool {
+    matches!(fact, Fact::Progress { .. } | Fact::Cleared { .. } | Fact::Clear(_))
+}
+
+/// What has been checked of a manifest.
+#[derive(Clone, Copy, PartialEq)]
+enum Trust {
+    /// This device is writing it.
+    Mine,
+    /// Its signature and role.
+    Verified,
+    /// Nothing yet.
+    Carried,
+}

@@ -1,0 +1,95 @@
+//! Applies facts. Each may be applied twice, and different authors' facts in any order.
+
+use cranny_format::{
+    DeviceId, Hash,
+    manifest::{Fact, Vector},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update, catalogue};
+use crate::{Result, VersionRef, tables::Table};
+
+/// The manifest that a fact comes from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    /// Who signed it.
+    pub author: DeviceId,
+    /// Its sequence number.
+    pub sequence: u64,
+    /// The author's wall time in seconds.
+    pub time: u64,
+    /// When it was first seen, in seconds.
+    pub seen_at: u64,
+}
+
+/// What a device last said that it had seen.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ViewRow {
+    pub sequence: u64,
+    pub base: Option<Hash>,
+    pub beyond: Vector,
+}
+
+impl State {
+    pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, fact: &Fact) -> Result<()> {
+        let Origin { author, sequence, .. } = origin;
+        match fact {
+            Fact::Version(version) => {
+                if sequence > self.chains.get(author).wrote {
+                    self.chains.edit(&mut update.tx, author, |chain| chain.wrote = sequence);
+                }
+                return catalogue::insert(update, origin, version);
+            }
+            Fact::Drop { versions, seen } => {
+                let key = Table::DropSeen.key(());
+                let mut all: Vector = update.tx.get(&key)?.unwrap_or_default();
+                raise(&mut all, seen);
+                update.tx.put(key, &all);
+                let mut versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
+                return versions.try_for_each(|version| catalogue::drop_version(update, version));
+            }
+            Fact::View { base, beyond } => {
+                let key = Table::View.key(author);
+                if update.tx.get::<ViewRow>(&key)?.is_none_or(|old| old.sequence < sequence) {
+                    update.tx.put(key, &ViewRow { sequence, base: *base, beyond: beyond.clone() });
+                }
+                return Ok(());
+            }
+            Fact::Reserve { .. }
+            | Fact::Upload(_)
+            | Fact::Release(_)
+            | Fact::Copied { .. }
+            | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
+            Fact::Enrol(enrolment) => {
+                self.roster.enrol(&mut update.tx, enrolment, Some(author), origin.seen_at)?;
+            }
+            Fact::Pickup { ticket, lease } => {
+                self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;
+            }
+            Fact::Revoke(revocations) => {
+                self.roster.add_request(&mut update.tx, author, revocations);
+            }
+            Fact::Volunteer(epoch) => {
+                self.jobs.volunteers.entry(*epoch).or_default().insert(author);
+                return Ok(());
+            }
+            Fact::Clear(job) => self.jobs.start(update, author, job),
+            Fact::Progress { below, moves, pieces } => {
+                self.jobs.edit(update, (*below, *moves), |job| job.finished.extend(pieces));
+            }
+            Fact::Cleared { below, moves } => {
+                self.jobs.edit(update, (*below, *moves), |job| job.cleared = true);
+            }
+        }
+        update.standing_changed = true;
+        Ok(())
+    }
+}
+
+/// Raises each entry of `vector` to at least that of `other`.
+pub(crate) fn raise(vector: &mut Vector, other: &Vector) {
+    for (device, sequence) in other {
+        let entry = vector.entry(*device).or_insert(0);
+        *entry = (*sequence).max(*entry);
+    }
+}

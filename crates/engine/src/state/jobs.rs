@@ -1,0 +1,118 @@
+//! The state of the jobs that clear closed epochs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId,
+    epoch::EpochId,
+    manifest::{JOB_PIECES, Job},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update, epochs::must_move};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// The most devices that share one job. More would add reports faster than they add speed.
+pub(crate) const HELPERS_MAX: usize = 32;
+
+/// Names a job: the epoch below which it clears, and whether it moves blobs.
+pub(crate) type JobId = (EpochId, bool);
+
+#[derive(Default)]
+pub(crate) struct Jobs {
+    pub all: BTreeMap<JobId, JobState>,
+    /// Who has offered to help below each epoch, as heard in this run.
+    pub volunteers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct JobState {
+    /// The job and the admin that started it.
+    pub plan: Option<(DeviceId, Job)>,
+    pub finished: BTreeSet<u16>,
+    pub cleared: bool,
+    /// When this run first heard of the plan, with the pieces finished by then.
+    #[serde(skip)]
+    pub noticed: (Duration, usize),
+}
+
+impl Jobs {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let all = tables::values(db, Table::Job.key(())).collect::<Result<_>>()?;
+        Ok(Self { all, volunteers: BTreeMap::new() })
+    }
+
+    /// The epochs below which a job of this kind has finished.
+    pub fn cleared(&self, moves: bool) -> impl Iterator<Item = EpochId> + '_ {
+        let cleared = self.all.iter().filter(move |(id, job)| job.cleared && id.1 == moves);
+        cleared.map(|(id, _)| id.0)
+    }
+
+    /// Records a plan. If two admins start the same job, every device follows the same one.
+    pub fn start(&mut self, update: &mut Update, admin: DeviceId, job: &Job) {
+        let now = update.now;
+        self.volunteers.retain(|epoch, _| *epoch > job.below);
+        self.edit(update, (job.below, job.moves), |state| {
+            if state.plan.as_ref().is_none_or(|(first, _)| admin < *first) {
+                state.plan = Some((admin, job.clone()));
+                state.noticed = (now, state.finished.len());
+            }
+        });
+    }
+
+    pub fn edit(&mut self, update: &mut Update, id: JobId, edit: impl FnOnce(&mut JobState)) {
+        let state = self.all.entry(id).or_default();
+        edit(state);
+        if state.cleared {
+            *state = JobState { cleared: true, ..JobState::default() };
+        }
+        update.tx.put(Table::Job.key(id), &(id, &*state));
+    }
+}
+
+impl JobState {
+    pub fn pieces_left(&self) -> impl Iterator<Item = u16> + '_ {
+        (0..JOB_PIECES).filter(|piece| !self.finished.contains(piece))
+    }
+}
+
+impl State {
+    /// The oldest job with work left. Finishing it before the next keeps a stream of revocations
+    /// from starving the first.
+    pub fn active_job(&self) -> Option<(&Job, &JobState)> {
+        let plans =
+            self.jobs.all.values().filter_map(|state| Some((&state.plan.as_ref()?.1, state)));
+        plans.into_iter().find(|(job, _)| {
+            let done = if job.moves { &self.standing.emptied } else { &self.standing.purged };
+            let ancestors = self.epochs.ancestors(job.below);
+            !self.standing.shunned.contains(&job.below)
+                && job.from.iter().all(|epoch| ancestors.contains(epoch))
+                && job.from.iter().any(|epoch| !done.contains(epoch))
+        })
+    }
+
+    /// The job that an admin should start, given that the ancestors of `below` are closed.
+    pub fn next_job(&self, below: EpochId) -> Option<Job> {
+        if self.active_job().is_some() {
+            return None;
+        }
+        let target = self.epochs.strata.get(&below)?;
+        let mut from: Vec<_> = self.epochs.ancestors(below).into_iter().collect();
+        from.retain(|epoch| !self.standing.emptied.contains(epoch));
+        let moves = from.iter().any(|epoch| must_move(&self.epochs.strata[epoch], target));
+        from.retain(|epoch| moves || !self.standing.purged.contains(epoch));
+        let volunteers = self.jobs.volunteers.values().flatten().copied();
+        let others: BTreeSet<_> = volunteers
+            .filter(|device| *device != self.me && !self.standing.revoked.contains(device))
+            .collect();
+        let helpers = [self.me].into_iter().chain(others).take(HELPERS_MAX).collect();
+        (!from.is_empty()).then_some(Job { below, from, moves, helpers })
+    }
+}

@@ -1,0 +1,90 @@
+//! What only this device knows: its secrets, and what its user has asked for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, StoreId,
+    enrolment::Role,
+    epoch::{EpochId, StoreSpec},
+    keys::{MemberKey, Secret},
+    manifest::Vector,
+};
+use serde::{Deserialize, Serialize};
+
+/// This device's own record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Local {
+    /// The key shared with the owner's other devices.
+    pub member_key: MemberKey,
+    /// For admins, the secret that opens every device's ticket.
+    pub warden: Option<Secret>,
+    /// What the sponsor had seen, until this device has read as far.
+    pub(crate) floor: Vector,
+    /// Whether another running device was found to hold the same keys.
+    pub(crate) cloned: bool,
+    /// The revocations that this device's user asked for.
+    pub(crate) intents: BTreeMap<DeviceId, Intent>,
+    /// How far this device has taken each cut-off.
+    pub(crate) cuts: BTreeMap<DeviceId, Cut>,
+    /// Changes that wait for a rotation.
+    pub(crate) store_changes: BTreeMap<StoreId, StoreSpec>,
+    pub(crate) role_changes: BTreeMap<DeviceId, Role>,
+    /// Asks for a rotation away from this epoch, to trim its logs.
+    pub(crate) rotate_from: Option<EpochId>,
+    /// Asks the next closing to rewrite the archive.
+    pub(crate) trim: bool,
+    /// The number and recipients of this device's latest rotation.
+    pub(crate) last_rotation: (u32, BTreeSet<DeviceId>),
+    /// Whether some home store may lack a grant of that rotation.
+    pub(crate) grants_incomplete: bool,
+    /// Emptied epochs whose objects came back on a store.
+    pub(crate) resurfaced: BTreeSet<(EpochId, StoreId)>,
+    /// The revoked devices that could not have learned the present pickup's names.
+    pub(crate) pickup_postdates: BTreeSet<DeviceId>,
+    /// Wall times of the latest view and compaction, in seconds.
+    pub(crate) viewed_at: u64,
+    pub(crate) compacted_at: u64,
+}
+
+/// A user's request to revoke a device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    /// Since when the device is lost, if the user has said.
+    pub since: Option<u64>,
+    /// When the user asked, in seconds.
+    pub asked_at: u64,
+    /// Whether it is in this device's chain.
+    pub stated: bool,
+}
+
+/// The number of a device's pickups that are known to be destroyed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    /// Gone from a quorum of home stores, with every lease on them run out.
+    pub quorum: usize,
+    /// Gone from every home store.
+    pub everywhere: usize,
+}
+
+impl Local {
+    pub(crate) fn new(member_key: MemberKey, warden: Option<Secret>, wall: u64) -> Self {
+        Self {
+            member_key,
+            warden,
+            floor: Vector::new(),
+            cloned: false,
+            intents: BTreeMap::new(),
+            cuts: BTreeMap::new(),
+            store_changes: BTreeMap::new(),
+            role_changes: BTreeMap::new(),
+            rotate_from: None,
+            trim: false,
+            last_rotation: (0, BTreeSet::new()),
+            grants_incomplete: false,
+            resurfaced: BTreeSet::new(),
+            pickup_postdates: BTreeSet::new(),
+            viewed_at: wall,
+            compacted_at: wall,
+        }
+    }
+}

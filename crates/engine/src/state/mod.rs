@@ -1,0 +1,107 @@
+//! What a device knows of a space, and how manifests change it. Nothing here touches a store.
+//!
+//! Small parts are held in memory and mirrored in the database. Documents and uploads live only in
+//! the database, so memory does not grow with their number.
+
+pub(crate) mod archive;
+pub(crate) mod catalogue;
+pub(crate) mod chains;
+pub(crate) mod epochs;
+pub(crate) mod facts;
+pub(crate) mod jobs;
+pub(crate) mod local;
+pub(crate) mod roster;
+pub(crate) mod standing;
+pub(crate) mod succession;
+pub(crate) mod tree;
+pub(crate) mod uploads;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{DeviceId, DocPath, SpaceId};
+
+use self::{
+    archive::Archive, chains::Chains, epochs::Epochs, jobs::Jobs, local::Local, roster::Roster,
+    standing::Standing, uploads::Totals,
+};
+use crate::{
+    Db, DiskError, Result, VersionRef,
+    tables::{self, Table, Tx},
+};
+
+/// One device's knowledge of one space.
+pub(crate) struct State {
+    pub space: SpaceId,
+    pub me: DeviceId,
+    pub local: Local,
+    pub epochs: Epochs,
+    pub roster: Roster,
+    pub chains: Chains,
+    pub archive: Archive,
+    pub jobs: Jobs,
+    pub totals: Totals,
+    /// Derived from the rest whenever [`Update::standing_changed`] is set.
+    pub standing: Standing,
+}
+
+/// One atomic change to a [`State`], and what it should tell the rest of the device.
+pub(crate) struct Update {
+    pub tx: Tx,
+    /// Monotonic time.
+    pub now: Duration,
+    /// Wall time in seconds.
+    pub wall: u64,
+    /// Whether this device has read its own log to the end in this run. From then on, a manifest
+    /// of its own that it did not write is a clone's.
+    pub settled: bool,
+    /// False only in a test of the checkers.
+    pub keeps_high_water: bool,
+    pub heads: BTreeMap<DeviceId, u64>,
+    pub versions: Vec<VersionRef>,
+    pub paths: BTreeSet<DocPath>,
+    pub standing_changed: bool,
+    pub rare: Vec<&'static str>,
+}
+
+impl State {
+    /// Reads the state back from the database.
+    pub fn load(db: &Arc<dyn Db>, space: SpaceId, me: DeviceId) -> Result<Self> {
+        let local = tables::get(&**db, &Table::Local.key(()))?;
+        let epochs = Epochs::load(db)?;
+        let roster = Roster::load(db)?;
+        let archive = Archive::load(db)?;
+        let jobs = Jobs::load(db)?;
+        Ok(Self {
+            space,
+            me,
+            local: local.ok_or_else(|| DiskError("the local database is empty".into()))?,
+            standing: Standing::of(&epochs, &roster, &archive, &jobs),
+            chains: Chains::load(db)?,
+            totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
+            epochs,
+            roster,
+            archive,
+            jobs,
+        })
+    }
+
+    /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
+    pub fn reconsider(&mut self, update: &mut Update) {
+        self.standing = Standing::of(&self.epochs, &self.roster, &self.archive, &self.jobs);
+        self.epochs.forget_records(&mut update.tx, &self.standing);
+        self.chains.forget_cursors(&mut update.tx, &self.standing.open);
+        update.standing_changed = true;
+    }
+
+    /// Changes what only this device knows.
+    pub fn edit_local<T>(&mut self, update: &mut Update, edit: impl FnOnce(&mut Local) -> T) -> T {
+        let result = edit(&mut self.local);
+        update.tx.put(Table::Local.key(()), &self.local);
+        update.standing_changed = true;
+        result
+    }
+}

@@ -1,0 +1,188 @@
+//! Who is in a space, and who has been asked to leave it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, MemberId,
+    enrolment::{Enrolment, Profile, Role},
+    epoch::{EpochId, Revocations, Stratum},
+    keys::Identity,
+    limits::LEASE_MAX,
+    pickup::SealedTicket,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Db, Result,
+    tables::{self, Table, Tx},
+};
+
+/// Every device ever enrolled.
+#[derive(Default)]
+pub(crate) struct Roster {
+    pub devices: BTreeMap<DeviceId, Device>,
+    /// The revocations that each device has asked for.
+    pub requests: BTreeMap<DeviceId, Revocations>,
+}
+
+/// The part of an enrolment that is kept in memory.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Device {
+    pub identity: Identity,
+    pub profile: Profile,
+    pub member: MemberId,
+    pub first_role: Role,
+    pub sponsor: Option<DeviceId>,
+    pub epoch: EpochId,
+    /// The longest read lease that it has declared.
+    pub lease: Duration,
+    /// How many pickups it has announced.
+    pub pickups: usize,
+    /// When its enrolment was first seen, in seconds.
+    pub seen_at: u64,
+}
+
+/// The bulky part, which is read only to grant to the device or to cut it off.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Papers {
+    pub enrolment: Enrolment,
+    pub later_tickets: Vec<SealedTicket>,
+}
+
+impl Roster {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let devices = tables::values::<(DeviceId, Device)>(db, Table::Device.key(()));
+        Ok(Self {
+            devices: devices.collect::<Result<_>>()?,
+            requests: tables::values(db, Table::Request.key(())).collect::<Result<_>>()?,
+        })
+    }
+
+    /// Adds a device. Only one sponsor can have its consent, so the first enrolment is the same
+    /// for every reader.
+    pub fn enrol(
+        &mut self,
+        tx: &mut Tx,
+        enrolment: &Enrolment,
+        sponsor: Option<DeviceId>,
+        seen_at: u64,
+    ) -> Result<()> {
+        let id = enrolment.identity.id();
+        if let Some(device) = self.devices.get_mut(&id) {
+            device.seen_at = device.seen_at.min(seen_at);
+            tx.put(Table::Device.key(id), &(id, &*device));
+            return Ok(());
+        }
+        // An archive may give a device's later tickets before its enrolment.
+        let early: Vec<(SealedTicket, Duration)> = tx.get(&early_key(id))?.unwrap_or_default();
+        tx.remove(early_key(id));
+        let device = Device {
+            identity: enrolment.identity,
+            profile: enrolment.profile.clone(),
+            member: enrolment.member,
+            first_role: enrolment.role,
+            sponsor,
+            epoch: enrolment.epoch,
+            lease: enrolment.lease.min(LEASE_MAX),
+            pickups: 1,
+            seen_at,
+        };
+        tx.put(Table::Device.key(id), &(id, &device));
+        let papers = Papers { enrolment: enrolment.clone(), later_tickets: Vec::new() };
+        tx.put(Table::Enrolment.key(id), &papers);
+        self.devices.insert(id, device);
+        early.iter().try_for_each(|(ticket, lease)| self.add_pickup(tx, id, ticket, *lease))
+    }
+
+    pub fn add_pickup(
+        &mut self,
+        tx: &mut Tx,
+        id: DeviceId,
+        ticket: &SealedTicket,
+        lease: Duration,
+    ) -> Result<()> {
+        let papers: Option<Papers> = tx.get(&Table::Enrolment.key(id))?;
+        let (Some(device), Some(mut papers)) = (self.devices.get_mut(&id), papers) else {
+            let mut early: Vec<_> = tx.get(&early_key(id))?.unwrap_or_default();
+            early.push((ticket.clone(), lease));
+            tx.put(early_key(id), &early);
+            return Ok(());
+        };
+        if !papers.later_tickets.contains(ticket) {
+            papers.later_tickets.push(ticket.clone());
+            device.pickups += 1;
+            device.lease = device.lease.max(lease.min(LEASE_MAX));
+            tx.put(Table::Enrolment.key(id), &papers);
+            tx.put(Table::Device.key(id), &(id, &*device));
+        }
+        Ok(())
+    }
+
+    pub fn add_request(&mut self, tx: &mut Tx, author: DeviceId, revocations: &Revocations) {
+        let all = self.requests.entry(author).or_default();
+        accumulate(all, revocations);
+        tx.put(Table::Request.key(author), &(author, &*all));
+    }
+
+    /// A device's role in an epoch.
+    pub fn role(&self, device: DeviceId, epoch: &Stratum) -> Option<Role> {
+        let first = || self.devices.get(&device).map(|device| device.first_role);
+        epoch.roles.get(&device).copied().or_else(first)
+    }
+
+    /// An admin may revoke any device, and a member any of their own.
+    pub fn may_revoke(&self, author: DeviceId, target: DeviceId, epoch: &Stratum) -> bool {
+        let member = |device| self.devices.get(&device).map(|device: &Device| device.member);
+        self.role(author, epoch) == Some(Role::Admin)
+            || member(author).is_some_and(|owner| member(target) == Some(owner))
+    }
+
+    /// The devices that these revocations put out: those named, those that a revoked device
+    /// enrolled and that were not spared, and those whose sponsors do not lead back to a root.
+    pub fn revoked_by(&self, revocations: &Revocations) -> BTreeSet<DeviceId> {
+        let mut children: BTreeMap<Option<DeviceId>, Vec<DeviceId>> = BTreeMap::new();
+        for (id, device) in &self.devices {
+            children.entry(device.sponsor).or_default().push(*id);
+        }
+        let mut revoked: BTreeSet<_> = revocations.keys().copied().collect();
+        let mut sponsors = vec![None];
+        while let Some(sponsor) = sponsors.pop() {
+            let lost = sponsor.filter(|sponsor| revoked.contains(sponsor));
+            for child in children.remove(&sponsor).unwrap_or_default() {
+                let spares = |lost| revocations.get(&lost).is_some_and(|s| s.contains(&child));
+                if lost.is_some_and(|lost| !spares(lost)) {
+                    revoked.insert(child);
+                }
+                sponsors.push(Some(child));
+            }
+        }
+        revoked.extend(children.into_values().flatten());
+        revoked
+    }
+
+    /// The devices that `sponsor` enrolled.
+    pub fn children(&self, sponsor: DeviceId) -> impl Iterator<Item = (DeviceId, &Device)> {
+        let devices = self.devices.iter().map(|(id, device)| (*id, device));
+        devices.filter(move |(_, device)| device.sponsor == Some(sponsor))
+    }
+}
+
+/// Adds revocations. They only accumulate: a device is spared only if every revoker spares it.
+pub(crate) fn accumulate<'a>(
+    all: &mut Revocations,
+    more: impl IntoIterator<Item = (&'a DeviceId, &'a BTreeSet<DeviceId>)>,
+) {
+    for (device, spared) in more {
+        all.entry(*device)
+            .and_modify(|kept| kept.retain(|child| spared.contains(child)))
+            .or_insert_with(|| spared.clone());
+    }
+}
+
+fn early_key(device: DeviceId) -> tables::Key {
+    Table::Enrolment.key((device, true))
+}

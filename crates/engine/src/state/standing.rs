@@ -1,0 +1,252 @@
+//! What follows from the epochs, the roster and the closings: where to write, which logs to read,
+//! who is revoked, and whose revocation is done.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, StoreId,
+    enrolment::Role,
+    epoch::{Epoch, EpochId, Revocations, StoreSpec},
+    keys::Identity,
+};
+
+use super::{
+    State,
+    archive::Archive,
+    epochs::{self, Epochs},
+    jobs::Jobs,
+    roster::{Roster, accumulate},
+};
+use crate::{Error, Result};
+
+/// Up to this many devices, reading every log is cheap.
+pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
+
+/// The conclusions. They are a pure function of what the device has read.
+pub(crate) struct Standing {
+    /// The epoch to write in.
+    pub top: Arc<Epoch>,
+    /// The epochs that the next rotation must follow, lowest first.
+    pub tips: Vec<Arc<Epoch>>,
+    /// Those of them whose issuer no other contests.
+    pub trusted: Vec<Arc<Epoch>>,
+    /// Whether every tip's issuer is contested by another tip. Nobody writes until a third admin
+    /// or the recovery kit decides.
+    pub frozen: bool,
+    /// The epochs whose logs are read.
+    pub open: BTreeSet<EpochId>,
+    /// The epochs that a closing, read here in full, stands in for.
+    pub closed: BTreeSet<EpochId>,
+    /// Branches that a revoked admin made too late for any drain. They are neither read nor merged.
+    pub shunned: BTreeSet<EpochId>,
+    /// The epochs whose logs are deleted.
+    pub purged: BTreeSet<EpochId>,
+    /// The epochs of which nothing is left.
+    pub emptied: BTreeSet<EpochId>,
+    /// Every revocation that counts.
+    pub revocations: Revocations,
+    /// The devices that those put out.
+    pub revoked: BTreeSet<DeviceId>,
+    pub stores: BTreeMap<StoreId, StoreSpec>,
+    /// The largest staleness bound of any open epoch.
+    pub staleness: Duration,
+    /// The epoch lease of a device on an ordinary link.
+    pub epoch_lease: Duration,
+}
+
+impl Standing {
+    pub fn of(epochs: &Epochs, roster: &Roster, archive: &Archive, jobs: &Jobs) -> Self {
+        let closed: BTreeSet<_> = archive.belows().flat_map(|id| epochs.ancestors(id)).collect();
+        let mut tips = epochs.tips();
+        let all_tips = tips.clone();
+        let drained = |tip: &Epoch| tip.stratum.parents.iter().all(|id| closed.contains(id));
+        let outlawed = |tip: &Epoch| {
+            all_tips.iter().any(|other| contests(other, tip) && drained(other) && !drained(tip))
+        };
+        tips.retain(|tip| !outlawed(tip));
+        let lineage: BTreeSet<_> = tips
+            .iter()
+            .flat_map(|tip| epochs.ancestors(tip.id()).into_iter().chain([tip.id()]))
+            .collect();
+        let shunned = epochs.strata.keys().filter(|id| !lineage.contains(id)).copied().collect();
+
+        let uncontested = |tip: &&Arc<Epoch>| !tips.iter().any(|other| contests(other, tip));
+        let trusted: Vec<_> = tips.iter().filter(uncontested).cloned().collect();
+        let frozen = trusted.is_empty();
+        let choices = if frozen { &tips } else { &trusted };
+        let highest = choices.last().expect("a space has an epoch");
+        let revocations = revocations(&tips, &trusted, highest, roster);
+        let revoked = roster.revoked_by(&revocations);
+        let top = choices.iter().rfind(|tip| revoked.is_subset(&tip.stratum.excluded));
+        let top = top.unwrap_or(highest).clone();
+
+        let flagged = trusted.iter().flat_map(|tip| &tip.ancestors);
+        let flagged = flagged.chain(epochs.strata.values().map(|stratum| &**stratum));
+        let mut emptied: BTreeSet<_> = flagged.filter(|s| s.emptied).map(|s| s.id).collect();
+        emptied.extend(jobs.cleared(true).flat_map(|below| epochs.ancestors(below)));
+        emptied.retain(|id| tips.iter().all(|tip| tip.id() != *id));
+        let mut purged = emptied.clone();
+        purged.extend(jobs.cleared(false).flat_map(|below| epochs.ancestors(below)));
+
+        let open: BTreeSet<_> = lineage
+            .into_iter()
+            .filter(|id| !closed.contains(id) && !emptied.contains(id))
+            .collect();
+        // A contested epoch may name new stores, and may not redescribe known ones.
+        let mut stores = epochs::stores(&all_tips);
+        stores.extend(epochs::stores(&trusted));
+        let staleness = open.iter().map(|id| epochs.strata[id].staleness).max().unwrap_or_default();
+        Self {
+            epoch_lease: epoch_lease(roster),
+            top,
+            tips,
+            trusted,
+            frozen,
+            open,
+            closed,
+            shunned,
+            purged,
+            emptied,
+            revocations,
+            revoked,
+            stores,
+            staleness,
+        }
+    }
+
+    /// Whether no revoked device holds the key of the epoch to write in.
+    pub fn is_clean(&self) -> bool {
+        !self.frozen && self.revoked.is_subset(&self.top.stratum.excluded)
+    }
+
+    /// Whether one clean epoch is all that is open.
+    pub fn is_settled(&self) -> bool {
+        self.is_clean() && self.open.len() == 1
+    }
+}
+
+/// Whether `other` gives reason to distrust the issuer of `tip`, a concurrent epoch.
+fn contests(other: &Epoch, tip: &Epoch) -> bool {
+    let is_admin = other.admins.iter().any(|admin| admin.id() == tip.issuer);
+    other.id() != tip.id()
+        && tip.issuer != other.settings.kit.0.id()
+        && !is_admin
+        && !other.stratum.excluded.is_subset(&tip.stratum.excluded)
+}
+
+/// The revocations in trusted epochs, and those asked for by devices that are still in.
+fn revocations(
+    tips: &[Arc<Epoch>],
+    trusted: &[Arc<Epoch>],
+    highest: &Epoch,
+    roster: &Roster,
+) -> Revocations {
+    let mut counted = Revocations::new();
+    let mut accused = Revocations::new();
+    for tip in if trusted.is_empty() { tips } else { trusted } {
+        accumulate(&mut accused, &tip.revocations);
+    }
+    let agreed = |device| tips.iter().all(|tip| tip.revocations.contains_key(device));
+    accumulate(&mut counted, accused.iter().filter(|(id, _)| !trusted.is_empty() || agreed(*id)));
+    let silenced = roster.revoked_by(&accused);
+    for (author, requests) in roster.requests.iter().filter(|(id, _)| !silenced.contains(id)) {
+        let allowed = |target: &DeviceId| roster.may_revoke(*author, *target, &highest.stratum);
+        accumulate(&mut counted, requests.iter().filter(|(target, _)| allowed(target)));
+    }
+    counted
+}
+
+/// Renewing costs a request per admin, so the lease grows with the space. It depends only on
+/// counts that never fall: an admin that has read every log knows the longest lease in use.
+fn epoch_lease(roster: &Roster) -> Duration {
+    let admins = roster.devices.values().filter(|device| device.first_role == Role::Admin).count();
+    Duration::from_secs(match (roster.devices.len(), admins) {
+        (..=SMALL_SPACE_DEVICES, _) => 4,
+        (_, ..=6) => 8,
+        _ => 16,
+    })
+}
+
+impl State {
+    /// A device's present role.
+    pub fn role(&self, device: DeviceId) -> Role {
+        self.roster.role(device, &self.standing.top.stratum).unwrap_or(Role::ReadOnly)
+    }
+
+    /// The devices that are not revoked.
+    pub fn active(&self) -> impl Iterator<Item = DeviceId> + '_ {
+        self.roster.devices.keys().copied().filter(|id| !self.standing.revoked.contains(id))
+    }
+
+    /// Whether this device is an admin whose grants others look for.
+    pub fn is_acting_admin(&self) -> bool {
+        self.role(self.me) == Role::Admin && self.acting_admins().any(|admin| admin == self.me)
+    }
+
+    /// The unrevoked admins of the epoch to write in.
+    pub fn acting_admins(&self) -> impl Iterator<Item = DeviceId> + '_ {
+        let admins = self.standing.top.admins.iter().map(Identity::id);
+        admins.filter(|admin| !self.standing.revoked.contains(admin))
+    }
+
+    /// A device's public keys. An epoch names its admins before their enrolments are read.
+    pub fn identity(&self, device: DeviceId) -> Option<Identity> {
+        let mut admins = self.epochs.records.values().flat_map(|epoch| &epoch.admins);
+        let enrolled = self.roster.devices.get(&device).map(|device| device.identity);
+        enrolled.or_else(|| admins.find(|admin| admin.id() == device).copied())
+    }
+
+    /// Whether new content may be stored now.
+    pub fn check_writable(&self) -> Result<()> {
+        if self.standing.frozen {
+            return Err(Error::Waiting(
+                "two admins have revoked each other; a third admin or the recovery kit must decide",
+            ));
+        }
+        if self.standing.revoked.contains(&self.me) {
+            return Err(Error::Waiting("this device is being revoked"));
+        }
+        if !self.standing.is_clean() {
+            return Err(Error::Waiting("an admin's device must come online to change the keys"));
+        }
+        Ok(())
+    }
+
+    /// The epochs that may still hold objects, lowest first.
+    pub fn live_epochs(&self) -> impl Iterator<Item = EpochId> + '_ {
+        let gone = |id| self.standing.emptied.contains(id) || self.standing.shunned.contains(id);
+        self.epochs.strata.keys().filter(move |id| !gone(id)).copied()
+    }
+
+    /// Whether some blobs are under keys or on stores that they must leave.
+    pub fn owes_move(&self) -> bool {
+        let top = &self.standing.top.stratum;
+        self.live_epochs().any(|id| epochs::must_move(&self.epochs.strata[&id], top))
+    }
+
+    /// Whether every epoch whose key `device` could obtain is empty.
+    pub fn is_locked_out(&self, device: DeviceId) -> bool {
+        let excluded = |id: EpochId| self.epochs.strata[&id].excluded.contains(&device);
+        self.standing.revoked.contains(&device)
+            && self.live_epochs().all(excluded)
+            && self.local.resurfaced.iter().all(|(epoch, _)| excluded(*epoch))
+    }
+
+    /// Whether `device` is revoked and can add nothing more to any open log.
+    pub fn is_gone(&self, device: DeviceId) -> bool {
+        self.standing.open.iter().all(|id| self.epochs.strata[id].excluded.contains(&device))
+    }
+
+    /// Whether `epoch` left out a device that was enrolled before it, or beside it.
+    pub fn misses_a_device(&self, epoch: &Epoch) -> bool {
+        let handed_the_key = |device: DeviceId| {
+            let enrolled_in = self.roster.devices[&device].epoch;
+            enrolled_in == epoch.id() || self.epochs.ancestors(enrolled_in).contains(&epoch.id())
+        };
+        self.active().any(|device| !epoch.recipients.contains(&device) && !handed_the_key(device))
+    }
+}

@@ -1,0 +1,169 @@
+//! When an epoch must be followed by another, and what that one says.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, StoreId,
+    enrolment::Role,
+    epoch::{Epoch, EpochId, StoreSpec, StoreState, Stratum},
+    keys::{Identity, Secret},
+    limits::HOMES_MAX,
+    names::EpochKey,
+};
+use rand::CryptoRng;
+
+use super::{
+    State, Update,
+    epochs::{must_move, restate},
+    roster::accumulate,
+};
+use crate::{Error, Result};
+
+impl State {
+    /// Takes in a committed epoch.
+    pub fn adopt(&mut self, update: &mut Update, epoch: Epoch) -> Result<()> {
+        if self.epochs.adopt(&mut update.tx, epoch) {
+            self.reconsider(update);
+        }
+        // Only a trusted epoch can bring in a device that has no sponsor.
+        for tip in self.standing.trusted.clone().iter().filter(|_| update.standing_changed) {
+            for root in &tip.roots {
+                self.roster.enrol(&mut update.tx, root, None, update.wall)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this device's user has asked for something that takes a rotation.
+    pub fn wants_rotation(&self) -> bool {
+        let (local, top) = (&self.local, &self.standing.top);
+        let pending = |device| {
+            self.standing.revoked.contains(device) && !top.stratum.excluded.contains(device)
+        };
+        !local.store_changes.is_empty()
+            || !local.role_changes.is_empty()
+            || local.rotate_from == Some(top.id())
+            || local.intents.keys().any(pending)
+    }
+
+    /// Whether an admin should rotate.
+    pub fn needs_rotation(&self) -> bool {
+        let (standing, top) = (&self.standing, &self.standing.top);
+        if standing.frozen {
+            return standing.tips.iter().any(|tip| self.local.intents.contains_key(&tip.issuer));
+        }
+        let admins: BTreeSet<_> = top.admins.iter().map(Identity::id).collect();
+        standing.tips.len() > 1
+            || !standing.is_clean()
+            || self.wants_rotation()
+            || self.misses_a_device(top)
+            || !self.active().filter(|device| self.role(*device) == Role::Admin).eq(admins)
+    }
+
+    /// The epoch that this device would issue now. Its key is fresh, never derived from the last.
+    pub fn successor(&self, rng: &mut impl CryptoRng) -> Result<Epoch> {
+        let (standing, top) = (&self.standing, &self.standing.top);
+        let mut revocations = standing.revocations.clone();
+        let is_kit = self.me == top.settings.kit.0.id();
+        if standing.frozen && is_kit {
+            let issuers: BTreeMap<_, _> = standing
+                .tips
+                .iter()
+                .map(|tip| (tip.issuer, self.children_of(tip.issuer)))
+                .collect();
+            accumulate(&mut revocations, &issuers);
+        }
+        let excluded = self.roster.revoked_by(&revocations);
+        let recipients: BTreeSet<_> =
+            self.roster.devices.keys().filter(|id| !excluded.contains(id)).copied().collect();
+
+        // Where concurrent admins disagree about a role, the lesser one stands.
+        let mut roles: BTreeMap<DeviceId, Role> = BTreeMap::new();
+        for (device, role) in
+            standing.trusted.iter().chain([top]).flat_map(|tip| &tip.stratum.roles)
+        {
+            roles.entry(*device).and_modify(|other| *other = (*role).min(*other)).or_insert(*role);
+        }
+        roles.extend(&self.local.role_changes);
+
+        let mut stores = standing.stores.clone();
+        self.local.store_changes.values().for_each(|spec| restate(&mut stores, spec));
+        let vouched = |id: &StoreId| {
+            let mut tips = standing.trusted.iter().chain([top]);
+            self.local.store_changes.contains_key(id)
+                || tips.any(|tip| tip.stratum.stores.contains(id))
+        };
+        let active: Vec<_> =
+            stores.values().filter(|s| s.state == StoreState::Active && vouched(&s.id)).collect();
+        if active.is_empty() {
+            return Err(Error::Invalid(
+                "a space needs at least one store; add another first".into(),
+            ));
+        }
+
+        let key = EpochKey(Secret::random(rng));
+        let parents: Vec<_> = standing.tips.iter().map(|tip| tip.id()).collect();
+        let mut stratum = Stratum {
+            id: EpochId::new(&key, &parents),
+            key,
+            parents,
+            homes: homes(&top.stratum.homes, &active),
+            stores: active.iter().map(|store| store.id).collect(),
+            roles,
+            excluded,
+            staleness: active.iter().map(|store| store.staleness).max().unwrap_or_default(),
+            receives_moves: false,
+            emptied: false,
+        };
+        stratum.receives_moves =
+            self.live_epochs().any(|id| must_move(&self.epochs.strata[&id], &stratum));
+        let mut rotations = self.rotation_counts();
+        *rotations.entry(self.me).or_insert(0) += 1;
+        let is_admin = |id: &&DeviceId| self.roster.role(**id, &stratum) == Some(Role::Admin);
+        let roots = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.roots);
+        Ok(Epoch {
+            ancestors: self.lineage(),
+            issuer: self.me,
+            rotations,
+            admins: recipients
+                .iter()
+                .filter(is_admin)
+                .map(|id| self.roster.devices[id].identity)
+                .collect(),
+            recipients,
+            revocations,
+            roots: roots
+                .map(|root| (root.identity, root.clone()))
+                .collect::<BTreeMap<_, _>>()
+                .into_values()
+                .collect(),
+            stores: stores.into_values().collect(),
+            settings: top.settings.clone(),
+            stratum,
+        })
+    }
+
+    fn children_of(&self, sponsor: DeviceId) -> BTreeSet<DeviceId> {
+        self.roster.children(sponsor).map(|(id, _)| id).collect()
+    }
+
+    /// Every epoch so far, with what is no longer needed of the emptied ones left out.
+    fn lineage(&self) -> Vec<Stratum> {
+        let strata = self.epochs.strata.values().filter(|s| !self.standing.shunned.contains(&s.id));
+        let describe = |stratum: &Stratum| match self.standing.emptied.contains(&stratum.id) {
+            true => Stratum { emptied: true, excluded: BTreeSet::new(), ..stratum.clone() },
+            false => stratum.clone(),
+        };
+        strata.map(|stratum| describe(stratum)).collect()
+    }
+}
+
+/// Keeps the home stores that are still in use, and fills up with the plainest of the others.
+fn homes(old: &[StoreId], active: &[&StoreSpec]) -> Vec<StoreId> {
+    let mut stores = active.to_vec();
+    stores.sort_by_key(|store| {
+        let seniority = old.iter().position(|home| *home == store.id).unwrap_or(HOMES_MAX);
+        (seniority, store.can_undelete, store.can_list, store.staleness)
+    });
+    stores.iter().take(HOMES_MAX).map(|store| store.id).collect()
+}

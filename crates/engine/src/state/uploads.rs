@@ -1,0 +1,155 @@
+//! The record of every upload. With no listing, it is the only way to find a blob again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, Hash,
+    document::{BlobId, Upload, UploadId},
+    epoch::EpochId,
+    manifest::Fact,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{Result, tables::Table};
+
+/// What is known of one upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadRow {
+    /// The upload.
+    pub id: UploadId,
+    /// Who reserved it, for how many blobs, and from which epoch on.
+    pub reserved: Option<(DeviceId, u32, EpochId)>,
+    /// Its length and the hash of each blob, once it is complete.
+    pub complete: Option<(u64, Vec<Hash>)>,
+    /// The epochs in which blobs were put other than by a move.
+    pub epochs: BTreeSet<EpochId>,
+    /// Whether its writer gave it up.
+    pub released: bool,
+    /// The blobs deleted as garbage, each with the highest epoch at the time.
+    pub freed: BTreeMap<u32, EpochId>,
+}
+
+/// Rough counts of what is stored, for sizing a move.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub blobs: u64,
+    pub bytes: u64,
+}
+
+impl UploadRow {
+    pub(crate) fn new(id: UploadId) -> Self {
+        let (epochs, freed) = Default::default();
+        Self { id, reserved: None, complete: None, epochs, released: false, freed }
+    }
+
+    pub(crate) fn of(upload: &Upload) -> Self {
+        let (complete, epochs) =
+            (Some((upload.size, upload.blobs.clone())), upload.epochs.iter().copied());
+        Self { complete, epochs: epochs.collect(), ..Self::new(upload.id) }
+    }
+
+    /// Every blob that may have been put.
+    pub fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
+        let complete = self.complete.as_ref().map(|(_, hashes)| hashes.len() as u32);
+        let count = complete.or(self.reserved.map(|(_, blobs, _)| blobs)).unwrap_or(0);
+        let id = self.id;
+        (0..count).map(move |index| id.blob(index))
+    }
+
+    /// The hash of a blob of a complete upload.
+    pub(crate) fn hash(&self, index: u32) -> Option<Hash> {
+        self.complete.as_ref()?.1.get(index as usize).copied()
+    }
+
+    /// The size of a blob of a complete upload.
+    pub(crate) fn blob_size(&self, index: u32) -> Option<u64> {
+        let rest = self.complete.as_ref()?.0.checked_sub(u64::from(index) << self.id.shift)?;
+        Some(rest.min(self.id.blob_size() as u64))
+    }
+
+    /// Whether a move must carry this blob, and not only delete it.
+    pub(crate) fn is_wanted(&self, index: u32) -> bool {
+        !self.freed.contains_key(&index) && (self.complete.is_some() || !self.released)
+    }
+
+    fn totals(&self) -> Totals {
+        let kept = self.blobs().filter(|blob| !self.freed.contains_key(&blob.index));
+        kept.filter_map(|blob| self.blob_size(blob.index)).fold(Totals::default(), |sum, size| {
+            Totals { blobs: sum.blobs + 1, bytes: sum.bytes + size }
+        })
+    }
+}
+
+impl State {
+    /// Whether a copy of one of this upload's blobs may have been put under `epoch`.
+    pub fn may_hold(&self, row: &UploadRow, epoch: EpochId) -> bool {
+        let born = row.reserved.map(|(_, _, epoch)| epoch);
+        let receives_moves = self.epochs.strata.get(&epoch).is_some_and(|s| s.receives_moves);
+        match (&row.complete, born.into_iter().chain(row.epochs.first().copied()).min()) {
+            (_, None) => true,
+            // Concurrent epochs of one depth have no order that a writer is bound to.
+            (None, Some(lowest)) => epoch.depth >= lowest.depth,
+            (Some(_), Some(lowest)) => {
+                row.epochs.contains(&epoch) || receives_moves && epoch > lowest
+            }
+        }
+    }
+
+    /// Whether a blob was freed, and a move has since swept every name that it had.
+    pub fn is_forgotten(&self, row: &UploadRow, index: u32) -> bool {
+        row.freed.get(&index).is_some_and(|epoch| self.standing.emptied.contains(epoch))
+    }
+
+    pub(super) fn apply_to_upload(
+        &mut self,
+        update: &mut Update,
+        author: DeviceId,
+        fact: &Fact,
+    ) -> Result<()> {
+        let id = match fact {
+            Fact::Upload(upload) => upload.id,
+            Fact::Release(upload)
+            | Fact::Reserve { upload, .. }
+            | Fact::Copied { upload, .. }
+            | Fact::Freed { upload, .. } => *upload,
+            _ => return Ok(()),
+        };
+        let key = Table::Upload.key(id);
+        let mut row = update.tx.get(&key)?.unwrap_or_else(|| UploadRow::new(id));
+        let before = row.totals();
+        let owns = row.reserved.is_none_or(|(owner, ..)| owner == author);
+        match fact {
+            Fact::Reserve { blobs, epoch, .. } if owns => {
+                row.reserved = Some((author, *blobs, *epoch));
+            }
+            Fact::Upload(upload) if owns => {
+                row.complete.get_or_insert_with(|| (upload.size, upload.blobs.clone()));
+                row.epochs.extend(&upload.epochs);
+            }
+            Fact::Release(_) if owns => row.released = true,
+            Fact::Copied { epoch, .. } => row.epochs.extend([epoch]),
+            Fact::Freed { blobs, epoch, .. } => {
+                for index in blobs {
+                    let latest = row.freed.entry(*index).or_insert(*epoch);
+                    *latest = (*epoch).max(*latest);
+                }
+            }
+            _ => {}
+        }
+        if author == self.me {
+            match row.reserved {
+                Some(_) if row.complete.is_none() && !row.released => {
+                    update.tx.put(Table::Reservation.key(id), &id);
+                }
+                _ => update.tx.remove(Table::Reservation.key(id)),
+            }
+        }
+        let after = row.totals();
+        self.totals.blobs = (self.totals.blobs + after.blobs).saturating_sub(before.blobs);
+        self.totals.bytes = (self.totals.bytes + after.bytes).saturating_sub(before.bytes);
+        update.tx.put(Table::Totals.key(()), &self.totals);
+        update.tx.put(key, &row);
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! What a device can truthfully say about a space, without touching a store.
+
+use std::time::Duration;
+
+use cranny_format::{DeviceId, epoch::StoreState, manifest::JOB_PIECES};
+
+use crate::{
+    DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus, space::Session,
+    state::State, upkeep::Duty,
+};
+
+/// Every device sees a saved write within this long.
+pub(crate) const PROMISE: Duration = Duration::from_secs(30);
+
+impl Space {
+    /// The space at a glance.
+    pub fn status(&self) -> Status {
+        let state = self.state.lock();
+        let session = self.session.lock();
+        let top = &state.standing.top;
+        let news_age = session.covered.map(|covered| self.now().saturating_sub(covered));
+        let mut warnings: Vec<_> =
+            self.reach.check_running().and(state.check_writable()).err().into_iter().collect();
+        warnings.extend(session.troubles.values().cloned());
+        let mut warnings: Vec<_> = warnings.iter().map(ToString::to_string).collect();
+        if session.residents > 0 && news_age.is_some_and(|age| age > PROMISE) {
+            warnings.push(
+                "others' changes may arrive late: the stores are slow, stale or unreachable".into(),
+            );
+        }
+        warnings.sort();
+        warnings.dedup();
+        let in_use = |id| {
+            top.stratum.stores.contains(id)
+                || state.live_epochs().any(|e| state.epochs.strata[&e].stores.contains(id))
+        };
+        let stores = state
+            .standing
+            .stores
+            .values()
+            .filter(|store| store.state != StoreState::Destroyed && in_use(&store.id));
+        let unfinished =
+            state.standing.revoked.iter().filter(|device| !state.is_locked_out(**device));
+        let revoked: std::collections::BTreeSet<_> =
+            state.local.intents.keys().chain(unfinished).collect();
+        Status {
+            device: self.me,
+            role: state.role(self.me),
+            epoch: top.id(),
+            written: state.chains.get(self.me).head.sequence,
+            saved: state.chains.saved,
+            news_age,
+            warnings,
+            stores: stores
+                .map(|store| StoreStatus {
+                    url: store.url.clone(),
+                    home: top.stratum.homes.contains(&store.id),
+                    trouble: self.reach.trouble(store.id).map(|error| error.message),
+                })
+                .collect(),
+            revocations: revoked
+                .into_iter()
+                .map(|device| revocation(&state, &session, *device))
+                .collect(),
+            relaying: false,
+            moving: self.move_progress(&state),
+        }
+    }
+
+    /// Every device ever enrolled.
+    pub fn devices(&self) -> Vec<DeviceInfo> {
+        let state = self.state.lock();
+        let describe = |(id, device): (&DeviceId, &crate::state::roster::Device)| {
+            let chain = state.chains.get(*id);
+            DeviceInfo {
+                id: *id,
+                profile: device.profile.clone(),
+                member: device.member,
+                role: state.role(*id),
+                sponsor: device.sponsor,
+                enrolled_at: device.seen_at,
+                active_at: (chain.head.sequence > 0).then_some(chain.seen_at),
+                sequence: chain.head.sequence,
+                revoked: state.standing.revoked.contains(id)
+                    || state.local.intents.contains_key(id),
+            }
+        };
+        state.roster.devices.iter().map(describe).collect()
+    }
+
+    /// How far a device's revocation has come, if it is being revoked. It changes only with an
+    /// [`crate::Event::StatusChanged`], and goes back if a store brings deleted objects back.
+    pub fn revocation(&self, device: DeviceId) -> Option<Revocation> {
+        let state = self.state.lock();
+        let known =
+            state.standing.revoked.contains(&device) || state.local.intents.contains_key(&device);
+        known.then(|| revocation(&state, &self.session.lock(), device))
+    }
+
+    fn move_progress(&self, state: &State) -> Option<MoveProgress> {
+        let (job, progress) = state.active_job().filter(|(job, _)| job.moves)?;
+        let left = progress.pieces_left().count() as u32;
+        let (since, finished_then) = progress.noticed;
+        let watched = progress.finished.len().saturating_sub(finished_then) as u32;
+        Some(MoveProgress {
+            bytes_left: state.totals.bytes / u64::from(JOB_PIECES) * u64::from(left),
+            time_left: (self.now() - since)
+                .checked_div(watched)
+                .filter(|_| !since.is_zero())
+                .map(|each| each * left),
+            helpers: job.helpers.len(),
+        })
+    }
+}
+
+fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation {
+    let devices = state.revoked_with(device);
+    let undecided = state.undecided(device);
+    let intent = state.local.intents.get(&device);
+    // A device that took no part relies on the admin, which clears the pickups before it says done.
+    let owed = state.cuts_owed();
+    let answers_for = |id: &&DeviceId| owed.contains(id) || !state.is_locked_out(**id);
+    let cut_off =
+        devices.iter().filter(answers_for).all(|id| state.cut_reaches(*id, |cut| cut.quorum));
+    let done = cut_off
+        && devices.iter().all(|id| state.is_locked_out(*id) && !owed.contains(id))
+        && intent.is_none_or(|intent| intent.stated)
+        && undecided.is_empty();
+    let stage = if done {
+        Stage::Done
+    } else if cut_off {
+        Stage::CutOff
+    } else {
+        Stage::Pending
+    };
+
+    let cut_trouble = devices.iter().find_map(|id| session.cutting.get(id)?.as_ref());
+    let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear];
+    let trouble = cut_trouble
+        .or_else(|| steps.iter().find_map(|duty| session.troubles.get(duty)).filter(|_| cut_off));
+    let step = if !cut_off {
+        "the device's keys to be gone from the home stores"
+    } else if state.standing.frozen {
+        "a third admin or the recovery kit, because two admins have revoked each other"
+    } else if !devices.iter().all(|id| state.standing.top.stratum.excluded.contains(id)) {
+        "an admin's device to change the keys"
+    } else if !devices.iter().all(|id| state.is_gone(*id)) {
+        "writes under the old keys to finish, and an admin's device to collect them"
+    } else if !devices.iter().all(|id| state.is_locked_out(*id)) {
+        "old data to be moved under the new keys"
+    } else if !undecided.is_empty() {
+        "you to say since when the device is lost, because it enrolled other devices recently"
+    } else {
+        "every home store to confirm the deletion of the device's keys"
+    };
+    let waiting_for = trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}"));
+    Revocation { device, stage, waiting_for: (!done).then_some(waiting_for), undecided }
+}

@@ -1,0 +1,221 @@
+//! The layout of the local database.
+//!
+//! A key is one byte that names the table, then the fields listed there. Values are encoded records.
+
+use std::{collections::VecDeque, ops::Bound, sync::Arc};
+
+use cranny_format::{
+    DeviceId, DocId, DocPath, Hash, Name, VersionId, decode, document::UploadId, encode,
+    epoch::EpochId,
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+pub use crate::state::{
+    catalogue::{VersionBody, VersionRow},
+    chains::ManifestRow,
+    local::Local,
+    uploads::UploadRow,
+};
+use crate::{Batch, Db, DiskError, Result, Row, VersionRef};
+
+/// Rows fetched by one database call while iterating.
+const PAGE_ROWS: usize = 1024;
+
+/// A table, with its key and value.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+pub enum Table {
+    /// No key: [`Local`].
+    Local = 1,
+    /// No key: how much of this device's chain is saved.
+    Saved,
+    /// Sequence: this device's unsaved `LogEntry`.
+    Outbox,
+    /// Epoch: its `Stratum`.
+    Stratum,
+    /// Epoch: its `Epoch` record, until it is closed.
+    Epoch,
+    /// Device: its roster entry.
+    Device,
+    /// Device: its `Enrolment` and later tickets.
+    Enrolment,
+    /// Author: the author and the revocations that it asked for.
+    Request,
+    /// Device: the device and the end of its chain.
+    Chain,
+    /// Epoch, device: both, and how much of that log has been read.
+    Cursor,
+    /// Author, sequence, hash: [`ManifestRow`], until a closing archives it.
+    Manifest,
+    /// Author, sequence, hash: the same three, for a manifest that waits for its predecessor.
+    Waiting,
+    /// Manifest hash: the hash and a `Closing` that is not read yet.
+    NewClosing,
+    /// Manifest hash: the hash and a `Closing` that nothing replaces.
+    Closing,
+    /// Manifest hash: that closing's sequence for each device.
+    ClosingHeads,
+    /// Epoch: the length of each of its closed logs.
+    ClosedLogs,
+    /// Document, version: [`VersionRow`].
+    Version,
+    /// Path, 0, document, version: a live version's summary.
+    Path,
+    /// Upload: [`UploadRow`].
+    Upload,
+    /// Upload: the id of one of this device's open reservations.
+    Reservation,
+    /// Device: its latest view.
+    View,
+    /// No key: what compactors had seen.
+    DropSeen,
+    /// No key: counts that size a job.
+    Totals,
+    /// Epoch, whether it moves: the job's state.
+    Job,
+    /// Request name: an invite that this device made.
+    Invite,
+    /// Name: an object of this device's that is to be deleted.
+    Litter,
+}
+
+/// A database key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(pub Vec<u8>);
+
+/// A field of a key. Its bytes sort as the field does.
+pub trait KeyPart {
+    /// Appends the bytes.
+    fn append(&self, key: &mut Vec<u8>);
+}
+
+impl Table {
+    /// The key of the row with these fields, or the prefix of all rows that start with them.
+    pub fn key(self, fields: impl KeyPart) -> Key {
+        let mut key = Vec::with_capacity(48);
+        key.push(self as u8);
+        fields.append(&mut key);
+        Key(key)
+    }
+}
+
+impl Key {
+    /// The first key after all that start with this one.
+    fn end(&self) -> Vec<u8> {
+        let mut end = self.0.clone();
+        while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        *end.last_mut().expect("a table's byte is below 0x80") += 1;
+        end
+    }
+}
+
+/// Reads one row.
+pub fn get<T: DeserializeOwned>(db: &dyn Db, key: &Key) -> Result<Option<T>> {
+    db.get(&key.0)?.map(|bytes| parse(&bytes)).transpose()
+}
+
+/// Whether any key starts with `prefix`.
+pub fn any(db: &dyn Db, prefix: &Key) -> Result<bool> {
+    Ok(!db.scan(Bound::Included(&prefix.0), &prefix.end(), 1)?.is_empty())
+}
+
+/// The values of the rows that start with `prefix`, in key order, read a page at a time.
+pub fn values<T: DeserializeOwned>(
+    db: &Arc<dyn Db>,
+    prefix: Key,
+) -> impl Iterator<Item = Result<T>> + use<T> {
+    rows(db, prefix).map(|row| parse(&row?.1))
+}
+
+/// The rows that start with `prefix`, in key order, read a page at a time.
+pub fn rows(db: &Arc<dyn Db>, prefix: Key) -> impl Iterator<Item = Result<Row>> + use<> {
+    let (db, end) = (db.clone(), prefix.end());
+    let mut next = Some(Bound::Included(prefix.0));
+    let mut page = VecDeque::new();
+    std::iter::from_fn(move || {
+        if page.is_empty() {
+            let start = next.take()?;
+            match db.scan(start.as_ref().map(Vec::as_slice), &end, PAGE_ROWS) {
+                Ok(rows) => page = VecDeque::from(rows),
+                Err(error) => return Some(Err(error.into())),
+            }
+            if page.len() == PAGE_ROWS {
+                next = page.back().map(|(key, _)| Bound::Excluded(key.clone()));
+            }
+        }
+        page.pop_front().map(Ok)
+    })
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decode(bytes).map_err(|_| DiskError("a row of the local database is damaged".into()).into())
+}
+
+/// Writes that are read back before they are committed.
+pub(crate) struct Tx {
+    pub db: Arc<dyn Db>,
+    pub batch: Batch,
+}
+
+impl Tx {
+    pub fn new(db: Arc<dyn Db>) -> Self {
+        Self { db, batch: Batch::new() }
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &Key) -> Result<Option<T>> {
+        match self.batch.get(&key.0) {
+            Some(value) => value.as_deref().map(parse).transpose(),
+            None => get(&*self.db, key),
+        }
+    }
+
+    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.batch.insert(key.0, Some(encode(value)));
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.batch.insert(key.0, None);
+    }
+}
+
+macro_rules! key_parts {
+    ($($kind:ty: |$field:ident| $bytes:expr;)*) => {$(
+        impl KeyPart for $kind {
+            fn append(&self, key: &mut Vec<u8>) {
+                let $field = self;
+                key.extend_from_slice($bytes);
+            }
+        }
+    )*};
+}
+
+key_parts! {
+    (): |_nothing| &[];
+    bool: |flag| &[u8::from(*flag)];
+    u64: |number| &number.to_be_bytes();
+    &str: |text| text.as_bytes();
+    DeviceId: |id| &id.0;
+    DocId: |id| &id.0;
+    VersionId: |id| &id.0;
+    Hash: |hash| &hash.0;
+    Name: |name| &name.0;
+    &DocPath: |path| &[path.as_str().as_bytes(), &[0]].concat();
+    VersionRef: |version| &[version.doc.0, version.id.0].concat();
+    EpochId: |id| &[&id.depth.to_be_bytes()[..], &id.tag].concat();
+    UploadId: |id| &[&id.nonce[..], &[id.shift]].concat();
+}
+
+impl<A: KeyPart, B: KeyPart> KeyPart for (A, B) {
+    fn append(&self, key: &mut Vec<u8>) {
+        self.0.append(key);
+        self.1.append(key);
+    }
+}
+
+impl<A: KeyPart, B: KeyPart, C: KeyPart> KeyPart for (A, B, C) {
+    fn append(&self, key: &mut Vec<u8>) {
+        self.0.append(key);
+        self.1.append(key);
+        self.2.append(key);
+    }
+}

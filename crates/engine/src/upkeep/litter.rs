@@ -1,0 +1,99 @@
+//! Objects that this device put and that nobody else knows to delete.
+
+use cranny_format::{Name, StoreId, epoch::EpochId};
+use serde::{Deserialize, Serialize};
+
+use super::Next;
+use crate::{
+    Result, Space, Traffic,
+    logs::EpochLease,
+    state::Update,
+    tables::{self, Table},
+    tasks::concurrently,
+};
+
+const DELETIONS_AT_ONCE: usize = 32;
+/// How soon a deletion is tried again after a store failed.
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_secs(30);
+
+/// An object to delete.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Litter {
+    pub name: Name,
+    pub stores: Vec<StoreId>,
+    pub when: When,
+}
+
+/// When an object stops being needed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum When {
+    /// Once this device's chain is saved up to this sequence.
+    Saved(u64),
+    /// Once its epoch is emptied. Until then it may be a copy that counts.
+    Emptied(EpochId),
+}
+
+impl Litter {
+    pub fn record(mut self, update: &mut Update) {
+        let key = Table::Litter.key(self.name);
+        // An unreadable row is replaced, which is all that could be done with it.
+        if let Ok(Some(old)) = update.tx.get::<Self>(&key) {
+            self.stores.extend(old.stores);
+            self.stores.sort();
+            self.stores.dedup();
+        }
+        update.tx.put(key, &self);
+        update.standing_changed = true;
+    }
+}
+
+impl Space {
+    /// Remembers to delete an object if it was acknowledged too late for whoever clears its epoch
+    /// to know of it.
+    pub(crate) async fn sweep_if_late(
+        &self,
+        lease: &EpochLease,
+        name: Name,
+        stores: Vec<StoreId>,
+    ) -> Result<()> {
+        if self.landed_in_time(lease).await == Ok(true) {
+            return Ok(());
+        }
+        self.update(|_, update| {
+            Litter { name, stores, when: When::Emptied(lease.epoch.id()) }.record(update);
+            Ok(())
+        })
+    }
+
+    /// Deletes what is due. A store that is out keeps its objects on the list.
+    pub(crate) async fn sweep_litter(&self) -> Result<Next> {
+        let mut due = tables::values::<Litter>(&self.db, Table::Litter.key(()))
+            .collect::<Result<Vec<_>>>()?;
+        let mut waits_for_save = false;
+        self.with(|state| {
+            due.retain(|litter| match litter.when {
+                When::Saved(sequence) => {
+                    waits_for_save |= state.chains.saved < sequence;
+                    state.chains.saved >= sequence
+                }
+                When::Emptied(epoch) => state.standing.emptied.contains(&epoch),
+            });
+        });
+        let deletions = due.into_iter().map(|litter| async move {
+            self.reach
+                .delete_all(&litter.stores, litter.name, Traffic::Move)
+                .await
+                .map(|()| litter.name)
+        });
+        let results = concurrently(DELETIONS_AT_ONCE, deletions).await;
+        self.update(|_, update| {
+            results.iter().flatten().for_each(|name| update.tx.remove(Table::Litter.key(*name)));
+            Ok(())
+        })?;
+        Ok(match (waits_for_save, results.iter().all(Result::is_ok)) {
+            (true, _) => Next::After(self.reach.lease_length()),
+            (false, true) => Next::Idle,
+            (false, false) => Next::After(RETRY_PAUSE),
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! The duties that a device performs unasked, and the loop that runs them.
+
+mod compact;
+pub(crate) mod litter;
+mod repair;
+mod views;
+
+use std::time::Duration;
+
+use crate::{Error, Result, Space, state::State};
+
+/// The first and the longest pause after a duty fails.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
+
+/// Something that a device does unasked. Each runs in its own task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Duty {
+    News,
+    Outbox,
+    Admit,
+    StateRevocations,
+    CutOff,
+    Rotate,
+    Drain,
+    Volunteer,
+    Clear,
+    Forward,
+    Audit,
+    Litter,
+    Pickup,
+    Repair,
+    Compact,
+}
+
+/// When a duty wants to run next.
+pub(crate) enum Next {
+    Again,
+    /// After this long, or sooner if the space changes.
+    After(Duration),
+    /// When the space changes.
+    Idle,
+}
+
+impl Duty {
+    const ALL: [Self; 15] = [
+        Self::News,
+        Self::Outbox,
+        Self::Admit,
+        Self::StateRevocations,
+        Self::CutOff,
+        Self::Rotate,
+        Self::Drain,
+        Self::Volunteer,
+        Self::Clear,
+        Self::Forward,
+        Self::Audit,
+        Self::Litter,
+        Self::Pickup,
+        Self::Repair,
+        Self::Compact,
+    ];
+
+    fn step(self, space: &Space) -> futures::future::BoxFuture<'_, Result<Next>> {
+        match self {
+            Self::News => Box::pin(space.poll_news()),
+            Self::Outbox => Box::pin(async { space.flush().await.map(|()| Next::Idle) }),
+            Self::Admit => Box::pin(space.admit_joiners()),
+            Self::StateRevocations => Box::pin(space.state_revocations()),
+            Self::CutOff => Box::pin(async { Ok(space.start_cut_offs()) }),
+            Self::Rotate => Box::pin(space.rotate()),
+            Self::Drain => Box::pin(space.drain()),
+            Self::Volunteer => Box::pin(space.volunteer()),
+            Self::Clear => Box::pin(space.clear()),
+            Self::Forward => Box::pin(space.forward()),
+            Self::Audit => Box::pin(space.audit_own_log()),
+            Self::Litter => Box::pin(space.sweep_litter()),
+            Self::Pickup => Box::pin(space.mend_pickup()),
+            Self::Repair => Box::pin(space.watch_stores()),
+            Self::Compact => Box::pin(space.compact_on_schedule()),
+        }
+    }
+}
+
+impl Space {
+    /// Performs every duty until the space stops, and says why it did: follows the news, retries
+    /// queued manifests, admits joiners, carries out revocations, repairs and compacts.
+    pub async fn run(&self) -> Error {
+        let _duties = Background::start(self, true);
+        self.reach.until_stopped().await
+    }
+
+    /// Does what a device owes before it goes offline again: admits joiners, and takes revocations
+    /// and rotations as far as this device can.
+    pub async fn tend(&self) -> Result<()> {
+        self.catch_up_once().await?;
+        self.admit_joiners().await?;
+        self.sweep_litter().await?;
+        if !self.owes_work()? {
+            return Ok(());
+        }
+        self.with_session(|session| session.troubles.clear());
+        let _duties = Background::start(self, false);
+        loop {
+            let changes = self.reach.changed.get();
+            self.reach.check_running()?;
+            if !self.owes_work()? {
+                return Ok(());
+            }
+            let troubles = |session: &mut crate::space::Session| {
+                let mut all = session.troubles.values().chain(session.cutting.values().flatten());
+                all.find(|error| !matches!(error, Error::Waiting(_))).cloned()
+            };
+            self.with_session(troubles).map_or(Ok(()), Err)?;
+            self.clock()
+                .timeout(RETRY_PAUSES[1], self.reach.changed.wait_for(|now| *now != changes))
+                .await;
+        }
+    }
+
+    fn owes_work(&self) -> Result<bool> {
+        let as_admin = |state: &State| {
+            let job_due = || {
+                state
+                    .archive
+                    .latest()
+                    .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
+            };
+            state.is_acting_admin()
+                && !state.standing.frozen
+                && (state.standing.open.len() > 1 || state.active_job().is_some() || job_due())
+        };
+        let as_revoker = |state: &State| {
+            !state.cuts_owed().is_empty()
+                || state.local.intents.values().any(|intent| !intent.stated)
+        };
+        Ok(self.has_unsaved()
+            || self.owes_rotation()
+            || self.with(|state| as_admin(state) || as_revoker(state))
+            || self.owes_pickup_move()
+            || !self.missed_manifests()?.is_empty())
+    }
+
+    /// Runs one duty until `generation` of the background ends.
+    async fn perform(self, duty: Duty, generation: u64) {
+        let work = async {
+            let mut pause = RETRY_PAUSES[0];
+            loop {
+                let changes = self.reach.changed.get();
+                let result = duty.step(&self).await;
+                self.note_trouble(duty, result.as_ref().err());
+                let changed = self.reach.changed.wait_for(|now| *now != changes);
+                match result {
+                    Ok(Next::Again) => tokio::task::coop::consume_budget().await,
+                    Ok(Next::After(wait)) => drop(self.clock().timeout(wait, changed).await),
+                    Ok(Next::Idle) => drop(changed.await),
+                    Err(Error::Cloned) if duty != Duty::Forward => drop(changed.await),
+                    Err(_) => {
+                        self.clock().sleep(pause / 2 + self.clock().jitter(pause / 2)).await;
+                        pause = (2 * pause).min(RETRY_PAUSES[1]);
+                        continue;
+                    }
+                }
+                pause = RETRY_PAUSES[0];
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = self.background.wait_for(|(_, current)| *current != generation) => {}
+            () = work => {}
+        }
+    }
+
+    fn note_trouble(&self, duty: Duty, trouble: Option<&Error>) {
+        let before = self.with_session(|session| match trouble {
+            Some(error) => session.troubles.insert(duty, error.clone()),
+            None => session.troubles.remove(&duty),
+        });
+        if before.is_some() != trouble.is_some() {
+            self.reach.announce_change();
+        }
+    }
+}
+
+/// Keeps the duties running for as long as any such guard lives.
+struct Background<'a> {
+    space: &'a Space,
+    resident: bool,
+}
+
+impl<'a> Background<'a> {
+    fn start(space: &'a Space, resident: bool) -> Self {
+        space.with_session(|session| session.residents += usize::from(resident));
+        let (users, generation) = space.background.change(|state| {
+            state.0 += 1;
+            *state
+        });
+        if users == 1 {
+            Duty::ALL
+                .into_iter()
+                .for_each(|duty| space.reach.spawn(space.clone().perform(duty, generation)));
+        }
+        space.reach.wake_duties();
+        Self { space, resident }
+    }
+}
+
+impl Drop for Background<'_> {
+    fn drop(&mut self) {
+        self.space.with_session(|session| session.residents -= usize::from(self.resident));
+        self.space.background.change(|(users, generation)| {
+            *users -= 1;
+            *generation += u64::from(*users == 0);
+        });
+    }
+}

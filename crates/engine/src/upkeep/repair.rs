@@ -1,0 +1,367 @@
+//! Checking copies, refilling stores that lost them, and sweeping stores that got old ones back.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Name, Signed, StoreId,
+    document::{BlobId, Chunk},
+    epoch::{Epoch, EpochId, Stratum},
+    manifest::LogEntry,
+};
+use futures::{StreamExt, stream};
+
+use super::Next;
+use crate::{
+    Check, Error, Result, Space, Traffic,
+    blobs::COPIES,
+    state::{State, chains::Verified, uploads::UploadRow},
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+/// How often an admin looks at every store's markers, and how soon at one that has been out.
+const WATCH_PAUSE: Duration = Duration::from_secs(3600);
+const RETURN_PAUSE: Duration = Duration::from_secs(10);
+/// How many emptied epochs are watched for. A backup is seldom older.
+const EMPTIED_WATCHED: usize = 8;
+const BLOBS_AT_ONCE: usize = 8;
+const REQUESTS_AT_ONCE: usize = 64;
+
+impl Space {
+    /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
+    pub async fn check(&self, repair: bool) -> Result<Check> {
+        self.refresh().await?;
+        if repair {
+            let stores =
+                self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>());
+            for store in self.reach.existing(&stores) {
+                self.sweep_if_restored(store)
+                    .await
+                    .or_else(|error| if error.is_transient() { Ok(()) } else { Err(error) })?;
+            }
+        }
+        self.check_on(None, repair).await
+    }
+
+    /// Looks at the markers, hourly and whenever a store comes back.
+    pub(crate) async fn watch_stores(&self) -> Result<Next> {
+        let mut due = self.now();
+        loop {
+            self.clock().sleep(RETURN_PAUSE + self.staleness()).await;
+            let mut stores = std::mem::take(&mut *self.reach.returned.lock());
+            if !self.is_resident() || !self.is_caught_up() {
+                continue;
+            }
+            let is_admin = self.with(State::is_acting_admin);
+            if is_admin && self.now() >= due {
+                stores.extend(
+                    self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>()),
+                );
+                due = self.now() + WATCH_PAUSE;
+            }
+            stores.extend(self.with(|state| {
+                state.local.resurfaced.iter().map(|(_, store)| *store).collect::<Vec<_>>()
+            }));
+            // Whoever reported a revocation answers for it, admin or not.
+            if !is_admin && self.with(|state| state.local.intents.is_empty()) {
+                continue;
+            }
+            let looks =
+                self.reach.existing(&Vec::from_iter(stores)).into_iter().map(|store| async move {
+                    let looked = async {
+                        self.sweep_if_restored(store).await?;
+                        if is_admin { self.refill_if_wiped(store).await } else { Ok(()) }
+                    };
+                    looked.await.err().map(|_| store)
+                });
+            let failed = concurrently(4, looks).await;
+            let in_use = self.top().stratum.stores.clone();
+            self.reach
+                .returned
+                .lock()
+                .extend(failed.into_iter().flatten().filter(|store| in_use.contains(store)));
+        }
+    }
+
+    pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+        let place = stratum.key.marker();
+        self.reach.put(store, place.name, place.seal(&(), &mut self.rng()), Traffic::Move).await
+    }
+
+    /// Refills a store that lacks the newest epoch's marker.
+    async fn refill_if_wiped(&self, store: StoreId) -> Result<()> {
+        let top = self.top();
+        let name = top.stratum.key.marker().name;
+        if !top.stratum.stores.contains(&store)
+            || self.reach.holds(store, name, Traffic::Move).await?
+        {
+            return Ok(());
+        }
+        // The marker may be stale, and the admins should not all refill at once.
+        self.clock().sleep(self.staleness() + self.clock().jitter(RETURN_PAUSE)).await;
+        if self.reach.holds(store, name, Traffic::Move).await? {
+            return Ok(());
+        }
+        self.reach.rare("a wiped store was refilled");
+        if top.stratum.homes.contains(&store) {
+            self.complete_grants().await?;
+        }
+        let check = self.check_on(Some(store), true).await?;
+        let lease = self.hold_epoch().await?;
+        if check.unchecked > 0 || lease.epoch.id() != top.id() || self.with(State::owes_move) {
+            return Err(Error::Waiting("the store is not whole yet"));
+        }
+        self.put_marker(&top.stratum, store).await?;
+        self.sweep_if_late(&lease, name, vec![store]).await
+    }
+
+    /// Deletes again what a restored backup brought back. Until then, the revocations that it
+    /// undermines are not shown as cut off or done.
+    async fn sweep_if_restored(&self, store: StoreId) -> Result<()> {
+        for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
+            for ticket in self.tickets(device)?.1 {
+                let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
+                    continue;
+                };
+                let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
+                if self.reach.holds(store, ticket.share_name(index), Traffic::Move).await? {
+                    self.reach.rare("a deleted pickup share came back");
+                    // One share alone opens nothing, unless another store may still have its own.
+                    let alone =
+                        was_clear && cranny_format::pickup::read_quorum(ticket.homes.len()) > 1;
+                    self.edit_local(|local| {
+                        let cut = local.cuts.entry(device).or_default();
+                        (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
+                    })?;
+                }
+            }
+        }
+        let emptied = self.with(|state| {
+            state.standing.emptied.iter().rev().take(EMPTIED_WATCHED).copied().collect::<Vec<_>>()
+        });
+        for stratum in emptied.into_iter().map(|epoch| self.stratum(epoch)) {
+            let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
+            let begun = self.with(|state| state.local.resurfaced.contains(&key));
+            if !begun
+                && !(stratum.stores.contains(&store)
+                    && self.reach.holds(store, marker, Traffic::Move).await?)
+            {
+                continue;
+            }
+            self.reach.rare("a restored store was swept");
+            self.edit_local(|local| local.resurfaced.insert(key))?;
+            let mut names = self.names_on(&stratum, store)?;
+            names.push(marker);
+            for batch in names.chunks(16 * REQUESTS_AT_ONCE) {
+                try_concurrently(
+                    REQUESTS_AT_ONCE,
+                    batch.iter().map(|name| self.reach.delete(store, *name, Traffic::Move)),
+                )
+                .await?;
+            }
+            self.clock().sleep_until(self.now() + stratum.staleness).await;
+            self.confirm_gone(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
+                .await?;
+            self.edit_local(|local| local.resurfaced.remove(&key))?;
+        }
+        Ok(())
+    }
+
+    /// Every name that an epoch may have had on a store, but for its marker.
+    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        if stratum.homes.contains(&store) {
+            names = self.log_names(stratum)?;
+            names.push(stratum.key.commit().name);
+        }
+        for row in tables::values::<UploadRow>(&self.db, Table::Upload.key(())) {
+            let row = row?;
+            if self.with(|state| state.may_hold(&row, stratum.id)) {
+                let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
+                names.extend(
+                    sites.filter(|(_, stores)| stores.contains(&store)).map(|(name, _)| name),
+                );
+            }
+        }
+        Ok(names)
+    }
+
+    /// Checks the objects that belong on one store, or on any.
+    async fn check_on(&self, store: Option<StoreId>, repair: bool) -> Result<Check> {
+        let mut check = Check::default();
+        let top = self.top();
+        if store.is_none_or(|store| top.stratum.homes.contains(&store)) {
+            let logs = self.with(|state| {
+                let mut logs = state.chains.cursors.get(&top.id()).cloned().unwrap_or_default();
+                let unsaved = state.chains.get(self.me).head.sequence - state.chains.saved;
+                logs.entry(self.me).and_modify(|length| *length = length.saturating_sub(unsaved));
+                logs
+            });
+            let entries = logs
+                .into_iter()
+                .flat_map(|(device, length)| (0..length).map(move |at| Some((device, at))));
+            let entries: Vec<_> = entries.chain([None]).collect();
+            let checks =
+                stream::iter(entries).map(|entry| self.check_control(top.clone(), entry, repair));
+            let mut checks = checks.buffer_unordered(REQUESTS_AT_ONCE).boxed();
+            while let Some(one) = checks.next().await {
+                check.add(one?);
+            }
+        }
+        let mut blobs = Vec::new();
+        for row in tables::values::<UploadRow>(&self.db, Table::Upload.key(())) {
+            let row = Arc::new(row?);
+            let kept =
+                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
+            blobs.extend(kept.map(|blob| (row.clone(), blob)));
+        }
+        let checks =
+            stream::iter(blobs).map(|(row, blob)| self.check_blob(row, blob, store, repair));
+        let (mut checks, mut lost) =
+            (checks.buffer_unordered(BLOBS_AT_ONCE).boxed(), BTreeSet::new());
+        while let Some(one) = checks.next().await {
+            let (one, missing) = one?;
+            check.add(one);
+            lost.extend(missing);
+        }
+        self.with_session(|session| session.damaged.extend(lost.iter().map(|blob| blob.upload)));
+        for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
+            let (version, row) = row?;
+            let mut needs = row
+                .content()
+                .into_iter()
+                .flat_map(|content| &content.chunks)
+                .flat_map(Chunk::blobs);
+            if needs.any(|blob| lost.contains(&blob)) {
+                check.damaged.extend(row.path().map(|path| (path.clone(), version)));
+            }
+        }
+        Ok(check)
+    }
+
+    /// Checks a log entry, or the commit, on every home store.
+    async fn check_control(
+        &self,
+        epoch: Arc<Epoch>,
+        entry: Option<(cranny_format::DeviceId, u64)>,
+        repair: bool,
+    ) -> Result<Check> {
+        let key = &epoch.stratum.key;
+        let place = entry.map_or(key.commit(), |(device, position)| key.log(device, position));
+        let signer =
+            self.with(|state| state.identity(entry.map_or(epoch.issuer, |(device, _)| device)));
+        let signer = signer.unwrap_or(epoch.settings.kit.0);
+        let is_good = |bytes: &bytes::Bytes| match entry {
+            Some(_) => place
+                .open::<LogEntry>(bytes.clone())
+                .is_ok_and(|e| Verified::new(e, self.space, &signer).is_some()),
+            None => place
+                .open::<Signed<Epoch>>(bytes.clone())
+                .is_ok_and(|e| e.verify(self.space, &signer).is_ok()),
+        };
+        let (mut check, mut good, mut bad) =
+            (Check { objects: 1, ..Check::default() }, None, Vec::new());
+        for store in self.reach.existing(&epoch.stratum.homes) {
+            match self
+                .reach
+                .get(store, place.name, cranny_format::limits::RECORD_BYTES_MAX, Traffic::Move)
+                .await
+            {
+                Ok(copy) => match copy.filter(is_good) {
+                    Some(copy) => good = Some(copy),
+                    None => bad.push(store),
+                },
+                Err(_) => check.unchecked += 1,
+            }
+        }
+        check.bad_copies = bad.len() as u64;
+        if let Some(good) = good.filter(|_| repair) {
+            check.repaired = self.put_back(epoch.id(), place.name, good, bad).await?;
+        }
+        Ok(check)
+    }
+
+    /// Checks a blob's copies, and returns the blob too if none is good.
+    async fn check_blob(
+        &self,
+        row: Arc<UploadRow>,
+        blob: BlobId,
+        only: Option<StoreId>,
+        repair: bool,
+    ) -> Result<(Check, Option<BlobId>)> {
+        let mut check = Check::default();
+        let mut passed_over = false;
+        for epoch in self.with(|state| state.holders(&row)) {
+            let stratum = self.stratum(epoch);
+            let (name, stores) = self.blob_sites(&stratum, blob);
+            let wanted = COPIES.min(stores.len());
+            if only.is_some_and(|store| !stores.contains(&store)) {
+                passed_over = true;
+                continue;
+            }
+            check.objects = 1;
+            let (mut plain, mut copies, mut bad, mut unchecked) = (None, 0, Vec::new(), 0);
+            for store in stores {
+                match self.read_copy(&stratum, &row, blob, store, Traffic::Move).await {
+                    Ok(Some(copy)) => (plain, copies) = (Some(copy), copies + 1),
+                    Ok(None) => bad.push(store),
+                    Err(error) if error.is_transient() => unchecked += 1,
+                    Err(error) => return Err(error),
+                }
+                if copies == wanted {
+                    return Ok((check, None));
+                }
+            }
+            check.unchecked += unchecked as u64;
+            let Some(plain) = plain else { continue };
+            bad.truncate(wanted.saturating_sub(copies + unchecked));
+            check.bad_copies = bad.len() as u64;
+            if repair && !bad.is_empty() {
+                check.repaired = self
+                    .put_back(epoch, name, self.seal_blob(&stratum, blob, plain).await, bad)
+                    .await?;
+            }
+            return Ok((check, None));
+        }
+        let lost = check.unchecked == 0 && !passed_over && !self.with(State::owes_move);
+        check.bad_copies += u64::from(lost);
+        Ok((check, lost.then_some(blob)))
+    }
+
+    /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back
+    /// what a move has deleted.
+    async fn put_back(
+        &self,
+        epoch: EpochId,
+        name: Name,
+        bytes: bytes::Bytes,
+        stores: Vec<StoreId>,
+    ) -> Result<u64> {
+        let mut repaired = 0;
+        for store in stores {
+            let lease = self.hold_epoch().await?;
+            let at_rest = |state: &State| {
+                state.standing.is_settled()
+                    && !state.owes_move()
+                    && !state.standing.emptied.contains(&epoch)
+            };
+            if lease.epoch.id() != epoch && !self.with(at_rest) {
+                break;
+            }
+            self.reach.hold_lease().await?;
+            repaired +=
+                u64::from(self.reach.put(store, name, bytes.clone(), Traffic::Move).await.is_ok());
+            self.sweep_if_late(&lease, name, vec![store]).await?;
+        }
+        Ok(repaired)
+    }
+}
+
+impl Check {
+    fn add(&mut self, other: Self) {
+        self.objects += other.objects;
+        self.bad_copies += other.bad_copies;
+        self.repaired += other.repaired;
+        self.unchecked += other.unchecked;
+    }
+}
