@@ -141,7 +141,7 @@ impl Reach {
             let current = lease.anchor.as_ref().is_some_and(|now| now.ticket == *ticket);
             let before = lease.discounted.len();
             if current {
-                survey.found.iter().for_each(|(store, _)| drop(lease.discounted.remove(store)));
+                survey.found.iter().for_each(|(store, _)| _ = lease.discounted.remove(store));
                 lease.discounted.extend(&survey.lacking);
             }
             if opens {

@@ -142,10 +142,8 @@ impl Space {
         for stratum in emptied.into_iter().map(|epoch| self.stratum(epoch)) {
             let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
             let begun = self.with(|state| state.local.resurfaced.contains(&key));
-            if !begun
-                && !(stratum.stores.contains(&store)
-                    && self.reach.holds(store, marker, Traffic::Move).await?)
-            {
+            let used = stratum.stores.contains(&store);
+            if !(begun || used && self.reach.holds(store, marker, Traffic::Move).await?) {
                 continue;
             }
             self.reach.rare("a restored store was swept");

@@ -151,7 +151,13 @@ pub fn offer() -> Offer {
 pub fn facts() -> Vec<Fact> {
     let attributes = Attributes { modified_ns: -5, mode: 0o644 };
     let node = |body| Some(Node { path: "desk/scoop.txt".parse().unwrap(), body });
-    let version = |node| Version { doc: DOC, id: VERSION, parents: vec![VersionId([7; 12])], node };
+    let version = |node| Version {
+        generation: 1,
+        doc: DOC,
+        id: VERSION,
+        parents: vec![VersionId([7; 12])],
+        node,
+    };
     let epoch = epoch_id();
     vec![
         Fact::Version(version(node(Body::File(content(), attributes)))),
