@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod check;
 pub mod load;
+pub mod plot;
 pub mod record;
 pub mod served;
 pub mod store;

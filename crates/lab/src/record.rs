@@ -75,6 +75,8 @@ pub enum Fact {
     Saved { device: DeviceNo, sequence: u32 },
     /// A device took manifests into its catalogue, which gave it these new heads.
     Seen(DeviceNo, Heads),
+    /// A device put a fetched file in its folder.
+    Placed { device: DeviceNo, content: Id },
     /// A device said how far a revocation had come.
     Told { by: DeviceNo, device: DeviceNo, stage: Stage },
     /// A device reported an error, or stopped by itself.

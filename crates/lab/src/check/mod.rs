@@ -13,9 +13,13 @@ mod tests;
 mod timeline;
 mod writes;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 pub use report::{Breach, Report, Slice, Spread};
 
 use self::{history::History, timeline::Timeline};
@@ -30,11 +34,24 @@ pub struct Args {
     /// A record, or the parts of one.
     #[arg(required = true)]
     pub records: Vec<PathBuf>,
+    /// Writes the waits over time to this file, as CSV.
+    #[arg(long)]
+    pub waits: Option<PathBuf>,
 }
 
 /// Checks a record and prints the report.
 pub fn run(args: Args) -> Result<ExitCode> {
-    check(&record::read(&args.records)?)?.print()
+    judge(&record::read(&args.records)?, args.waits.as_deref())
+}
+
+/// Checks a record, prints the report, and writes the waits over time if asked to.
+pub fn judge(entries: &[Entry], waits: Option<&Path>) -> Result<ExitCode> {
+    let report = check(entries)?;
+    if let Some(path) = waits {
+        fs::write(path, report.waits())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    report.print()
 }
 
 /// Checks a record whose entries are in order of time.
@@ -67,8 +84,6 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
                     sum.control_writes += requests.control_writes;
                     sum.content += requests.content;
                     sum.moves += requests.moves;
-                    let slice = report.slice_at(*t - timeline.start);
-                    slice.control_requests += requests.control_gets + requests.control_writes;
                 }
             }
             Fact::Used { devices, cpu_s: cpu, memory_mb: memory } => {

@@ -58,6 +58,7 @@ pub struct Report {
     pub cut_off_s: Spread,
     pub done_s: Spread,
     pub saved_s: Spread,
+    pub placed_s: Spread,
     pub devices: u32,
     pub sightings: u64,
     pub undone: u64,
@@ -103,8 +104,6 @@ pub struct Slice {
     pub t: f64,
     /// From the user's save to each device's catalogue, for the saves made in it.
     pub seen_s: Spread,
-    /// The requests that arrived in it, without content and moves.
-    pub control_requests: u64,
 }
 
 /// Collects waits to the millisecond, or to three figures where they are long.
@@ -129,6 +128,15 @@ impl Report {
             let kind = breach.map_or("Note".to_owned(), |breach| format!("{breach:?}"));
             examples.iter().map(move |example| format!("{kind}: {example}"))
         })
+    }
+
+    /// The waits from users' saves to sightings over time, as CSV for [`crate::plot`].
+    pub fn waits(&self) -> String {
+        let slices = self.slices.iter().filter(|slice| slice.seen_s.max > 0.0);
+        let rows = slices.map(|Slice { t, seen_s: Spread { p50, p99, max } }| {
+            format!("{t},{p50:.1},{p99:.1},{max:.1}\n")
+        });
+        format!("seconds into the trace,median,p99,longest\n{}", rows.collect::<String>())
     }
 
     /// Prints the findings and then the report, and gives success if every promise held.
@@ -168,11 +176,6 @@ impl Report {
     /// The index of the slice that holds a time counted from the start.
     pub(super) fn slice_index(&self, since_start: Micros) -> usize {
         ((since_start / SLICE).max(0) as usize).min(self.slices.len() - 1)
-    }
-
-    pub(super) fn slice_at(&mut self, since_start: Micros) -> &mut Slice {
-        let index = self.slice_index(since_start);
-        &mut self.slices[index]
     }
 
     fn keep(&mut self, kind: Option<Breach>, example: impl FnOnce() -> String) {
