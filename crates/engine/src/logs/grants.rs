@@ -120,7 +120,7 @@ async fn follow(
         return Ok(None);
     };
     let Some(offer) = grant.offer else { return Ok(Some((lead, None, None))) };
-    reach.describe(offer.homes.iter().filter(|home| reach.spec(home.id).is_none()));
+    reach.introduce(&offer.homes);
     let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
     let place = offer.key.commit();
     let open_commit = |bytes| {

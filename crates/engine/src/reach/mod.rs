@@ -100,6 +100,12 @@ impl Reach {
         }
     }
 
+    /// Sets how to reach those of these stores that are not known yet.
+    pub fn introduce(&self, specs: &[StoreSpec]) {
+        let unknown: Vec<_> = specs.iter().filter(|spec| self.spec(spec.id).is_none()).collect();
+        self.describe(unknown);
+    }
+
     pub fn spec(&self, store: StoreId) -> Option<StoreSpec> {
         self.stores.lock().get(&store).map(|known| known.spec.clone())
     }

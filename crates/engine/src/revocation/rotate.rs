@@ -126,8 +126,7 @@ impl Space {
     /// Puts an epoch's grants and then its commit.
     pub(crate) async fn issue(&self, epoch: &Epoch) -> Result<()> {
         let (number, old_homes) = (epoch.rotations[&self.me], self.top().stratum.homes.clone());
-        self.reach
-            .describe(epoch.stores.iter().filter(|store| self.reach.spec(store.id).is_none()));
+        self.reach.introduce(&epoch.stores);
         self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
         let rests = self.put_grants(epoch, false).await?;
         let place = epoch.stratum.key.commit();
