@@ -2,7 +2,7 @@
 //!
 //! The engine does no I/O of its own, so a simulator can run the code that users run.
 
-use std::{ops::Bound, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +18,8 @@ pub struct Env {
     pub connector: Arc<dyn Connector>,
     /// This space's local state.
     pub disk: Arc<dyn Disk>,
+    /// This device's own credentials by store URL. They are used in place of the space's.
+    pub own_credentials: BTreeMap<String, String>,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -34,9 +36,16 @@ impl Env {
             runtime,
             connector,
             disk,
+            own_credentials: BTreeMap::new(),
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }
+    }
+
+    /// A client for a store, under this device's own credential if it has one.
+    pub fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        let credential = self.own_credentials.get(&spec.url).unwrap_or(&spec.credential).clone();
+        self.connector.connect(&StoreSpec { credential, ..spec.clone() })
     }
 
     /// Whether a safeguard is in place. Outside test builds, always.
@@ -196,7 +205,7 @@ pub trait Db: Send + Sync {
 pub type Row = (Vec<u8>, Vec<u8>);
 
 /// Keys with their new values. `None` removes a key.
-pub type Batch = std::collections::BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// A failure of the local disk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -13,12 +13,14 @@
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
 //! | `entry` | creating, joining and recovering a space |
 //! | `revocation` | cut off, rotate, drain, move |
+//! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 
 mod api;
 mod blobs;
 mod browse;
 mod content;
+mod credentials;
 mod entry;
 mod env;
 mod error;
@@ -35,6 +37,7 @@ mod tasks;
 mod upkeep;
 
 pub use api::*;
+pub use credentials::{Outstanding, Remedy};
 pub use env::*;
 pub use error::{Error, Result};
 pub use space::Space;

@@ -91,6 +91,8 @@ pub(crate) struct Session {
     pub cutting: BTreeMap<DeviceId, Option<Error>>,
     /// When each duty first noticed some work in an epoch.
     pub noticed: BTreeMap<(&'static str, EpochId), Duration>,
+    /// When replaced credentials may be tested again.
+    pub credentials_due: Duration,
     /// Why each duty last failed.
     pub troubles: BTreeMap<Duty, Error>,
 }

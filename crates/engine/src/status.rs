@@ -39,8 +39,9 @@ impl Space {
             .stores
             .values()
             .filter(|store| store.state != StoreState::Destroyed && in_use(&store.id));
-        let unfinished =
-            state.standing.revoked.iter().filter(|device| !state.is_locked_out(**device));
+        let unfinished = state.standing.revoked.iter().filter(|device| {
+            !state.is_locked_out(**device) || !state.outstanding_credentials(&[**device]).is_empty()
+        });
         let revoked: std::collections::BTreeSet<_> =
             state.local.intents.keys().chain(unfinished).collect();
         Status {
@@ -126,9 +127,11 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
         && devices.iter().all(|id| state.is_locked_out(*id) && !owed.contains(id))
         && intent.is_none_or(|intent| intent.stated)
         && undecided.is_empty();
-    let stage = if done {
+    let credential = state.outstanding_credentials(&devices).into_iter().next();
+    let allows = |stage| credential.as_ref().is_none_or(|credential| stage < credential.delays);
+    let stage = if done && allows(Stage::Done) {
         Stage::Done
-    } else if cut_off {
+    } else if cut_off && allows(Stage::CutOff) {
         Stage::CutOff
     } else {
         Stage::Pending
@@ -154,5 +157,9 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
         "every home store to confirm the deletion of the device's keys"
     };
     let waiting_for = trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}"));
-    Revocation { device, stage, waiting_for: (!done).then_some(waiting_for), undecided }
+    let waiting_for = match credential {
+        Some(credential) if done || cut_off && stage == Stage::Pending => Some(credential.step()),
+        _ => (!done).then_some(waiting_for),
+    };
+    Revocation { device, stage, waiting_for, undecided }
 }

@@ -49,6 +49,8 @@ pub struct Epoch {
     pub roots: Vec<Enrolment>,
     /// Every store that the space has used.
     pub stores: Vec<StoreSpec>,
+    /// The credentials, present and replaced, that may still list or undelete.
+    pub strong_credentials: Vec<StrongCredential>,
     /// The space's settings.
     pub settings: Settings,
 }
@@ -116,6 +118,19 @@ pub struct StoreSpec {
     pub can_undelete: bool,
     /// Whether it is in use.
     pub state: StoreState,
+}
+
+/// A credential that can list or undelete, and so undoes a revocation of whoever holds it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StrongCredential {
+    /// Its store.
+    pub store: StoreId,
+    /// As in [`StoreSpec::credential`]. Empty stands for each device's own.
+    pub secret: String,
+    /// Whether it can undelete. Otherwise it can only list.
+    pub can_undelete: bool,
+    /// The revoked devices that never learned it, or whose own is confirmed cancelled.
+    pub denied: BTreeSet<DeviceId>,
 }
 
 /// Whether a store is in use. States only advance, in this order.
@@ -198,6 +213,12 @@ impl Epoch {
 impl fmt::Debug for StoreSpec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "StoreSpec({}, {:?})", self.url, self.state)
+    }
+}
+
+impl fmt::Debug for StrongCredential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "StrongCredential({:?}, denied to {:?})", self.store, self.denied)
     }
 }
 

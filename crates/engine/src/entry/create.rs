@@ -57,6 +57,12 @@ impl Space {
             recipients: [keys.id()].into(),
             revocations: BTreeMap::new(),
             roots: Vec::new(),
+            strong_credentials: crate::credentials::carry(
+                Vec::new(),
+                &[],
+                &new.stores,
+                &BTreeSet::new(),
+            ),
             stores: new.stores,
             settings,
         };

@@ -70,10 +70,7 @@ impl Reach {
 
     /// Drives `request` only while the lease is valid, renewing it as needed. A reply that arrives
     /// after a lapse is not looked at unless a later renewal succeeds.
-    pub(super) async fn under_lease<T>(
-        &self,
-        request: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    pub async fn under_lease<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.check_running()?;
         if self.lease.lock().anchor.is_none() || !self.env.keeps(Safeguard::ReadLease) {
             return request.await;

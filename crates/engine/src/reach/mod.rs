@@ -249,7 +249,7 @@ impl Reach {
         self.check_running()?;
         let mut stores = self.stores.lock();
         let known = stores.get_mut(&store).ok_or(Error::Waiting("a store is not described yet"))?;
-        Ok(known.client.get_or_insert_with(|| self.env.connector.connect(&known.spec)).clone())
+        Ok(known.client.get_or_insert_with(|| self.env.connect(&known.spec)).clone())
     }
 
     fn url(&self, store: StoreId) -> String {

@@ -11,6 +11,8 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::Cancellations;
+
 /// This device's own record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Local {
@@ -26,6 +28,7 @@ pub struct Local {
     pub(crate) intents: BTreeMap<DeviceId, Intent>,
     /// How far this device has taken each cut-off.
     pub(crate) cuts: BTreeMap<DeviceId, Cut>,
+    pub(crate) cancellations: Cancellations,
     /// Changes that wait for a rotation.
     pub(crate) store_changes: BTreeMap<StoreId, StoreSpec>,
     pub(crate) role_changes: BTreeMap<DeviceId, Role>,
@@ -75,6 +78,7 @@ impl Local {
             cloned: false,
             intents: BTreeMap::new(),
             cuts: BTreeMap::new(),
+            cancellations: Cancellations::default(),
             store_changes: BTreeMap::new(),
             role_changes: BTreeMap::new(),
             rotate_from: None,

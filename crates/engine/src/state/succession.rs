@@ -17,7 +17,7 @@ use super::{
     epochs::{must_move, restate},
     roster::accumulate,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, credentials::carry};
 
 impl State {
     /// Takes in a committed epoch.
@@ -56,6 +56,7 @@ impl State {
         standing.tips.len() > 1
             || !standing.is_clean()
             || self.wants_rotation()
+            || self.has_unshared_cancellations()
             || self.misses_a_device(top)
             || !self.active().filter(|device| self.role(*device) == Role::Admin).eq(admins)
     }
@@ -121,7 +122,15 @@ impl State {
         *rotations.entry(self.me).or_insert(0) += 1;
         let is_admin = |id: &&DeviceId| self.roster.role(**id, &stratum) == Some(Role::Admin);
         let roots = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.roots);
+        let [before, stores] =
+            [&standing.stores, &stores].map(|all| Vec::from_iter(all.values().cloned()));
         Ok(Epoch {
+            strong_credentials: carry(
+                self.strong_credentials(),
+                &before,
+                &stores,
+                &stratum.excluded,
+            ),
             ancestors: self.lineage(),
             issuer: self.me,
             rotations,
@@ -137,7 +146,7 @@ impl State {
                 .collect::<BTreeMap<_, _>>()
                 .into_values()
                 .collect(),
-            stores: stores.into_values().collect(),
+            stores,
             settings: top.settings.clone(),
             stratum,
         })

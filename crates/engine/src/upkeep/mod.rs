@@ -20,6 +20,7 @@ pub(crate) enum Duty {
     Admit,
     StateRevocations,
     CutOff,
+    Credentials,
     Rotate,
     Drain,
     Volunteer,
@@ -42,12 +43,13 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 15] = [
+    const ALL: [Self; 16] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
         Self::StateRevocations,
         Self::CutOff,
+        Self::Credentials,
         Self::Rotate,
         Self::Drain,
         Self::Volunteer,
@@ -67,6 +69,7 @@ impl Duty {
             Self::Admit => Box::pin(space.admit_joiners()),
             Self::StateRevocations => Box::pin(space.state_revocations()),
             Self::CutOff => Box::pin(async { Ok(space.start_cut_offs()) }),
+            Self::Credentials => Box::pin(space.test_credentials()),
             Self::Rotate => Box::pin(space.rotate()),
             Self::Drain => Box::pin(space.drain()),
             Self::Volunteer => Box::pin(space.volunteer()),
@@ -95,6 +98,7 @@ impl Space {
         self.catch_up_once().await?;
         self.admit_joiners().await?;
         self.sweep_litter().await?;
+        self.test_credentials().await?;
         if !self.owes_work()? {
             return Ok(());
         }

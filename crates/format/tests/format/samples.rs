@@ -7,7 +7,7 @@ use cranny_format::{
     checkpoint::{Closing, Head, Layer, Page, Record},
     document::{Attributes, Body, Chunk, Content, Node, Upload, UploadId, Version},
     enrolment::{Consent, Enrolment, Profile, Role},
-    epoch::{Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum},
+    epoch::{Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     manifest::{Fact, Job, LogEntry, Manifest, Vector},
     names::EpochKey,
@@ -125,6 +125,12 @@ pub fn epoch() -> Epoch {
         recipients: [laptop().id()].into(),
         revocations: [(kit.id(), [laptop().id()].into())].into(),
         roots: vec![enrolment()],
+        strong_credentials: vec![StrongCredential {
+            store: store().id,
+            secret: "old token".into(),
+            can_undelete: true,
+            denied: [kit.id()].into(),
+        }],
         stores: vec![store()],
         settings: Settings {
             space: SPACE,

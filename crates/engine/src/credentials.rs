@@ -1,0 +1,315 @@
+//! Credentials that can list or undelete, whose cancellation a revocation must wait for.
+//!
+//! Each epoch carries every such credential that may still work, with the revoked devices that
+//! cannot use it. A replaced one is dropped once the store is seen to refuse it. Where each device
+//! has its own, none can be tested, and a user's word is taken instead.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    epoch::{StoreSpec, StoreState, StrongCredential},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Result, Space, Stage, StoreErrorKind, Traffic, state::State, tasks::concurrently,
+    upkeep::Next,
+};
+
+/// The shortest and longest pause between tests of a replaced credential. Some servers punish
+/// failed logins, and someone who has not cancelled it in minutes may take days.
+const TEST_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
+
+const TESTS_AT_ONCE: usize = 16;
+
+/// What this device knows to be cancelled, ahead of any epoch that says so.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cancellations {
+    /// Replaced credentials that their store was seen to refuse.
+    refused: BTreeSet<(StoreId, String)>,
+    /// Devices whose own credential for a store the user says is cancelled.
+    confirmed: BTreeSet<(StoreId, DeviceId)>,
+}
+
+/// A credential that a revoked device may still be able to use.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outstanding {
+    /// Its store, as described now.
+    pub store: StoreSpec,
+    /// The credential.
+    pub credential: StrongCredential,
+    /// The first stage that it holds back.
+    pub delays: Stage,
+}
+
+/// What the user has to do next about an [`Outstanding`] credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// The other devices still use it: give the space a new one, with [`Space::set_store`].
+    Replace,
+    /// Cancel it at the provider. That will be noticed.
+    Cancel,
+    /// Cancel the device's own credential, and say so with [`Space::confirm_cancelled`].
+    CancelAndConfirm,
+}
+
+impl Outstanding {
+    /// What the user has to do next.
+    pub fn remedy(&self) -> Remedy {
+        match &self.credential.secret {
+            secret if secret.is_empty() => Remedy::CancelAndConfirm,
+            secret if *secret == self.store.credential => Remedy::Replace,
+            _ => Remedy::Cancel,
+        }
+    }
+
+    /// Completes "waiting for".
+    pub(crate) fn step(&self) -> String {
+        let power = if self.credential.can_undelete { "undelete" } else { "list" };
+        let wish = match self.remedy() {
+            Remedy::Replace => "replace and cancel the credential",
+            Remedy::Cancel => "cancel the old credential",
+            Remedy::CancelAndConfirm => "confirm that the device has lost its access",
+        };
+        format!("you to {wish} for {}, which lets it {power}", self.store.url)
+    }
+}
+
+/// The strong credentials of a new epoch, which describes its stores as `after` and keeps out
+/// `excluded`. Its parents had the credentials `earlier` and the stores `before`.
+pub(crate) fn carry(
+    mut earlier: Vec<StrongCredential>,
+    before: &[StoreSpec],
+    after: &[StoreSpec],
+    excluded: &BTreeSet<DeviceId>,
+) -> Vec<StrongCredential> {
+    let mut present = Vec::new();
+    for spec in after.iter().filter(|spec| spec.can_list || spec.can_undelete) {
+        // One key often opens several stores, and whoever knew it for one knows it for all.
+        let is_same = |store: StoreId, secret: &str| {
+            secret == spec.credential && (store == spec.id || !secret.is_empty())
+        };
+        let tracked = earlier.iter().filter(|old| is_same(old.store, &old.secret));
+        let denied = match tracked.map(|old| old.denied.clone()).reduce(|a, b| &a & &b) {
+            Some(denied) => denied,
+            None if before.iter().any(|old| is_same(old.id, &old.credential)) => BTreeSet::new(),
+            None => excluded.clone(),
+        };
+        let (store, secret) = (spec.id, spec.credential.clone());
+        present.push(StrongCredential { store, secret, can_undelete: spec.can_undelete, denied });
+    }
+    earlier.retain(|old| after.iter().any(|s| s.id == old.store && s.credential != old.secret));
+    earlier.extend(present);
+    let is_destroyed = |id| after.iter().any(|s| s.id == id && s.state == StoreState::Destroyed);
+    earlier.retain(|credential| !is_destroyed(credential.store));
+    earlier
+}
+
+impl State {
+    /// The strong credentials that may still work, by all that this device knows.
+    pub fn strong_credentials(&self) -> Vec<StrongCredential> {
+        let Cancellations { refused, confirmed } = &self.local.cancellations;
+        let mut all = self.recorded_credentials();
+        all.retain(|old| {
+            !self.is_replaced(old) || !refused.contains(&(old.store, old.secret.clone()))
+        });
+        for own in all.iter_mut().filter(|credential| credential.secret.is_empty()) {
+            let here = confirmed.iter().filter(|(store, _)| *store == own.store);
+            own.denied.extend(here.map(|(_, device)| *device));
+        }
+        all
+    }
+
+    /// Whether a rotation would tell the other devices of a cancellation.
+    pub fn has_unshared_cancellations(&self) -> bool {
+        self.strong_credentials() != self.recorded_credentials()
+    }
+
+    /// What one of these devices may still use, most pressing first.
+    pub fn outstanding_credentials(&self, devices: &[DeviceId]) -> Vec<Outstanding> {
+        let strata = || self.live_epochs().map(|id| &self.epochs.strata[&id]);
+        let outstanding =
+            |credential: StrongCredential| {
+                let store = self.standing.stores.get(&credential.store)?.clone();
+                let is_held = devices.iter().any(|device| !credential.denied.contains(device));
+                // A store that has been drained has nothing left to list.
+                let matters =
+                    credential.can_undelete || strata().any(|s| s.stores.contains(&store.id));
+                // A pickup may be older than the present homes.
+                let was_home = self.epochs.strata.values().any(|s| s.homes.contains(&store.id));
+                let delays =
+                    if credential.can_undelete && was_home { Stage::CutOff } else { Stage::Done };
+                (is_held && matters && store.state != StoreState::Destroyed)
+                    .then_some(Outstanding { store, credential, delays })
+            };
+        let mut all: Vec<_> =
+            self.strong_credentials().into_iter().filter_map(outstanding).collect();
+        all.sort_by_key(|outstanding| outstanding.delays);
+        all
+    }
+
+    /// The strong credentials of the trusted epochs. Where they disagree, the worse case stands.
+    fn recorded_credentials(&self) -> Vec<StrongCredential> {
+        let mut merged = BTreeMap::<_, StrongCredential>::new();
+        let tips = self.standing.trusted.iter().chain([&self.standing.top]);
+        for credential in tips.flat_map(|tip| &tip.strong_credentials) {
+            let entry = merged.entry((credential.store, &credential.secret));
+            let known = entry.or_insert_with(|| credential.clone());
+            known.can_undelete |= credential.can_undelete;
+            known.denied.retain(|device| credential.denied.contains(device));
+        }
+        merged.into_values().collect()
+    }
+
+    fn is_replaced(&self, old: &StrongCredential) -> bool {
+        self.standing.stores.get(&old.store).is_some_and(|store| store.credential != old.secret)
+    }
+
+    /// Refusals of credentials that an epoch has since dropped, or put back in use.
+    fn outdated_refusals(&self) -> Vec<(StoreId, String)> {
+        let recorded = self.recorded_credentials();
+        let stands = |(store, secret): &(StoreId, String)| {
+            let is_it = |old: &&StrongCredential| old.store == *store && old.secret == *secret;
+            recorded.iter().find(is_it).is_some_and(|old| self.is_replaced(old))
+        };
+        self.local.cancellations.refused.iter().filter(|old| !stands(old)).cloned().collect()
+    }
+
+    /// The replaced credentials that this device should test. Most devices leave that to others.
+    fn credentials_to_test(&self) -> Vec<Outstanding> {
+        let devices: Vec<_> = match self.is_acting_admin() {
+            true => self.standing.revoked.iter().copied().collect(),
+            false => self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect(),
+        };
+        let mut outstanding = self.outstanding_credentials(&devices);
+        outstanding.retain(|outstanding| outstanding.remedy() == Remedy::Cancel);
+        outstanding
+    }
+}
+
+impl Space {
+    /// The credentials whose cancellation a device's revocation waits for, most pressing first.
+    pub fn outstanding_credentials(&self, device: DeviceId) -> Vec<Outstanding> {
+        self.with(|state| state.outstanding_credentials(&state.revoked_with(device)))
+    }
+
+    /// Takes the user's word that a revoked device's own credential for a store is cancelled.
+    ///
+    /// It counts here at once, and an admin's next rotation tells the others. It is refused for a
+    /// shared credential, which can be tested instead.
+    pub fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
+        self.update(|state, update| {
+            let as_admin = state.is_acting_admin() && state.standing.revoked.contains(&device);
+            if !as_admin && !state.local.intents.contains_key(&device) {
+                return Err(Error::Forbidden(
+                    "revoke the device first; then its revoker or an admin can confirm this",
+                ));
+            }
+            if !state.recorded_credentials().iter().any(|c| c.store == store && c.secret.is_empty())
+            {
+                return Err(Error::Forbidden(
+                    "that store has no per-device credentials that a revocation waits for",
+                ));
+            }
+            let devices = state.revoked_with(device);
+            state.edit_local(update, |local| {
+                local.cancellations.confirmed.extend(devices.into_iter().map(|id| (store, id)));
+            });
+            Ok(())
+        })
+    }
+
+    /// Finds out whether the replaced credentials that revocations wait for are cancelled.
+    pub(crate) async fn test_credentials(&self) -> Result<Next> {
+        for outdated in self.with(State::outdated_refusals) {
+            self.edit_local(|local| local.cancellations.refused.remove(&outdated))?;
+        }
+        let suspects = self.with(State::credentials_to_test);
+        if suspects.is_empty() {
+            return Ok(Next::Idle);
+        }
+        let epoch = self.top().id();
+        let due = self.with_session(|session| session.credentials_due);
+        if let Some(wait) = due.checked_sub(self.now()).filter(|wait| !wait.is_zero()) {
+            return Ok(Next::After(wait));
+        }
+        let tests = suspects.into_iter().map(|Outstanding { store, credential, .. }| async move {
+            // A cancellation may reach a provider's servers one by one, as a put does.
+            if !self.is_refused(&store, &credential.secret).await {
+                return Ok(());
+            }
+            self.clock().sleep(store.staleness.max(TEST_PAUSES[0])).await;
+            if self.is_refused(&store, &credential.secret).await {
+                self.edit_local(|l| l.cancellations.refused.insert((store.id, credential.secret)))?;
+            }
+            Ok(())
+        });
+        concurrently(TESTS_AT_ONCE, tests).await.into_iter().collect::<Result<()>>()?;
+        let pause = (self.waited("credentials", epoch) / 20).clamp(TEST_PAUSES[0], TEST_PAUSES[1]);
+        let due = self.now() + pause;
+        self.with_session(|session| session.credentials_due = due);
+        Ok(Next::After(pause))
+    }
+
+    /// Whether a store refuses a credential. A proxy or a broken store may refuse everything, so
+    /// it must also accept the credential that is in use.
+    async fn is_refused(&self, store: &StoreSpec, secret: &str) -> bool {
+        let name = Name::random(&mut self.rng());
+        let old = StoreSpec { credential: secret.to_owned(), ..store.clone() };
+        let old = self.reach.env.connector.connect(&old);
+        let answer = self.reach.under_lease(async { Ok(old.get(name, 0, Traffic::Control).await) });
+        matches!(answer.await, Ok(Err(error)) if error.kind == StoreErrorKind::Refused)
+            && self.reach.holds(store.id, name, Traffic::Control).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOST: DeviceId = DeviceId([1; 16]);
+
+    fn store(id: u8, credential: &str, can_list: bool) -> StoreSpec {
+        StoreSpec {
+            id: StoreId([id; 4]),
+            url: String::new(),
+            credential: credential.into(),
+            staleness: Duration::ZERO,
+            can_list,
+            can_undelete: false,
+            state: StoreState::Active,
+        }
+    }
+
+    /// The strong credentials that the lost device can use, after a rotation that excludes it.
+    fn held(before: &[StoreSpec], after: &[StoreSpec]) -> Vec<(u8, String)> {
+        let first = carry(Vec::new(), &[], before, &BTreeSet::new());
+        let second = carry(first, before, after, &[LOST].into()).into_iter();
+        second.filter(|c| !c.denied.contains(&LOST)).map(|c| (c.store.0[0], c.secret)).collect()
+    }
+
+    #[test]
+    fn a_replaced_credential_is_still_held_and_its_successor_is_not() {
+        assert_eq!(held(&[store(1, "a", true)], &[store(1, "b", true)]), [(1, "a".into())]);
+        assert_eq!(held(&[store(1, "a", true)], &[store(1, "b", false)]), [(1, "a".into())]);
+        assert_eq!(held(&[store(1, "a", false)], &[store(1, "b", true)]), []);
+    }
+
+    #[test]
+    fn a_credential_counts_for_what_it_can_do_now() {
+        assert_eq!(held(&[store(1, "a", false)], &[store(1, "a", true)]), [(1, "a".into())]);
+        assert_eq!(held(&[store(1, "a", true)], &[store(1, "a", false)]), []);
+    }
+
+    #[test]
+    fn a_new_store_is_open_to_whoever_knew_its_key() {
+        let old = store(1, "a", false);
+        let before = std::slice::from_ref(&old);
+        assert_eq!(held(before, &[old.clone(), store(2, "a", true)]), [(2, "a".into())]);
+        assert_eq!(held(before, &[old.clone(), store(2, "b", true)]), []);
+    }
+}
