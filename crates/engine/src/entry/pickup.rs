@@ -113,6 +113,30 @@ impl State {
 }
 
 impl Space {
+    /// Succeeds if this device holds a read lease, renewing it if need be. A caller that goes to
+    /// the stores by itself asks first, so that a cut-off stops it too.
+    pub async fn hold_lease(&self) -> Result<()> {
+        self.reach.hold_lease().await
+    }
+
+    /// Stops the space and destroys this device's pickup, so that no remnant of its disk opens
+    /// anything. The device stays in the roster, and a later revocation takes every step as usual.
+    pub async fn leave(&self) -> Result<()> {
+        // Stopping comes first, or a duty would take the deletions for a fault and mend them.
+        self.close().await;
+        let anchor = self.reach.anchor().ok_or(crate::Error::PickupLost)?;
+        let reach = Reach::new(self.reach.env.clone(), &anchor.homes, None);
+        let ticket = &anchor.ticket;
+        let shares = ticket.homes.iter().enumerate();
+        let deletions = shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
+        let outcomes = concurrently(ticket.homes.len(), deletions).await;
+        if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
+            return outcomes.into_iter().collect();
+        }
+        self.clock().sleep(self.staleness()).await;
+        Ok(())
+    }
+
     /// Moves this device's pickup if a share is lost, the home stores have changed, or a revoked
     /// device knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    Signed, StoreId,
+    DeviceTag, Signed, StoreId,
     code::Invite,
     enrolment::{Answer, Consent, Request, Role, Welcome},
     envelope::wrap,
@@ -42,6 +42,8 @@ struct Offered {
     invite: Invite,
     role: Role,
     owner: MemberKey,
+    /// The one device that may use it, if it was made for one.
+    only: Option<DeviceTag>,
     made_at: u64,
     stage: Stage,
 }
@@ -59,6 +61,15 @@ impl Offered {
         Table::Invite.key(self.invite.request().name)
     }
 
+    fn awaits(&self, tag: DeviceTag, wall: u64) -> bool {
+        self.only == Some(tag)
+            && match self.stage {
+                Stage::Open => wall <= self.invite.expires,
+                Stage::Enrolled(_) => true,
+                Stage::Answered => false,
+            }
+    }
+
     fn homes(&self) -> Vec<StoreId> {
         self.invite.homes.iter().map(|home| home.id).collect()
     }
@@ -67,6 +78,34 @@ impl Offered {
 impl Space {
     /// Makes a single-use invite. [`Self::run`] or [`Self::tend`] admits whoever uses it first.
     pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
+        self.offer(terms, None)
+    }
+
+    /// Makes an invite that only the device with this tag can use, so that revoking that device by
+    /// its tag covers whoever used it.
+    pub fn invite_device(&self, terms: InviteTerms, tag: DeviceTag) -> Result<Invite> {
+        self.offer(terms, Some(tag))
+    }
+
+    /// Whether an invite made for the device with this tag has yet to be answered.
+    pub fn awaits(&self, tag: DeviceTag) -> Result<bool> {
+        let wall = self.wall();
+        Ok(self.offered()?.iter().any(|offered| offered.awaits(tag, wall)))
+    }
+
+    /// Ends the invites made for the device with this tag, unless they have been answered.
+    pub async fn withdraw_invites(&self, tag: DeviceTag) -> Result<()> {
+        let _alone = self.admitting.lock().await;
+        let (invites, wall) = (self.offered()?, self.wall());
+        self.update(|_, update| {
+            for offered in invites.into_iter().filter(|offered| offered.awaits(tag, wall)) {
+                update.tx.put(offered.key(), &Offered { stage: Stage::Answered, ..offered });
+            }
+            Ok(())
+        })
+    }
+
+    fn offer(&self, terms: InviteTerms, only: Option<DeviceTag>) -> Result<Invite> {
         let mut rng = self.rng();
         self.update(|state, update| {
             let role = state.role(self.me);
@@ -101,6 +140,7 @@ impl Space {
                 invite: invite.clone(),
                 role: terms.role,
                 owner,
+                only,
                 made_at: update.wall,
                 stage: Stage::Open,
             };
@@ -156,6 +196,7 @@ impl Space {
         let place = offered.invite.request();
         let sound = |request: &Request| {
             request.consent.open(self.space, &request.identity) == Ok(Consent(Some(self.me)))
+                && offered.only.is_none_or(|tag| tag == request.profile.tag)
                 && request.ticket.is_valid()
                 && request.profile.device.len().max(request.profile.member.len()) <= NAME_BYTES_MAX
                 && wrap(&request.wrap_key, place.name, &(), &mut self.rng()).is_ok()
