@@ -75,9 +75,8 @@ pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
     if credential.chars().any(char::is_control) {
         return Err(invalid("the credential holds a line break or another control character"));
     }
-    let hash = Hash::of(location.identity().as_bytes());
     Ok(StoreSpec {
-        id: StoreId(std::array::from_fn(|index| hash.0[index])),
+        id: id_of(url)?,
         url: url.to_owned(),
         credential: credential.to_owned(),
         staleness: STALENESS_DEFAULT,
@@ -85,6 +84,14 @@ pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
         can_undelete: can_undelete || matches!(location, Location::Rclone(_)),
         state: StoreState::Active,
     })
+}
+
+/// The id of the store at `url`. It is the same however the URL is spelled, and in every space.
+pub fn id_of(url: &str) -> Result<StoreId, AddressError> {
+    let mut url = parse_url(url)?;
+    let _ = (url.set_username(""), url.set_password(None));
+    let hash = Hash::of(Address::parse(url.as_str())?.location.identity().as_bytes());
+    Ok(StoreId(std::array::from_fn(|index| hash.0[index])))
 }
 
 /// The credential that the environment gives for the kind of store at `url`.
