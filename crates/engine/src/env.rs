@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, epoch::StoreSpec, keys::Secret, pickup::Anchor};
+use cranny_format::{Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
 use futures::future::BoxFuture;
 
 /// Everything outside the engine, for one space on one device.
@@ -18,8 +18,10 @@ pub struct Env {
     pub connector: Arc<dyn Connector>,
     /// This space's local state.
     pub disk: Arc<dyn Disk>,
-    /// This device's own credentials for some stores. They are used in place of the space's.
-    pub own_credentials: BTreeMap<StoreId, String>,
+    /// This device's own credentials by store URL. They are used in place of the space's.
+    ///
+    /// Ids would not do: whoever describes a store picks its id, and could claim another's.
+    pub own_credentials: BTreeMap<String, String>,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -44,7 +46,7 @@ impl Env {
 
     /// A client for a store, under this device's own credential if it has one.
     pub fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        let credential = self.own_credentials.get(&spec.id).unwrap_or(&spec.credential).clone();
+        let credential = self.own_credentials.get(&spec.url).unwrap_or(&spec.credential).clone();
         self.connector.connect(&StoreSpec { credential, ..spec.clone() })
     }
 
