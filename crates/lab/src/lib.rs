@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod check;
+pub mod crack;
 pub mod load;
 pub mod plot;
 pub mod record;

@@ -17,6 +17,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(cranny_lab::bench::Args),
+    Crack(cranny_lab::crack::Args),
     Check(cranny_lab::check::Args),
     Load(Box<cranny_lab::load::Args>),
     Plot(cranny_lab::plot::Args),
@@ -29,6 +30,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
+        Command::Crack(args) => cranny_lab::crack::run(args),
         Command::Check(args) => cranny_lab::check::run(args),
         Command::Load(args) => cranny_lab::load::run(*args),
         Command::Plot(args) => cranny_lab::plot::run(args),

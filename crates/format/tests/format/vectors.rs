@@ -125,10 +125,9 @@ fn grant() {
 
 #[test]
 fn commit_and_draft() {
-    for (vector, place) in [("commit", epoch_key().commit()), ("draft", admin().draft(2))] {
-        let opened = thaw(vector, &place, &signed(&epoch())).open(SPACE, &admin().identity());
-        assert_eq!(opened, Ok(epoch()));
-    }
+    let commit = thaw("commit", &epoch_key().commit(), &signed(&epoch()));
+    assert_eq!(commit.open(SPACE, &admin().identity()), Ok(epoch()));
+    check_sealed("draft", &admin().draft(2), epoch());
     assert!(epoch().is_valid());
 }
 

@@ -1,0 +1,52 @@
+//! Puts documents together from the blobs that the thief opened.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cranny_format::document::{BlobId, Chunk, Content};
+
+use crate::{Document, Loot};
+
+/// Decrypted blobs.
+#[derive(Default)]
+pub(crate) struct Blobs(BTreeMap<BlobId, Bytes>);
+
+impl Blobs {
+    pub(crate) fn insert(&mut self, blob: BlobId, bytes: Bytes) {
+        self.0.insert(blob, bytes);
+    }
+
+    /// Every known version that these blobs hold in full.
+    pub(crate) fn documents(&self, loot: &Loot) -> Vec<Document> {
+        let files = loot.files.iter().filter(|(_, (_, content))| !content.chunks.is_empty());
+        files
+            .filter_map(|(version, (path, content))| {
+                let blake3 = blake3::hash(&self.read(content)?).into();
+                Some(Document {
+                    path: path.clone(),
+                    version: *version,
+                    size: content.size(),
+                    blake3,
+                })
+            })
+            .collect()
+    }
+
+    pub(crate) fn read(&self, content: &Content) -> Option<Vec<u8>> {
+        let chunks = content.chunks.iter().map(|chunk| self.read_chunk(chunk));
+        Some(chunks.collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    fn read_chunk(&self, chunk: &Chunk) -> Option<Vec<u8>> {
+        let mut stored = Vec::with_capacity(chunk.stored as usize);
+        let mut skip = chunk.offset as usize % chunk.upload.blob_size();
+        for blob in chunk.blobs() {
+            let rest = self.0.get(&blob)?.get(std::mem::take(&mut skip)..)?;
+            stored.extend_from_slice(&rest[..rest.len().min(chunk.stored as usize - stored.len())]);
+        }
+        if chunk.stored < chunk.size {
+            stored = zstd::bulk::decompress(&stored, chunk.size as usize).ok()?;
+        }
+        (stored.len() == chunk.size as usize).then_some(stored)
+    }
+}

@@ -1,0 +1,195 @@
+//! Asks the stores for every name, learns from the answers, and repeats until nothing is new.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use cranny_engine::{Connector, Disk, Store, Traffic};
+use cranny_format::{
+    FormatError, Hash, Name, Signed,
+    checkpoint::Record,
+    decode,
+    enrolment::{Answer, Request, Welcome},
+    envelope::{Place, unwrap},
+    epoch::{Epoch, Grant},
+    keys::DeviceKeys,
+    limits::RECORD_BYTES_MAX,
+    manifest::LogEntry,
+    news::Digest,
+    pickup::Share,
+};
+use futures::{StreamExt, stream};
+
+use crate::{CONCURRENCY, Kind, Loot, Report, Served, content::Blobs, database, targets::Target};
+
+/// How much the thief fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Keys, names and titles, but no document's content. This is what taking live keys yields.
+    Keys,
+    /// Content too. It is held in memory.
+    Everything,
+}
+
+/// Follows everything that `loot` and `disk` lead to, and adds what it finds to `loot`.
+///
+/// It only reads the stores. Opening a database can change its files, so pass a copy of the disk.
+pub async fn crack(
+    loot: &mut Loot,
+    connector: &dyn Connector,
+    disk: Option<&dyn Disk>,
+    reach: Reach,
+) -> Report {
+    let mut walk = Walk { had: loot.captured.clone(), ..Walk::default() };
+    loop {
+        let asked = walk.ask(loot, connector, reach).await;
+        walk.open_pickup(loot);
+        let read_database = !walk.report.database_opened
+            && disk.is_some_and(|disk| database::read(loot, disk).is_some());
+        walk.report.database_opened |= read_database;
+        walk.read_archives(loot);
+        loot.open_tickets();
+        if !asked && !read_database {
+            break;
+        }
+    }
+    if reach == Reach::Everything {
+        walk.report.documents = walk.blobs.documents(loot);
+    }
+    Report { epochs: loot.epochs.clone(), titles: loot.titles.clone(), ..walk.report }
+}
+
+#[derive(Default)]
+struct Walk {
+    report: Report,
+    /// What the loot held when the run began.
+    had: BTreeSet<(Name, Bytes)>,
+    /// A client for each of the loot's stores, in the same order.
+    clients: Vec<Arc<dyn Store>>,
+    asked: BTreeSet<(usize, Name)>,
+    shares: BTreeMap<Name, Share>,
+    blobs: Blobs,
+    pages_read: BTreeSet<Hash>,
+}
+
+impl Walk {
+    /// Makes every request that has not been made yet. Returns whether there was one.
+    async fn ask(&mut self, loot: &mut Loot, connector: &dyn Connector, reach: Reach) -> bool {
+        let unconnected = &loot.stores[self.clients.len()..];
+        self.clients.extend(unconnected.iter().map(|store| connector.connect(store)));
+        let mut targets = loot.control_targets();
+        targets.extend(loot.blob_targets(match reach {
+            Reach::Keys => loot.archive_blobs(),
+            Reach::Everything => loot.all_blobs(),
+        }));
+        let mut requests = Vec::new();
+        for (index, target) in targets.iter().enumerate() {
+            let name = target.name();
+            for (at, store) in loot.stores_for(target) {
+                if self.asked.insert((at, name)) {
+                    requests.push(get(self.clients[at].clone(), name, (index, store.id)));
+                }
+            }
+        }
+        let count = requests.len() as u64;
+        self.report.requests += count;
+        let mut replies = stream::iter(requests).buffer_unordered(CONCURRENCY);
+        while let Some(((index, store), reply)) = replies.next().await {
+            self.report.unanswered += u64::from(reply.is_none());
+            let Some(Some(bytes)) = reply else { continue };
+            let target: &Target = &targets[index];
+            let (name, kind) = (target.name(), target.kind());
+            let opened = self.open(loot, target, bytes.clone()).is_ok();
+            let object = (name, bytes);
+            let fresh = !self.had.contains(&object);
+            self.report.served.push(Served { store, name, kind, opened, fresh });
+            if opened && kind != Kind::Blob {
+                loot.captured.insert(object);
+            }
+        }
+        count > 0
+    }
+
+    fn open(&mut self, loot: &mut Loot, target: &Target, bytes: Bytes) -> Result<(), FormatError> {
+        match target {
+            Target::Share(place) => drop(self.shares.insert(place.name, place.open(bytes)?)),
+            Target::Notice(place) | Target::Hint(place) | Target::Marker(place) => {
+                decrypt(place, bytes)?;
+            }
+            Target::Request(place) => {
+                let request: Request = place.open(bytes)?;
+                loot.learn_identity(request.identity);
+                loot.learn_ticket(request.ticket);
+            }
+            Target::Answer(place) => {
+                let answer: Answer = place.open(bytes)?;
+                // Without its welcome, an answer says only that the invite was used.
+                let welcome: Signed<Welcome> = unwrap(&keys(loot)?, place.name, &answer.welcome)?;
+                loot.learn_welcome(&welcome.unverified()?);
+            }
+            Target::Grant { name, issuer, number } => {
+                let grant: Signed<Grant> = unwrap(&keys(loot)?, *name, &bytes)?;
+                loot.learn_rotation(*issuer, *number);
+                grant.unverified()?.offer.iter().for_each(|offer| loot.learn_offer(offer));
+            }
+            Target::Draft(place) => loot.learn_epoch(&place.open(bytes)?),
+            Target::Commit(place) => {
+                let epoch: Signed<Epoch> = place.open(bytes)?;
+                loot.learn_epoch(&epoch.unverified()?);
+            }
+            Target::Log(place) => loot.learn_entry(&place.open::<LogEntry>(bytes)?),
+            Target::Digest(place) => {
+                let digest: Digest = place.open(bytes)?;
+                digest.entries.iter().for_each(|entry| loot.learn_entry(entry));
+                digest.logs.iter().for_each(|(_, lengths)| loot.learn_logs(lengths));
+            }
+            Target::Blob(place, blob) => self.blobs.insert(*blob, place.open_bytes(bytes)?),
+        }
+        Ok(())
+    }
+
+    fn open_pickup(&mut self, loot: &mut Loot) {
+        for ticket in &loot.tickets {
+            let names = (0..ticket.homes.len()).map(|index| ticket.share_name(index));
+            let shares: Vec<_> = names.filter_map(|name| self.shares.get(&name).cloned()).collect();
+            if let Ok(root) = Share::combine(&shares, ticket.homes.len()) {
+                self.report.pickup_opened = true;
+                loot.root = Some(root);
+            }
+        }
+    }
+
+    fn read_archives(&mut self, loot: &mut Loot) {
+        for (hash, page) in loot.pages.clone() {
+            if self.pages_read.contains(&hash) {
+                continue;
+            }
+            let Some(bytes) = self.blobs.read(&page) else { continue };
+            self.pages_read.insert(hash);
+            for record in decode::<Vec<Record>>(&bytes).unwrap_or_default() {
+                record.facts.iter().for_each(|fact| loot.learn_fact(record.author, fact));
+                let proof = record.proof.and_then(|(_, signed)| signed.unverified().ok());
+                proof.iter().for_each(|manifest| loot.learn_manifest(manifest));
+            }
+        }
+    }
+}
+
+/// Gets an object. The reply is `None` if the store did not answer.
+async fn get<T>(store: Arc<dyn Store>, name: Name, tag: T) -> (T, Option<Option<Bytes>>) {
+    (tag, store.get(name, RECORD_BYTES_MAX, Traffic::Content).await.ok())
+}
+
+/// Succeeds if the object decrypts, whatever it says.
+fn decrypt(place: &Place, bytes: Bytes) -> Result<(), FormatError> {
+    match place.open::<()>(bytes) {
+        Ok(()) | Err(FormatError::Malformed) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+fn keys(loot: &Loot) -> Result<DeviceKeys, FormatError> {
+    loot.device_keys().ok_or(FormatError::Forged)
+}

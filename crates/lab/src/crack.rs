@@ -1,0 +1,111 @@
+//! Plays the thief against a device's home.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use cranny_crack::{Damage, Loot, Reach, Report, StolenHome, Vandalism, vandalise};
+use cranny_format::{decode, encode};
+use cranny_store::Connector;
+use serde_json::{Value, json};
+
+/// Tries everything that a stolen disk allows, and reports what it got
+///
+/// It ignores leases and notices, and follows every key, name and credential that it finds. The
+/// last line is a JSON report. A revocation holds if "gains" and "unanswered" are both 0.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A device's home directory. It is copied first, and never changed
+    home: PathBuf,
+    /// The device file's passphrase, if it has one
+    #[arg(long)]
+    passphrase: Option<String>,
+    /// Also use the live keys that an earlier run saved to this file
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// Save every key and name found to this file, in the clear
+    #[arg(long, value_name = "FILE")]
+    save_keys: Option<PathBuf>,
+    /// Fetch no document's content
+    #[arg(long)]
+    keys_only: bool,
+    /// Then delete, overwrite and replay the names found. This destroys data in the stores
+    #[arg(long)]
+    vandal: bool,
+    /// The share of names that the vandal hits
+    #[arg(long, requires = "vandal", default_value_t = 1.0)]
+    vandal_share: f64,
+    /// Decides what the vandal does to each name
+    #[arg(long, requires = "vandal", default_value_t = 0)]
+    seed: u64,
+}
+
+/// Cracks the home and prints the report.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let home = StolenHome::copy(&args.home, args.passphrase.as_deref())
+        .with_context(|| format!("cannot read the home {}", args.home.display()))?;
+    let mut loot = args.keys.as_deref().map(load_keys).transpose()?.unwrap_or_default();
+    let reach = if args.keys_only { Reach::Keys } else { Reach::Everything };
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let (reports, damage) = runtime.block_on(async {
+        let connector = Connector::new();
+        let reports = home.crack(&mut loot, &connector, reach).await;
+        let plan =
+            Vandalism { seed: args.seed, share: args.vandal_share, blobs: true, pickups: true };
+        let mut damage = Vec::new();
+        for loot in loot.iter().filter(|_| args.vandal) {
+            damage.push(vandalise(loot, &connector, plan).await);
+        }
+        (reports, damage)
+    });
+    if let Some(path) = &args.save_keys {
+        save_keys(path, &loot).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    println!("{}", summary(&reports, &damage));
+    Ok(ExitCode::SUCCESS)
+}
+
+fn load_keys(path: &Path) -> Result<Vec<Loot>> {
+    let load = || anyhow::Ok(decode(&fs::read(path)?)?);
+    load().with_context(|| format!("cannot read the keys in {}", path.display()))
+}
+
+/// Writes a file that only its owner can read.
+fn save_keys(path: &Path, loot: &[Loot]) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
+    file.write_all(&encode(loot))?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn summary(reports: &[Report], damage: &[Damage]) -> Value {
+    let sum = |count: fn(&Report) -> u64| reports.iter().map(count).sum::<u64>();
+    let mut gains_by_kind = BTreeMap::new();
+    for gain in reports.iter().flat_map(Report::gains) {
+        *gains_by_kind.entry(gain.kind).or_insert(0) += 1;
+    }
+    let documents = reports.iter().flat_map(|report| &report.documents).map(|document| {
+        let blake3 = blake3::Hash::from(document.blake3).to_string();
+        json!({"path": document.path, "size": document.size, "blake3": blake3})
+    });
+    json!({
+        "spaces": reports.len(),
+        "pickup_opened": reports.iter().any(|report| report.pickup_opened),
+        "database_opened": reports.iter().any(|report| report.database_opened),
+        "epochs": sum(|report| report.epochs.len() as u64),
+        "titles": sum(|report| report.titles.len() as u64),
+        "requests": sum(|report| report.requests),
+        "unanswered": sum(|report| report.unanswered),
+        "served": sum(|report| report.served.len() as u64),
+        "gains": sum(|report| report.gains().count() as u64),
+        "gains_by_kind": gains_by_kind,
+        "documents": documents.collect::<Vec<_>>(),
+        "damage": damage,
+    })
+}
