@@ -1,6 +1,6 @@
 //! Document paths that cannot leave their folder.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{borrow::Borrow, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,12 @@ impl DocPath {
     pub fn is_within(&self, folder: &Self) -> bool {
         let rest = self.0.strip_prefix(folder.as_str());
         rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+}
+
+impl Borrow<str> for DocPath {
+    fn borrow(&self) -> &str {
+        &self.0
     }
 }
 

@@ -1,0 +1,192 @@
+//! The values that callers pass to a [`crate::Folder`] and get back.
+
+use std::{fmt, io};
+
+use cranny_engine::{FileInfo, VersionRef};
+use cranny_format::DocPath;
+use serde::{Deserialize, Serialize};
+
+/// How a running folder learns of local changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watch {
+    /// From the operating system.
+    Notify,
+    /// From calls to [`crate::Folder::touch`], for a process that hosts hundreds of folders.
+    Nudges,
+}
+
+/// A folder at a glance. Making it touches neither the files nor a store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderStatus {
+    /// How many synced files are on this device.
+    pub files: u64,
+    /// How many local changes the stores have not acknowledged.
+    pub queued: u64,
+    /// The first of those.
+    pub queued_paths: Vec<DocPath>,
+    /// How many other paths are still to be fetched or looked at.
+    pub fetching: u64,
+    /// Whether the folder is being searched for changes, so that the counts may still rise.
+    pub scanning: bool,
+    /// How many deleted files wait for the user to confirm or undo their deletion.
+    pub held_deletions: u64,
+    /// The conflicts among the files on this device.
+    pub conflicts: Vec<Conflict>,
+    /// What does not sync, and why. Paths that the ignore rules cover are not listed.
+    pub skipped: Vec<Skipped>,
+    /// Why nothing syncs, if that is so.
+    pub paused: Option<String>,
+    /// Why changes are queued, or may be noticed late.
+    pub warnings: Vec<String>,
+    /// How far the present transfers have come.
+    pub progress: Progress,
+}
+
+impl FolderStatus {
+    /// Whether every local change is saved, everything followed is here and nothing is skipped.
+    pub fn is_in_sync(&self) -> bool {
+        self.queued + self.fetching + self.held_deletions == 0
+            && !self.scanning
+            && self.skipped.is_empty()
+            && self.paused.is_none()
+    }
+}
+
+/// The transfers since the folder was last at rest, in both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Files finished.
+    pub files_done: u64,
+    /// Files found so far.
+    pub files_total: u64,
+    /// Bytes read or written.
+    pub bytes_done: u64,
+    /// Bytes found so far.
+    pub bytes_total: u64,
+}
+
+/// A file that needs a person's decision. Nothing was lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    /// The file.
+    pub path: DocPath,
+    /// What happened to it.
+    pub kind: ConflictKind,
+}
+
+/// What happened to a file in conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConflictKind {
+    /// It is one of several things written to this path at once.
+    CopyOf(DocPath),
+    /// It was edited here while another device deleted it, and so was kept.
+    DeletedElsewhere,
+}
+
+impl fmt::Display for ConflictKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CopyOf(path) => write!(f, "written at the same time as {path}; both were kept"),
+            Self::DeletedElsewhere => f.write_str("edited here but deleted elsewhere; it was kept"),
+        }
+    }
+}
+
+/// A path that does not sync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped {
+    /// The path, with replacement characters for bytes that are not UTF-8.
+    pub path: String,
+    /// Why.
+    pub reason: SkipReason,
+}
+
+/// Why a path does not sync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SkipReason {
+    #[error("it is a symbolic link, and links are never followed")]
+    Link,
+    #[error("a folder above it is a symbolic link; replace the link with a real folder")]
+    BehindLink,
+    #[error("it is a socket, pipe or device, not a file")]
+    Special,
+    #[error("another file system is mounted there; make that a space of its own")]
+    OtherDisk,
+    #[error("its name cannot be synced ({0}); rename it")]
+    BadName(String),
+    #[error("this disk takes its name for another file's; rename one of the two")]
+    NameClash,
+    #[error("something that does not sync is in its place; move that away")]
+    InTheWay,
+    #[error("it was changed here, but this device is read-only")]
+    ReadOnly,
+    #[error("it is larger than 256 GiB")]
+    TooLarge,
+    #[error("the disk is full; free some space")]
+    DiskFull,
+    #[error("no store holds a good copy; run `cranny check --repair` on a device that has it")]
+    Missing,
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<io::Error> for SkipReason {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+/// One version at one path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// The path.
+    pub path: DocPath,
+    /// The version.
+    pub version: VersionRef,
+    /// The file's details, or `None` for a folder or a deletion.
+    pub file: Option<FileInfo>,
+    /// Whether the version deletes the document.
+    pub deleted: bool,
+    /// Where the file was before, if it moved.
+    pub renamed_from: Option<DocPath>,
+}
+
+/// Something that happened in a folder. Events hold titles, so they must stay out of logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// A local change is in this device's chain, but the stores have not acknowledged it.
+    Queued(Item),
+    /// The stores acknowledged a local change.
+    Saved(Item),
+    /// A version is durably in its place.
+    Fetched(Item),
+    /// The local file already held this version's bytes.
+    Matched(Item),
+    /// This device merged two concurrent versions into this one.
+    Merged(Item),
+    /// A local copy was removed, because it was deleted, moved or evicted.
+    Removed(DocPath),
+    /// A conflict appeared.
+    Conflict(Conflict),
+    /// A path stopped syncing.
+    Skipped(Skipped),
+    /// This many deletions now wait for the user.
+    DeletionsHeld(u64),
+    /// Syncing stopped, for this reason.
+    Paused(String),
+    /// Syncing goes on.
+    Resumed,
+}
+
+/// What an eviction did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evicted {
+    /// How many local copies were removed.
+    pub removed: u64,
+    /// Files that stay because the stores do not hold their latest bytes.
+    pub kept: Vec<DocPath>,
+}

@@ -1,0 +1,165 @@
+//! The user's choices: what to keep on this device, and whether held deletions go.
+
+use cranny_format::DocPath;
+
+use crate::{Error, Evicted, Folder, Result, Selection, Skipped, plan::Wish, workers::offload};
+
+impl Folder {
+    /// What this device follows.
+    pub fn selection(&self) -> Selection {
+        Selection::clone(&self.0.state.lock().selection)
+    }
+
+    /// Whether this device has synced a copy of what is at a path.
+    pub fn holds(&self, path: &DocPath) -> Result<bool> {
+        Ok(self.0.index.record(path)?.is_some())
+    }
+
+    /// Fetches a document, or all those in a folder, and counts them. They stay in step until they
+    /// are evicted. A local change at the same path is saved, never overwritten.
+    pub async fn get(&self, path: &DocPath) -> Result<u64> {
+        let (shared, _driver) = (&self.0, self.0.driver());
+        if !shared.space.is_caught_up() {
+            shared.space.refresh().await?;
+        }
+        let mut paths: Vec<_> = match shared.space.entry(path)?.filter(|e| e.file.is_some()) {
+            Some(entry) => vec![entry.path],
+            None => shared
+                .space
+                .entries(Some(path))
+                .map(|e| e.map(|e| e.path))
+                .collect::<Result<_, _>>()?,
+        };
+        let count = paths.len() as u64;
+        if count == 0 {
+            return Err(Error::NotFound(path.clone()));
+        }
+        self.wish(&paths, Wish::Get);
+        let all = paths.clone();
+        shared
+            .drive(|state| {
+                while paths.pop_if(|path| !state.queue.contains(path)).is_some() {}
+                if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
+                    return Some(Err(Error::Paused(reason.clone())));
+                }
+                let is_failed = |path: &&DocPath| state.wishes.contains_key(*path);
+                let Some(path) = paths.is_empty().then(|| all.iter().find(is_failed))? else {
+                    return Some(Ok(count));
+                };
+                match state.skipped.get(path.as_str()).cloned() {
+                    Some(reason) => {
+                        Some(Err(Error::Skipped(Skipped { path: path.to_string(), reason })))
+                    }
+                    None => state.failure.clone().map(Err),
+                }
+            })
+            .await
+    }
+
+    /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
+    pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
+        let _driver = self.0.driver();
+        self.select(path, true)?;
+        self.settle().await
+    }
+
+    /// Stops following a folder or a file, saves what changed there, and removes the local copies
+    /// that the stores hold. `None` is the whole space.
+    pub async fn unfollow(&self, path: Option<&DocPath>) -> Result<Evicted> {
+        let _driver = self.0.driver();
+        self.select(path, false)?;
+        self.settle().await?;
+        let held = self.recorded(path).await?;
+        let paths: Vec<_> = held.iter().map(|(path, _)| path.clone()).collect();
+        self.wish(&paths, Wish::Evict);
+        let settled = self.settle().await;
+        self.0.state.lock().wishes.retain(|_, wish| *wish != Wish::Evict);
+        settled?;
+
+        let files = |all: Vec<(DocPath, bool)>| all.into_iter().filter(|(_, is_file)| *is_file);
+        let mut kept: Vec<_> = files(self.recorded(path).await?).map(|(path, _)| path).collect();
+        let removed = files(held).count().saturating_sub(kept.len()) as u64;
+        let state = self.0.state.lock();
+        let skipped = state.skipped.keys().filter_map(|text| DocPath::new(text).ok());
+        let unsaved = skipped.chain(state.queued.iter().cloned());
+        kept.extend(unsaved.filter(|other| path.is_none_or(|path| other.is_within(path))));
+        kept.sort();
+        kept.dedup();
+        Ok(Evicted { removed, kept })
+    }
+
+    /// Removes the local copy of a file or a folder. The space keeps it.
+    pub async fn evict(&self, path: &DocPath) -> Result<Evicted> {
+        self.unfollow(Some(path)).await
+    }
+
+    /// Publishes the deletions that the brake holds, and counts their files.
+    pub async fn confirm_deletions(&self) -> Result<u64> {
+        let _driver = self.0.driver();
+        self.settle().await?;
+        let count = self.0.state.lock().vanished.confirm();
+        self.settle().await.map(|()| count)
+    }
+
+    /// Fetches again the files whose deletion the brake holds, and counts them.
+    pub async fn undo_deletions(&self) -> Result<u64> {
+        let _driver = self.0.driver();
+        self.settle().await?;
+        let (paths, count): (Vec<_>, _) = {
+            let vanished = &self.0.state.lock().vanished;
+            (vanished.held().iter().cloned().collect(), vanished.held_files())
+        };
+        self.wish(&paths, Wish::Get);
+        self.settle().await.map(|()| count)
+    }
+
+    pub(crate) fn wish(&self, paths: &[DocPath], wish: Wish) {
+        let mut state = self.0.state.lock();
+        state.wishes.extend(paths.iter().map(|path| (path.clone(), wish)));
+        for path in paths {
+            state.skipped.remove(path.as_str());
+        }
+        state.queue.mark(paths.iter().cloned());
+    }
+
+    fn select(&self, path: Option<&DocPath>, followed: bool) -> Result<()> {
+        let mut state = self.0.state.lock();
+        let mut selection = Selection::clone(&state.selection);
+        selection.set(path, followed);
+        if selection == *state.selection {
+            state.surveys.insert(path.cloned());
+            return Ok(());
+        }
+        // The lock stays held, so that two callers cannot store their changes out of order.
+        self.0.index.set_selection(&selection)?;
+        state.selection = selection.into();
+        state.surveys.insert(None);
+        Ok(())
+    }
+
+    /// The recorded paths in a subtree, each with whether it is a file.
+    async fn recorded(&self, scope: Option<&DocPath>) -> Result<Vec<(DocPath, bool)>> {
+        let (shared, scope) = (self.0.clone(), scope.cloned());
+        offload(&*self.0.runtime, move || {
+            let mut all = Vec::new();
+            shared
+                .index
+                .each(scope.as_ref(), |path, record| all.push((path, record.file.is_some())))?;
+            Ok(all)
+        })
+        .await
+    }
+    /// Uploads again the damaged documents that a check found and that this device has a good copy
+    /// of, and counts them.
+    pub async fn mend(&self, check: &cranny_engine::Check) -> Result<u64> {
+        let _driver = self.0.driver();
+        self.settle().await?;
+        let mut paths = Vec::new();
+        for (path, version) in &check.damaged {
+            let record = self.0.index.record(path)?;
+            paths.extend(record.filter(|record| record.version == *version).map(|_| path.clone()));
+        }
+        self.wish(&paths, Wish::Upload);
+        self.settle().await.map(|()| paths.len() as u64)
+    }
+}

@@ -1,0 +1,53 @@
+//! Reading a stored version's bytes in order to save them again.
+
+use std::sync::Arc;
+
+use cranny_engine::{Fetch, Revision, Source};
+
+use crate::{
+    Result,
+    disk::{FileSource, Local, Staged, Tree},
+    folder::Shared,
+    job::Meter,
+};
+
+/// A source for each of these file versions: the local copy if there is one, or else a download.
+pub async fn sources(
+    shared: &Shared,
+    tree: &Arc<Tree>,
+    versions: &[&Revision],
+) -> Result<Vec<Result<Arc<dyn Source>>>> {
+    let (mut sources, mut fetches, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+    for revision in versions {
+        let source: Arc<dyn Source> = match local_copy(shared, tree, revision)? {
+            Some(local) => Arc::new(local),
+            None => {
+                let staged = Arc::new(Staged::new(tree.clone(), Default::default(), None));
+                fetches.push(Fetch { version: revision.version, have: None, sink: staged.clone() });
+                positions.push(sources.len());
+                staged
+            }
+        };
+        sources.push(Ok(source));
+    }
+    if !fetches.is_empty() {
+        for (position, result) in positions.into_iter().zip(shared.space.fetch(fetches).await) {
+            if let Err(error) = result {
+                sources[position] = Err(error.into());
+            }
+        }
+    }
+    Ok(sources)
+}
+
+fn local_copy(
+    shared: &Shared,
+    tree: &Arc<Tree>,
+    revision: &Revision,
+) -> Result<Option<FileSource>> {
+    let (Some(path), Some(file)) = (&revision.path, revision.file) else { return Ok(None) };
+    let copy = shared.index.record(path)?.and_then(|record| record.file).filter(|copy| {
+        copy.trusted && copy.info.hash == file.hash && tree.look(path) == Local::File(copy.stamp)
+    });
+    Ok(copy.map(|copy| FileSource::new(tree.clone(), path.clone(), copy.stamp, Meter::default())))
+}

@@ -1,0 +1,60 @@
+//! The client's own directory, whose presence shows that a folder is the one that was synced.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Read, Write},
+    os::{fd::OwnedFd, unix::fs::DirBuilderExt},
+    path::Path,
+};
+
+use rustix::fs::{Mode, OFlags};
+
+use super::{spelling, tree::open_directory};
+use crate::{Error, Result};
+
+/// The client's directory at the top of a folder. No name or byte in it reveals a title.
+pub const CLIENT_DIRECTORY: &str = ".cranny";
+
+/// The file in it that says whose folder this is.
+const OWNER_FILE: &str = "owner";
+
+/// Makes `root` the folder of `owner`, creating it if need be.
+pub fn mark(root: &Path, owner: &str) -> Result<()> {
+    let client = root.join(CLIENT_DIRECTORY);
+    let write = || -> io::Result<()> {
+        fs::create_dir_all(root)?;
+        if fs::symlink_metadata(&client).is_ok() {
+            fs::remove_dir_all(&client)?;
+        }
+        DirBuilder::new().mode(0o700).create(&client)?;
+        File::create_new(client.join(spelling::PROBE_FILE))?;
+        let mut file = File::create_new(client.join(OWNER_FILE))?;
+        file.write_all(owner.as_bytes())?;
+        file.sync_all()?;
+        File::open(&client)?.sync_all()?;
+        File::open(root)?.sync_all()
+    };
+    write().map_err(|error| Error::io(&client, error))
+}
+
+/// Opens a folder and its client directory, if it belongs to `owner` (`None`: to anyone).
+pub fn open(root: &Path, owner: Option<&str>) -> Result<(OwnedFd, OwnedFd)> {
+    let paused = |what: &str, error: io::Error| {
+        Error::Paused(match error.kind() {
+            io::ErrorKind::NotFound => format!("{what} is missing. Is its drive mounted?"),
+            _ => format!("{what} cannot be read: {error}"),
+        })
+    };
+    let top = File::open(root).map_err(|error| paused("the folder", error))?;
+    let read = || -> io::Result<(OwnedFd, String)> {
+        let client = open_directory(&top, CLIENT_DIRECTORY)?;
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::openat(&client, OWNER_FILE, flags, Mode::empty())?);
+        Ok((client, io::read_to_string(file.take(1024))?))
+    };
+    let (client, found) = read().map_err(|error| paused("the folder's .cranny marker", error))?;
+    if owner.is_some_and(|owner| owner != found) {
+        return Err(Error::Paused("the folder belongs to another space or device".into()));
+    }
+    Ok((top.into(), client))
+}

@@ -1,0 +1,74 @@
+//! The real directory.
+//!
+//! Every path is opened one part at a time from the folder's own descriptor, refusing links. So
+//! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
+
+mod marker;
+mod platform;
+pub mod quirks;
+mod source;
+mod spelling;
+mod staging;
+mod stamp;
+mod tree;
+mod walk;
+
+pub use marker::{CLIENT_DIRECTORY, mark};
+pub use source::FileSource;
+pub use staging::{Displaced, Staged};
+pub use stamp::Stamp;
+pub use tree::Tree;
+
+use crate::SkipReason;
+
+/// What is at a path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Local {
+    /// Nothing.
+    Absent,
+    /// A regular file.
+    File(Stamp),
+    /// A directory.
+    Folder {
+        /// Whether it holds nothing at all.
+        empty: bool,
+    },
+    /// Something that cannot sync, or cannot be seen. It never means a deletion.
+    Blocked(SkipReason),
+}
+
+/// Why one file could not be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// It is no longer as it was when the work was planned.
+    #[error("the file changed meanwhile")]
+    Changed,
+    /// Trying again at once would not help.
+    #[error(transparent)]
+    Skip(#[from] SkipReason),
+}
+
+impl From<std::io::Error> for Trouble {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::NotFound | std::io::ErrorKind::UnexpectedEof => Self::Changed,
+            _ => Self::Skip(error.into()),
+        }
+    }
+}
+
+impl From<rustix::io::Errno> for Trouble {
+    fn from(errno: rustix::io::Errno) -> Self {
+        std::io::Error::from(errno).into()
+    }
+}
+
+/// Keeps the first cause of a failure that the engine reports only as text.
+#[derive(Default)]
+struct Cause(std::sync::OnceLock<Trouble>);
+
+impl Cause {
+    fn note<T>(&self, result: Result<T, Trouble>) -> std::io::Result<T> {
+        result.map_err(|trouble| std::io::Error::other(self.0.get_or_init(|| trouble).clone()))
+    }
+}

@@ -1,0 +1,49 @@
+//! Makes an ordinary disk act like an awkward one, in this crate's tests only.
+//!
+//! Mounting a full or case-blind file system takes privileges that tests do not have.
+
+#[cfg(not(test))]
+pub use plain::*;
+#[cfg(test)]
+pub use simulated::*;
+
+#[cfg(not(test))]
+mod plain {
+    use std::{io, os::fd::BorrowedFd};
+
+    /// The name under which the disk finds `name`.
+    pub fn found_as<'a>(_directory: BorrowedFd<'_>, name: &'a str) -> &'a str {
+        name
+    }
+
+    /// Fails if the disk has no room for more bytes.
+    pub fn check_room() -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod simulated {
+    use std::{cell::Cell, io, os::fd::BorrowedFd};
+
+    use unicode_normalization::UnicodeNormalization;
+
+    thread_local! {
+        /// Whether names that differ only in case or in how accents are written are one name.
+        pub static FOLDS: Cell<bool> = const { Cell::new(false) };
+        /// Whether writing a file's bytes fails.
+        pub static FULL: Cell<bool> = const { Cell::new(false) };
+    }
+
+    pub fn found_as(directory: BorrowedFd<'_>, name: &str) -> String {
+        let fold = |name: &str| name.nfc().collect::<String>().to_lowercase();
+        let listing = FOLDS.get().then(|| rustix::fs::Dir::read_from(directory).ok()).flatten();
+        let names = listing.into_iter().flatten().flatten();
+        let mut names = names.map(|entry| entry.file_name().to_string_lossy().into_owned());
+        names.find(|other| fold(other) == fold(name)).unwrap_or_else(|| name.to_owned())
+    }
+
+    pub fn check_room() -> io::Result<()> {
+        if FULL.get() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,86 @@
+//! Reading a file that may change under the reader.
+
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+
+use cranny_engine::Source;
+use cranny_format::{DocPath, Hash, keys::ContentKey};
+use parking_lot::Mutex;
+
+use super::{Cause, Stamp, Tree, Trouble, tree::expect};
+use crate::job::Meter;
+
+/// How much is read at a time for hashing: enough for the hash's widest instructions.
+const HASH_BUFFER_BYTES: u64 = 256 << 10;
+
+/// A file as it was when stamped. If it has changed by the last read, the reading fails, so a mix
+/// of two versions is never saved.
+pub struct FileSource {
+    tree: Arc<Tree>,
+    path: DocPath,
+    stamp: Stamp,
+    /// Open only from the first read to the last, since a job may hold thousands of sources.
+    file: Mutex<Option<Arc<File>>>,
+    meter: Meter,
+    cause: Cause,
+}
+
+impl FileSource {
+    pub fn new(tree: Arc<Tree>, path: DocPath, stamp: Stamp, meter: Meter) -> Self {
+        Self { tree, path, stamp, file: Mutex::default(), meter, cause: Cause::default() }
+    }
+
+    /// Why a read failed, if one did.
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.cause.0.get().cloned()
+    }
+
+    /// Hashes the whole file.
+    pub fn hash(&self, key: &ContentKey) -> Result<Hash, Trouble> {
+        let file = self.tree.open_file(&self.path, &self.stamp)?;
+        let mut hasher = key.hasher();
+        let mut buffer = vec![0; self.stamp.size.min(HASH_BUFFER_BYTES) as usize];
+        for offset in (0..self.stamp.size).step_by(HASH_BUFFER_BYTES as usize) {
+            let piece = &mut buffer[..(self.stamp.size - offset).min(HASH_BUFFER_BYTES) as usize];
+            file.read_exact_at(piece, offset)?;
+            hasher.update(piece);
+            self.meter.add(piece.len());
+        }
+        expect(&file, "", &self.stamp)?;
+        Ok(hasher.finish())
+    }
+
+    fn open(&self) -> Result<Arc<File>, Trouble> {
+        let mut file = self.file.lock();
+        match &*file {
+            Some(file) => Ok(file.clone()),
+            None => Ok(file.insert(self.tree.open_file(&self.path, &self.stamp)?.into()).clone()),
+        }
+    }
+
+    /// Closes the file, which a later read opens again.
+    pub(super) fn close(&self) -> Option<Arc<File>> {
+        self.file.lock().take()
+    }
+}
+
+impl Source for FileSource {
+    fn size(&self) -> u64 {
+        self.stamp.size
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.meter.add(buffer.len());
+        let read = self.open().and_then(|file| {
+            file.read_exact_at(buffer, offset)?;
+            // Stop early: the rest of a large file that has changed would be uploaded in vain.
+            if offset > 0 { expect(&*file, "", &self.stamp) } else { Ok(()) }
+        });
+        self.cause.note(read).inspect_err(|_| drop(self.close()))
+    }
+
+    fn finish(&self) -> io::Result<()> {
+        let checked = self.open().and_then(|file| expect(&*file, "", &self.stamp));
+        self.close();
+        self.cause.note(checked)
+    }
+}

@@ -1,0 +1,58 @@
+//! Telling whether a file changed without reading it.
+
+use std::time::{Duration, SystemTime};
+
+use cranny_format::document::Attributes;
+use serde::{Deserialize, Serialize};
+
+/// Kernels advance file times in ticks of up to 10 ms.
+const FINE_TICK: Duration = Duration::from_millis(12);
+
+/// FAT keeps times to 2 s, and some other disks to 1 s or 10 ms.
+const COARSE_TICK: Duration = Duration::from_secs(2);
+
+/// What the file system says about a file. Any write changes it, even one that restores the size
+/// and modification time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    pub inode: u64,
+    /// When the inode was made, or 0 if the disk does not say. Inode numbers alone are reused.
+    pub born_ns: i64,
+    pub size: u64,
+    pub modified_ns: i64,
+    /// When the inode last changed. No program can set this.
+    pub changed_ns: i64,
+    pub mode: u16,
+}
+
+impl Stamp {
+    /// The parts that sync.
+    pub fn attributes(&self) -> Attributes {
+        Attributes { modified_ns: self.modified_ns, mode: self.mode }
+    }
+
+    /// Whether both stamps are of one file, whatever was written to it in between.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        (self.inode, self.born_ns) == (other.inode, other.born_ns)
+    }
+
+    /// Whether at most a rename lies between the two stamps.
+    pub fn is_unwritten_since(&self, other: &Self) -> bool {
+        self.is_same_file(other) && (self.size, self.modified_ns) == (other.size, other.modified_ns)
+    }
+
+    /// Waits until a further write would get a later time. Without this, a write in the same tick
+    /// as the last could go unnoticed for ever.
+    ///
+    /// Returns `false` if the disk's ticks are too long to wait for.
+    pub fn wait_until_telling(&self) -> bool {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let changed = Duration::from_nanos(self.changed_ns.max(0) as u64);
+        let age = now.abs_diff(changed);
+        if self.changed_ns % 10_000_000 == 0 {
+            return age > COARSE_TICK;
+        }
+        std::thread::sleep(FINE_TICK.saturating_sub(age));
+        true
+    }
+}

@@ -1,0 +1,171 @@
+//! Gathering the facts about one path.
+
+use std::sync::Arc;
+
+use cranny_engine::Entry;
+use cranny_format::{DocPath, Hash};
+
+use crate::{
+    Result, Selection,
+    disk::{FileSource, Local, Stamp, Tree, Trouble},
+    folder::Shared,
+    ignores::Ignores,
+    index::{Edit, Record},
+    job::Meter,
+    limits::SMALL_FILE_BYTES_MAX,
+    plan::{Facts, Step, plan},
+};
+
+/// What a round knows about all of its paths.
+pub struct Examiner<'a> {
+    pub shared: &'a Shared,
+    pub tree: &'a Arc<Tree>,
+    pub selection: Arc<Selection>,
+    pub ignores: Arc<Ignores>,
+    pub writable: bool,
+    /// Whether large files are left to jobs of their own to hash.
+    pub acting: bool,
+}
+
+/// One path's facts and next step.
+pub struct Case {
+    pub path: DocPath,
+    pub facts: Facts,
+    pub step: Step,
+    /// Whether the stamp will show any later write.
+    pub trusted: bool,
+    /// Whether the path has conflict copies.
+    pub has_copies: bool,
+    /// Paths that the same change may concern, each with whether the user wants it.
+    pub related: Vec<(DocPath, bool)>,
+}
+
+impl Case {
+    /// The edit that gives this path a new record.
+    pub fn edit(&self, new: Option<Record>) -> Edit {
+        Edit { path: self.path.clone(), old: self.facts.record.clone(), new }
+    }
+}
+
+/// The result of looking at one path.
+pub enum Finding {
+    Case(Box<Case>),
+    /// It is a large file that has to be hashed first.
+    Unhashed(DocPath, Stamp),
+    Trouble(DocPath, Trouble),
+}
+
+impl Examiner<'_> {
+    pub fn examine(&self, path: &DocPath) -> Result<Finding> {
+        let space = &self.shared.space;
+        let record = self.shared.index.record(path)?;
+        let mut copies = space.entries_at(path)?;
+        let entry = match copies.iter().position(|entry| entry.path == *path) {
+            Some(position) => Some(copies.swap_remove(position)),
+            None => space.entry(path)?,
+        };
+        let local = self.tree.look(path);
+        let is_folder = match local {
+            Local::Absent => record.as_ref().map_or_else(
+                || entry.as_ref().is_some_and(|entry| entry.file.is_none()),
+                |record| record.file.is_none(),
+            ),
+            _ => matches!(local, Local::Folder { .. }),
+        };
+        let (wish, held_copies) = {
+            let state = self.shared.state.lock();
+            (state.wishes.get(path).copied(), state.holdings.copies_of(path))
+        };
+        let mut facts = Facts {
+            followed: record.is_some() || !held_copies.is_empty() || self.follows(path, &entry)?,
+            ignored: self.ignores.covers(path.as_str(), is_folder),
+            writable: self.writable,
+            hash: None,
+            outdated: false,
+            record,
+            local,
+            entry,
+            wish,
+        };
+        let mut trusted = true;
+        if let Some(stamp) = facts.stamp().filter(|_| !facts.is_as_stamped() && !facts.ignored) {
+            trusted = stamp.wait_until_telling();
+            let old_hash = self.old_version_like(&facts, &stamp)?;
+            if facts.needs_hash() || old_hash.is_some() {
+                match self.hash(path, stamp) {
+                    Ok(Some(hash)) => facts.hash = Some(hash),
+                    Ok(None) => return Ok(Finding::Unhashed(path.clone(), stamp)),
+                    Err(trouble) => return Ok(Finding::Trouble(path.clone(), trouble)),
+                }
+                facts.outdated = old_hash == facts.hash;
+            }
+        }
+        if let Some(record) = &facts.record
+            && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))
+        {
+            facts.outdated = !space.revision(record.version)?.is_some_and(|version| version.live);
+        }
+        let step = plan(&facts);
+        let others = copies.into_iter().map(|entry| entry.path).chain(held_copies);
+        let mut related: Vec<_> = others.map(|path| (path, false)).collect();
+        let has_copies = !related.is_empty();
+        related.extend(self.affected(path, &facts, &step)?);
+        let path = path.clone();
+        Ok(Finding::Case(Box::new(Case { path, facts, step, trusted, has_copies, related })))
+    }
+
+    /// A device that holds one side of a conflict wants the others too.
+    fn follows(&self, path: &DocPath, entry: &Option<Entry>) -> Result<bool> {
+        let origin = entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
+        Ok(match origin {
+            _ if self.selection.contains(path) => true,
+            Some(origin) => {
+                self.shared.index.record(origin)?.is_some()
+                    || !self.shared.state.lock().holdings.copies_of(origin).is_empty()
+            }
+            None => false,
+        })
+    }
+
+    /// The hash of an earlier version that an unrecorded file seems to be a copy of, as in a folder
+    /// that is adopted after joining again.
+    fn old_version_like(&self, facts: &Facts, stamp: &Stamp) -> Result<Option<Hash>> {
+        let (None, Some(entry)) = (&facts.record, &facts.entry) else { return Ok(None) };
+        let history = self.shared.space.history(entry.version.doc)?;
+        let mut files = history.iter().filter(|old| !old.live).filter_map(|old| old.file);
+        let like = (stamp.size, stamp.modified_ns);
+        Ok(files
+            .find(|file| (file.size, file.attributes.modified_ns) == like)
+            .map(|file| file.hash))
+    }
+
+    fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Option<Hash>, Trouble> {
+        if stamp.size > SMALL_FILE_BYTES_MAX && self.acting {
+            let known = self.shared.state.lock().hashes.remove(path);
+            return Ok(known.filter(|(of, _)| *of == stamp).map(|(_, hash)| hash));
+        }
+        let source = FileSource::new(self.tree.clone(), path.clone(), stamp, Meter::default());
+        source.hash(&self.shared.space.content_key()).map(Some)
+    }
+
+    /// A file that vanished may leave its folder empty. One that is to be removed may have moved,
+    /// and can then be renamed rather than fetched.
+    fn affected(&self, path: &DocPath, facts: &Facts, step: &Step) -> Result<Vec<(DocPath, bool)>> {
+        Ok(match (step, &facts.record) {
+            (Step::Vanish, _) => ancestors(path).map(|folder| (folder, false)).collect(),
+            (Step::Remove, Some(record)) => {
+                let was_asked_for = !self.selection.contains(path);
+                let history = self.shared.space.history(record.version.doc)?;
+                let live = history.into_iter().filter(|version| version.live);
+                let moved = live.filter_map(|version| version.path).filter(|to| to != path);
+                moved.map(|to| (to, was_asked_for)).collect()
+            }
+            _ => Vec::new(),
+        })
+    }
+}
+
+/// The folders above a path, nearest first.
+pub fn ancestors(path: &DocPath) -> impl Iterator<Item = DocPath> + use<> {
+    std::iter::successors(path.parent(), DocPath::parent)
+}

@@ -1,0 +1,259 @@
+//! A synced folder: opening it, and keeping it in step.
+
+use std::{
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use cranny_engine::{Runtime, Space};
+use cranny_format::{DeviceId, DocPath};
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tokio::sync::{
+    Notify,
+    mpsc::{self, UnboundedReceiver},
+};
+
+use crate::{
+    Error, Event, FolderStatus, Result, Selection, Watch,
+    disk::{self, Tree},
+    index::Index,
+    job::Meter,
+    limits::{POLL_INTERVAL, SURVEY_INTERVAL},
+    state::State,
+    watch,
+    workers::offload,
+};
+
+/// A folder that cannot be watched spends at most one part in this many on surveys.
+const POLL_REST_FACTOR: u32 = 10;
+
+/// A directory that is kept in step with a space.
+///
+/// Clones share one folder, and a space must have no other. Every method may be called while
+/// [`Self::run`] is active, and may be cancelled.
+#[derive(Clone)]
+pub struct Folder(pub(crate) Arc<Shared>);
+
+/// What a folder's tasks share.
+pub(crate) struct Shared {
+    pub space: Space,
+    pub runtime: Arc<dyn Runtime>,
+    pub device: DeviceId,
+    pub root: PathBuf,
+    pub index: Index,
+    /// Never held while calling the space, which may call back with its own lock held.
+    pub state: Mutex<State>,
+    pub news: Arc<Mutex<UnboundedReceiver<cranny_engine::Event>>>,
+    /// Tells waiting callers that the state has changed.
+    pub wake: Notify,
+    pub meter: Meter,
+    pub next_intent: AtomicU64,
+}
+
+impl Folder {
+    /// Makes `root` the space's folder on this device, creating it if need be.
+    ///
+    /// Files that are there already are adopted: those that the space has are not transferred, and
+    /// the rest are saved. Files that are not there are fetched, never taken for deleted.
+    pub fn attach(space: Space, root: &Path, selection: Selection) -> Result<Self> {
+        let index = Index(space.db());
+        if Tree::open(root, Some(&owner(&space))).is_err() || index.selection()?.is_none() {
+            index.clear()?;
+            disk::mark(root, &owner(&space))?;
+        }
+        index.set_selection(&selection)?;
+        Self::open(space, root)
+    }
+
+    /// Opens the folder that was attached. If it is missing, it is paused until it returns.
+    pub fn open(space: Space, root: &Path) -> Result<Self> {
+        let index = Index(space.db());
+        let selection = index.selection()?.ok_or(Error::NotAttached)?;
+        let stranded = index.intents()?;
+        let shared = Arc::new(Shared {
+            runtime: space.runtime(),
+            device: space.device(),
+            root: root.to_owned(),
+            news: Arc::new(Mutex::new(space.subscribe())),
+            next_intent: stranded.iter().max().map_or(0, |last| last + 1).into(),
+            state: Mutex::new(State::new(selection, stranded)),
+            wake: Notify::new(),
+            meter: Meter::counting(),
+            index,
+            space,
+        });
+        shared
+            .runtime
+            .spawn(Box::pin(Shared::listen(Arc::downgrade(&shared), shared.news.clone())));
+        Ok(Self(shared))
+    }
+
+    /// The space.
+    pub fn space(&self) -> &Space {
+        &self.0.space
+    }
+
+    /// The directory.
+    pub fn root(&self) -> &Path {
+        &self.0.root
+    }
+
+    /// Makes one full pass in both directions.
+    ///
+    /// After a transient error, [`Self::status`] shows what is queued. Skipped files, held
+    /// deletions and files that keep changing are not errors: the status lists them.
+    pub async fn sync(&self) -> Result<FolderStatus> {
+        if let Err(error) = self.0.space.refresh().await {
+            self.scan().await?;
+            return Err(error.into());
+        }
+        let _driver = self.0.driver();
+        self.0.rescan();
+        self.settle().await?;
+        Ok(self.status())
+    }
+
+    /// Finds out what a pass would do, touching no store.
+    pub async fn scan(&self) -> Result<FolderStatus> {
+        self.0.rescan();
+        self.0
+            .drive(|state| {
+                let counted = state.round.is_none()
+                    && (state.paused.is_some()
+                        || state.surveys.is_empty() && !state.queue.is_ready());
+                counted.then_some(Ok(()))
+            })
+            .await?;
+        Ok(self.status())
+    }
+
+    /// Keeps the folder in step until the space stops. [`Space::run`] must be active beside it.
+    pub async fn run(&self, watch: Watch) -> Error {
+        let (shared, _driver) = (&self.0, self.0.driver());
+        let (mut _watcher, mut watched) = (None, None);
+        let mut watch_again_at = shared.runtime.now();
+        loop {
+            let (identity, failed) = shared.watch_health();
+            let now = shared.runtime.now();
+            if watch == Watch::Notify && (watched != identity || failed && watch_again_at <= now) {
+                // The old one goes first, since watches may be scarce.
+                _watcher = None;
+                let folder = shared.clone();
+                match offload(&*shared.runtime, move || Ok(watch::start(&folder))).await {
+                    Ok(watcher) => _watcher = watcher,
+                    Err(error) => return error,
+                }
+                watch_again_at = now + SURVEY_INTERVAL;
+                // This finds what changed before the watch began.
+                shared.rescan();
+            }
+            watched = identity;
+            let failed = shared.watch_health().1;
+            let interval = match failed {
+                true => POLL_INTERVAL.max(shared.state.lock().survey_time * POLL_REST_FACTOR),
+                false => SURVEY_INTERVAL,
+            };
+            let changed = shared.drive(|state| {
+                ((state.identity, state.watch_failure.is_some()) != (watched, failed))
+                    .then_some(Ok(()))
+            });
+            match select(pin!(changed), shared.runtime.sleep(interval)).await {
+                Either::Left((Err(error), _)) => return error,
+                Either::Left(_) => {}
+                Either::Right(_) => shared.rescan(),
+            }
+        }
+    }
+
+    /// Says that something changed at or below a path. For a rename, touch both ends.
+    pub fn touch(&self, path: &DocPath) {
+        self.0.touch(path.clone());
+    }
+
+    /// Says that anything may have changed.
+    pub fn rescan(&self) {
+        self.0.rescan();
+    }
+
+    /// The folder at a glance, as far as it has been looked at.
+    pub fn status(&self) -> FolderStatus {
+        let state = self.0.state.lock();
+        state.status(state.jobs.progress(&self.0.meter))
+    }
+
+    /// Every event from now on.
+    pub fn subscribe(&self) -> UnboundedReceiver<Event> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.0.state.lock().subscribers.push(sender);
+        receiver
+    }
+
+    /// Tries everything that is pending once, and waits for it. The caller holds a driver.
+    pub(crate) async fn settle(&self) -> Result<()> {
+        if !self.0.space.is_caught_up() {
+            self.0.space.refresh().await?;
+        }
+        self.0.state.lock().retry(None);
+        let settled = self.0.drive(|state| {
+            if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
+                return Some(Err(Error::Paused(reason.clone())));
+            }
+            let is_done = state.is_idle()
+                && state.only_looked.is_none()
+                && state.disputed.is_empty()
+                && state.vanished.deadline().is_none()
+                && !state.vanished.has_ripe();
+            // In an outage, retries may overlap for ever.
+            let is_stuck = !state.outage.paths.is_empty() && state.round.is_none();
+            (is_done || is_stuck && state.failure.is_some())
+                .then(|| state.failure.clone().map_or(Ok(()), Err))
+        });
+        let settled = settled.await;
+        if self.0.state.lock().drivers == 1 {
+            let shared = self.0.clone();
+            let tidy = move || {
+                shared.discard_displaced(None);
+                Ok(())
+            };
+            offload(&*self.0.runtime, tidy).await?;
+        }
+        settled
+    }
+}
+
+impl Shared {
+    /// Opens the directory, if it is still the one that was attached.
+    pub fn open_tree(&self) -> Result<Tree> {
+        Tree::open(&self.root, Some(&owner(&self.space)))
+    }
+
+    pub fn touch(&self, path: DocPath) {
+        let mut state = self.state.lock();
+        let was_quiet = state.touches.deadline.is_none();
+        state.touches.add(path, self.runtime.now());
+        if was_quiet {
+            self.wake.notify_waiters();
+        }
+    }
+
+    pub fn rescan(&self) {
+        let mut state = self.state.lock();
+        state.surveys.insert(None);
+        if let Some((_, until)) = &mut state.paused {
+            *until = self.runtime.now();
+        }
+        self.wake.notify_waiters();
+    }
+
+    fn watch_health(&self) -> (Option<(u64, u64, i64)>, bool) {
+        let state = self.state.lock();
+        (state.identity, state.watch_failure.is_some())
+    }
+}
+
+/// What the folder's marker says.
+fn owner(space: &Space) -> String {
+    format!("space {}\ndevice {}\n", space.id(), space.device())
+}

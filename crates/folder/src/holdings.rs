@@ -1,0 +1,65 @@
+//! The little of the index that is kept in memory, so that most news needs no lookup.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{Conflict, ConflictKind, Selection, index::Record};
+
+/// A summary of the records.
+#[derive(Default)]
+pub struct Holdings {
+    pub files: u64,
+    /// Recorded paths that the selection does not cover.
+    pub unfollowed: HashSet<DocPath>,
+    /// Documents of which this device may have written a live version.
+    pub authored: HashSet<DocId>,
+    /// Files that were edited here and deleted elsewhere.
+    pub revived: BTreeSet<DocPath>,
+    /// The recorded conflict copies of each path.
+    copies: BTreeMap<DocPath, BTreeSet<DocPath>>,
+}
+
+impl Holdings {
+    pub fn add(&mut self, path: &DocPath, record: &Record, selection: &Selection) {
+        self.files += u64::from(record.file.is_some());
+        if !selection.contains(path) {
+            self.unfollowed.insert(path.clone());
+        }
+        if record.mine {
+            self.authored.insert(record.version.doc);
+        }
+        if let Some(origin) = &record.conflict_of {
+            self.copies.entry(origin.clone()).or_default().insert(path.clone());
+        }
+    }
+
+    pub fn remove(&mut self, path: &DocPath, record: &Record) {
+        self.files = self.files.saturating_sub(record.file.is_some().into());
+        self.unfollowed.remove(path);
+        if let Some(origin) = &record.conflict_of
+            && let Some(copies) = self.copies.get_mut(origin)
+            && copies.remove(path)
+            && copies.is_empty()
+        {
+            self.copies.remove(origin);
+        }
+    }
+
+    /// Whether news of a path concerns a record, even though the path is not followed.
+    pub fn concern(&self, path: &DocPath) -> bool {
+        self.unfollowed.contains(path) || self.copies.contains_key(path)
+    }
+
+    pub fn copies_of(&self, path: &DocPath) -> Vec<DocPath> {
+        self.copies.get(path).into_iter().flatten().cloned().collect()
+    }
+
+    pub fn conflicts(&self) -> Vec<Conflict> {
+        let copies = self.copies.iter().flat_map(|(origin, copies)| {
+            copies.iter().map(|path| (path, ConflictKind::CopyOf(origin.clone())))
+        });
+        let revived = self.revived.iter().map(|path| (path, ConflictKind::DeletedElsewhere));
+        copies.chain(revived).map(|(path, kind)| Conflict { path: path.clone(), kind }).collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! Paths that never sync, in gitignore syntax.
+
+use std::{fs, io, path::Path, sync::LazyLock};
+
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+
+use crate::{Error, Result};
+
+/// The file at the top of a folder that holds this device's own rules.
+pub const IGNORE_FILE: &str = ".crannyignore";
+
+/// Editor and system litter. Inside `.git`, any name may be a branch, so only locks are left out.
+const DEFAULT_RULES: &str = r"
+.DS_Store
+._*
+.Spotlight-V100/
+.fseventsd/
+.Trashes/
+.Trash-*/
+/lost+found/
+Thumbs.db
+desktop.ini
+$RECYCLE.BIN/
+System Volume Information/
+*~
+.*.sw[a-px]
+.#*
+\#*#
+~$*
+.~lock.*#
+.goutputstream-*
+*___jb_tmp___
+*___jb_old___
+*.crdownload
+.nfs0*
+.fuse_hidden*
+.cranny/
+!**/.git/**
+**/.git/**/*.lock
+**/.git/objects/**/tmp_*
+";
+
+static DEFAULTS: LazyLock<Gitignore> =
+    LazyLock::new(|| compile(DEFAULT_RULES).expect("the default rules are valid"));
+
+/// The user's rules, which outrank the defaults.
+#[derive(Default)]
+pub struct Ignores(Option<Gitignore>);
+
+impl Ignores {
+    /// Reads a folder's rules. A rule that cannot be read is an error, since going on without it
+    /// would upload what the user meant to keep back.
+    pub fn load(root: &Path) -> Result<Self> {
+        let path = root.join(IGNORE_FILE);
+        match fs::read_to_string(&path) {
+            Ok(text) => Ok(Self(Some(compile(&text).map_err(|error| Error::io(&path, error))?))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self(None)),
+            Err(error) => Err(Error::io(&path, error)),
+        }
+    }
+
+    /// Whether a rule names this very path.
+    pub fn names(&self, path: &str, is_folder: bool) -> bool {
+        let own = self.0.as_ref().map(|rules| rules.matched(path, is_folder));
+        let own = own.filter(|found| !found.is_none());
+        own.unwrap_or_else(|| DEFAULTS.matched(path, is_folder)).is_ignore()
+    }
+
+    /// Whether a rule names this path or a folder above it.
+    pub fn covers(&self, path: &str, is_folder: bool) -> bool {
+        self.names(path, is_folder)
+            || path.match_indices('/').any(|(end, _)| self.names(&path[..end], true))
+    }
+}
+
+fn compile(rules: &str) -> Result<Gitignore, ignore::Error> {
+    let mut builder = GitignoreBuilder::new(".");
+    for line in rules.trim_start_matches('\u{feff}').lines() {
+        builder.add_line(None, line)?;
+    }
+    builder.build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn defaults_cover_litter_and_spare_git() {
+        let ignores = Ignores::default();
+        for path in ["a/.DS_Store", "a.txt~", ".a.swp", "~$a.doc", "p/.git/index.lock", "#a#"] {
+            assert!(ignores.covers(path, false), "{path}");
+        }
+        for path in ["a.txt", "Cargo.lock", ".gitignore", ".git/HEAD", ".git/refs/heads/#1#"] {
+            assert!(!ignores.covers(path, false), "{path}");
+        }
+    }
+
+    #[test]
+    fn own_rules_outrank_the_defaults() {
+        let ignores = Ignores(Some(compile("build/\n!*~").unwrap()));
+        assert!(ignores.covers("a/build/out.o", false));
+        assert!(!ignores.covers("a/build", false));
+        assert!(!ignores.covers("a.txt~", false));
+    }
+}

@@ -1,0 +1,214 @@
+//! What was last synced at each path, kept in the space's encrypted database.
+
+use std::{ops::Bound, sync::Arc};
+
+use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Row, VersionRef};
+use cranny_format::{DeviceId, DocPath, decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Item, Result, Selection, disk::Stamp};
+
+/// The first byte of each table's keys. This crate owns `0x80..0x90`.
+const RECORDS: u8 = 0x80;
+const SELECTION: u8 = 0x81;
+const INTENTS: u8 = 0x82;
+const REVIVED: u8 = 0x83;
+
+/// How many rows are read at a time.
+const PAGE_ROWS: usize = 2048;
+
+/// The version that a path held when the disk and the space last agreed on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub version: VersionRef,
+    pub twins: Vec<VersionRef>,
+    pub conflict_of: Option<DocPath>,
+    /// Whether this device may have written the version or one of its twins.
+    pub mine: bool,
+    /// The local file, or `None` for a folder.
+    pub file: Option<LocalCopy>,
+}
+
+/// A local file that held a version's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalCopy {
+    pub info: FileInfo,
+    pub stamp: Stamp,
+    /// Whether an equal stamp proves equal bytes. If not, the next look reads the file.
+    pub trusted: bool,
+}
+
+impl Record {
+    /// Records that a path holds an entry. `stamp` and `trusted` matter only for a file.
+    pub fn of(entry: &Entry, this_device: DeviceId, stamp: Stamp, trusted: bool) -> Self {
+        Self {
+            version: entry.version,
+            twins: entry.twins.clone(),
+            conflict_of: entry.conflict_of.clone(),
+            mine: entry.author == this_device || !entry.twins.is_empty(),
+            file: entry.file.map(|info| LocalCopy { info, stamp, trusted }),
+        }
+    }
+
+    /// Whether the space still shows exactly this.
+    pub fn matches(&self, entry: &Entry) -> bool {
+        (self.version, &self.twins, &self.conflict_of)
+            == (entry.version, &entry.twins, &entry.conflict_of)
+    }
+
+    /// Whether an entry stands for the recorded version, perhaps as a twin.
+    pub fn is_shown_by(&self, entry: &Entry) -> bool {
+        entry.version == self.version || entry.twins.contains(&self.version)
+    }
+
+    /// The versions that a change to this file supersedes, given what its path shows now.
+    pub fn base(&self, entry: Option<&Entry>) -> Vec<VersionRef> {
+        let shown = entry.filter(|entry| self.is_shown_by(entry));
+        let (first, twins) = shown.map_or((self.version, &self.twins), |e| (e.version, &e.twins));
+        [&[first], &twins[..]].concat()
+    }
+
+    /// The record as events show it.
+    pub fn item(&self, path: &DocPath, renamed_from: Option<DocPath>) -> Item {
+        let file = self.file.map(|copy| copy.info);
+        Item { path: path.clone(), version: self.version, file, deleted: false, renamed_from }
+    }
+}
+
+/// A change to one path's record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
+    pub path: DocPath,
+    pub old: Option<Record>,
+    pub new: Option<Record>,
+}
+
+/// The folder's tables.
+pub struct Index(pub Arc<dyn Db>);
+
+impl Index {
+    pub fn record(&self, path: &DocPath) -> Result<Option<Record>> {
+        self.get(&key(RECORDS, path.as_str()))
+    }
+
+    /// Visits the records at and below `scope`.
+    pub fn each(
+        &self,
+        scope: Option<&DocPath>,
+        mut visit: impl FnMut(DocPath, Record),
+    ) -> Result<()> {
+        let mut prefix = vec![RECORDS];
+        if let Some(path) = scope {
+            self.record(path)?.into_iter().for_each(|record| visit(path.clone(), record));
+            prefix = key(RECORDS, format!("{path}/"));
+        }
+        self.scan(&prefix, |(key, value)| {
+            visit(path_of(&key)?, parse(&value)?);
+            Ok(())
+        })
+    }
+
+    /// The writes that make these edits.
+    pub fn batch(edits: &[Edit]) -> Batch {
+        let write = |edit: &Edit| (key(RECORDS, edit.path.as_str()), edit.new.as_ref().map(encode));
+        edits.iter().map(write).collect()
+    }
+
+    /// Makes edits, and ends the intent that announced them.
+    pub fn commit(&self, edits: &[Edit], intent: Option<u64>, durable: bool) -> Result<()> {
+        let mut batch = Self::batch(edits);
+        batch.extend(intent.map(|intent| (key(INTENTS, intent.to_be_bytes()), None)));
+        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, durable)?) }
+    }
+
+    /// Notes edits before the files are touched, so that a crash between the two is not taken for
+    /// the user's work.
+    pub fn intend(&self, intent: u64, edits: &[Edit], durable: bool) -> Result<()> {
+        let batch = [(key(INTENTS, intent.to_be_bytes()), Some(encode(edits)))];
+        Ok(self.0.write(batch.into(), durable)?)
+    }
+
+    /// The edits noted under an intent.
+    pub fn intended(&self, intent: u64) -> Result<Vec<Edit>> {
+        Ok(self.get(&key(INTENTS, intent.to_be_bytes()))?.unwrap_or_default())
+    }
+
+    /// The intents that were never ended.
+    pub fn intents(&self) -> Result<Vec<u64>> {
+        let mut intents = Vec::new();
+        self.scan(&[INTENTS], |(key, _)| {
+            intents.push(u64::from_be_bytes(key[1..].try_into().map_err(|_| damaged())?));
+            Ok(())
+        })?;
+        Ok(intents)
+    }
+
+    /// The files that were edited here and deleted elsewhere, each with the version kept.
+    pub fn revived(&self) -> Result<Vec<(DocPath, VersionRef)>> {
+        let mut revived = Vec::new();
+        self.scan(&[REVIVED], |(key, value)| {
+            revived.push((path_of(&key)?, parse(&value)?));
+            Ok(())
+        })?;
+        Ok(revived)
+    }
+
+    pub fn set_revived(&self, path: &DocPath, version: Option<VersionRef>) -> Result<()> {
+        let batch = [(key(REVIVED, path.as_str()), version.as_ref().map(encode))];
+        Ok(self.0.write(batch.into(), false)?)
+    }
+
+    pub fn selection(&self) -> Result<Option<Selection>> {
+        self.get(&[SELECTION])
+    }
+
+    pub fn set_selection(&self, selection: &Selection) -> Result<()> {
+        Ok(self.0.write([(vec![SELECTION], Some(encode(selection)))].into(), true)?)
+    }
+
+    /// Forgets everything, so that the files are adopted afresh.
+    pub fn clear(&self) -> Result<()> {
+        let mut batch = Batch::new();
+        for table in [RECORDS, SELECTION, INTENTS, REVIVED] {
+            self.scan(&[table], |(key, _)| {
+                batch.insert(key, None);
+                Ok(())
+            })?;
+        }
+        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.0.get(key)?.map(|value| parse(&value)).transpose()
+    }
+
+    /// Visits the rows whose keys start with `prefix`, whose last byte is never `0xff`.
+    fn scan(&self, prefix: &[u8], mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        let mut end = prefix.to_vec();
+        *end.last_mut().expect("a prefix names a table") += 1;
+        let mut start = Bound::Included(prefix.to_vec());
+        loop {
+            let rows = self.0.scan(start.as_ref().map(Vec::as_slice), &end, PAGE_ROWS)?;
+            let next = rows.get(PAGE_ROWS - 1).map(|(key, _)| key.clone());
+            rows.into_iter().try_for_each(&mut visit)?;
+            let Some(next) = next else { return Ok(()) };
+            start = Bound::Excluded(next);
+        }
+    }
+}
+
+fn key(table: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
+    [&[table], rest.as_ref()].concat()
+}
+
+fn path_of(key: &[u8]) -> Result<DocPath, DiskError> {
+    str::from_utf8(&key[1..]).ok().and_then(|text| DocPath::new(text).ok()).ok_or_else(damaged)
+}
+
+fn parse<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
+    Ok(decode(value).map_err(|_| damaged())?)
+}
+
+fn damaged() -> DiskError {
+    DiskError("the folder's index is damaged".into())
+}

@@ -1,0 +1,213 @@
+//! Units of work that run side by side, and what they report.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    Error, Event, Item, Progress,
+    disk::{Displaced, FileSource, Stamp, Tree, Trouble},
+    folder::Shared,
+    index::Edit,
+    limits::{JOB_BYTES_MAX, SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
+    pull::{self, Incoming},
+    push::{self, Outgoing},
+    resolve,
+    workers::offload,
+};
+
+/// How many light, middling and huge jobs may run at once. Each size has its own places, so a
+/// large transfer never keeps a smaller one waiting.
+const RUNNING_MAX: [usize; 3] = [8, 4, 2];
+
+/// Work on paths that nothing else touches meanwhile.
+pub struct Job {
+    pub tree: Arc<Tree>,
+    pub work: Work,
+    pub claimed: Vec<DocPath>,
+    /// The bytes to read or write.
+    pub bytes: u64,
+}
+
+/// What a job does.
+pub enum Work {
+    Push(Vec<Outgoing>),
+    Pull(Vec<Incoming>),
+    /// Hashes a large file, so that the next round can plan for it.
+    Hash(DocPath, Stamp),
+    /// Merges a document's concurrent versions, if they can be merged.
+    Resolve(DocId),
+}
+
+/// What a job or a round did.
+#[derive(Default)]
+pub struct Report {
+    /// The paths that it gives back.
+    pub claimed: Vec<DocPath>,
+    /// Changes that are now in the index.
+    pub edits: Vec<Edit>,
+    pub events: Vec<Event>,
+    /// Paths that need nothing more.
+    pub settled: Vec<DocPath>,
+    /// Paths to look at again now.
+    pub again: Vec<DocPath>,
+    pub troubles: Vec<(DocPath, Trouble)>,
+    /// Paths to try again later, and why.
+    pub failed: Option<(Vec<DocPath>, Error)>,
+    /// Changes that wait for the chain to be acknowledged up to a sequence.
+    pub unsaved: Option<(u64, Vec<Item>)>,
+    pub stranded: Option<u64>,
+    pub displaced: Option<(Arc<Tree>, Vec<Displaced>)>,
+}
+
+impl Report {
+    /// Notes that some paths failed for a reason that is not their own.
+    pub fn fail(&mut self, paths: impl IntoIterator<Item = DocPath>, error: Error) {
+        let (all, latest) = self.failed.get_or_insert_with(|| (Vec::new(), error.clone()));
+        all.extend(paths);
+        if !latest.is_fatal() {
+            *latest = error;
+        }
+    }
+}
+
+impl Job {
+    pub async fn run(self, shared: &Arc<Shared>) -> Report {
+        let Self { tree, work, claimed, .. } = self;
+        let done = match work {
+            Work::Push(changes) => push::run(shared, tree, changes).await,
+            Work::Pull(changes) => pull::run(shared, tree, changes).await,
+            Work::Hash(path, stamp) => hash(shared, tree, path, stamp).await,
+            Work::Resolve(doc) => resolve::run(shared, tree, doc, &claimed).await,
+        };
+        let mut report = done.unwrap_or_else(|error| {
+            let mut report = Report::default();
+            report.fail(claimed.clone(), error);
+            report
+        });
+        report.claimed = claimed;
+        report
+    }
+
+    /// Which of [`RUNNING_MAX`] applies.
+    pub fn weight(&self) -> usize {
+        match self.bytes {
+            ..=SMALL_FILE_BYTES_MAX if self.claimed.len() <= URGENT_PATHS_MAX => 0,
+            ..=JOB_BYTES_MAX => 1,
+            _ => 2,
+        }
+    }
+
+    /// How many files it transfers.
+    pub fn files(&self) -> u64 {
+        match &self.work {
+            Work::Push(changes) => changes.len() as u64,
+            Work::Pull(changes) => changes.len() as u64,
+            Work::Hash(..) | Work::Resolve(_) => 0,
+        }
+    }
+}
+
+/// The jobs that wait for a place, and a count of those that run.
+#[derive(Default)]
+pub struct Jobs {
+    ready: Vec<Job>,
+    running: [usize; 3],
+    progress: Progress,
+}
+
+impl Jobs {
+    pub fn add(&mut self, job: Job, meter: &Meter) {
+        if self.is_empty() {
+            self.progress = Progress::default();
+            meter.0.iter().for_each(|bytes| bytes.store(0, Relaxed));
+        }
+        self.progress.files_total += job.files();
+        self.progress.bytes_total += job.bytes;
+        self.ready.push(job);
+    }
+
+    /// Takes the oldest job that has a place.
+    pub fn start(&mut self) -> Option<Job> {
+        let has_place = |job: &Job| self.running[job.weight()] < RUNNING_MAX[job.weight()];
+        let job = self.ready.remove(self.ready.iter().position(has_place)?);
+        self.running[job.weight()] += 1;
+        Some(job)
+    }
+
+    /// Frees the place of a job of this weight, with this many files.
+    pub fn end(&mut self, weight: usize, files: u64) {
+        self.running[weight] -= 1;
+        self.progress.files_done += files;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ready.is_empty() && self.running == [0; 3]
+    }
+
+    pub fn progress(&self, meter: &Meter) -> Progress {
+        let bytes = meter.0.as_ref().map_or(0, |bytes| bytes.load(Relaxed));
+        let total = self.progress.bytes_total;
+        Progress {
+            bytes_done: if self.is_empty() { total } else { bytes.min(total) },
+            ..self.progress
+        }
+    }
+}
+
+/// Counts bytes for the progress display. The default one counts nothing.
+#[derive(Clone, Default)]
+pub struct Meter(Option<Arc<AtomicU64>>);
+
+impl Meter {
+    pub fn counting() -> Self {
+        Self(Some(Arc::default()))
+    }
+
+    pub fn add(&self, bytes: usize) {
+        if let Some(count) = &self.0 {
+            count.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+}
+
+/// Groups work for jobs, with each group's bytes. Small files stay apart from large ones.
+pub fn group<T>(items: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
+    let (small, large): (Vec<_>, _) =
+        items.into_iter().partition(|item| size(item) <= SMALL_FILE_BYTES_MAX);
+    let mut groups: Vec<(Vec<T>, u64)> = Vec::new();
+    for items in [small, large] {
+        let first = groups.len();
+        for item in items {
+            let bytes = size(&item);
+            match groups[first..].last_mut().filter(|(_, total)| total + bytes <= JOB_BYTES_MAX) {
+                Some((group, total)) => {
+                    group.push(item);
+                    *total += bytes;
+                }
+                None => groups.push((vec![item], bytes)),
+            }
+        }
+    }
+    groups
+}
+
+async fn hash(
+    shared: &Shared,
+    tree: Arc<Tree>,
+    path: DocPath,
+    stamp: Stamp,
+) -> crate::Result<Report> {
+    let source = FileSource::new(tree, path.clone(), stamp, shared.meter.clone());
+    let key = shared.space.content_key();
+    Ok(match offload(&*shared.runtime, move || Ok(source.hash(&key))).await? {
+        Ok(hash) => {
+            shared.state.lock().hashes.insert(path.clone(), (stamp, hash));
+            Report { again: vec![path], ..Report::default() }
+        }
+        Err(trouble) => Report { troubles: vec![(path, trouble)], ..Report::default() },
+    })
+}

@@ -1,0 +1,49 @@
+//! Keeps a directory in step with a [`cranny_engine::Space`].
+//!
+//! For each path there are three states: the `index` says what was last synced, the `disk` what is
+//! there now, and the space what others have. Work flows one way:
+//!
+//! 1. A `survey`, the `watch`er or news from the space marks paths that may differ.
+//! 2. `examine` gathers the three states of each, and `plan`, a pure function, picks a step.
+//! 3. A `round` turns the steps into jobs: `push`, `pull` and `resolve`.
+//! 4. `schedule` runs the jobs side by side. A path belongs to one job at a time.
+//!
+//! Local changes are always saved first and never compared with remote ones. The space keeps both
+//! sides of a conflict, and the folder then mirrors what it shows.
+
+mod api;
+mod choose;
+mod content;
+mod disk;
+mod error;
+mod examine;
+mod folder;
+mod holdings;
+mod ignores;
+mod index;
+mod job;
+mod limits;
+mod merge;
+mod plan;
+mod pull;
+mod push;
+mod queue;
+mod resolve;
+mod review;
+mod round;
+mod schedule;
+mod selection;
+mod state;
+mod survey;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod vanished;
+mod watch;
+mod workers;
+
+pub use api::*;
+pub use error::{Error, Result};
+pub use folder::Folder;
+pub use selection::Selection;
+pub use tally::count_unsaved;

@@ -1,0 +1,52 @@
+//! Sizes and waits, each with its reason.
+
+use std::time::Duration;
+
+/// The most paths in one round, and so in one manifest. Several rounds overlap, so that looking,
+/// hashing and sending keep each other busy.
+pub const ROUND_PATHS_MAX: usize = 5_000;
+
+/// The most paths that jobs hold before the backlog has to wait. It bounds memory.
+pub const CLAIMED_PATHS_MAX: usize = 20_000;
+
+/// Up to this many paths marked together go ahead of the backlog: they are a person's work.
+pub const URGENT_PATHS_MAX: usize = 256;
+
+/// A file above this size is read apart from small ones, which would otherwise wait for it.
+pub const SMALL_FILE_BYTES_MAX: u64 = 4 << 20;
+
+/// The most bytes in a job of several files. It bounds the work that an outage wastes.
+pub const JOB_BYTES_MAX: u64 = 256 << 20;
+
+/// Up to this many files are flushed one by one. Beyond it, flushing the whole disk is faster.
+pub const SINGLE_FLUSHES_MAX: usize = 32;
+
+/// How long a path must be quiet before it is looked at, so that a save in progress can finish.
+pub const QUIET: Duration = Duration::from_millis(80);
+
+/// The longest that a busy path, or a run of deletions, postpones work.
+pub const POSTPONE_MAX: Duration = Duration::from_secs(4);
+
+/// How long a file must stay away to count as deleted or moved. Editors move a file aside to save.
+pub const GRACE: Duration = Duration::from_millis(700);
+
+/// The most files that may be deleted within [`BRAKE_WINDOW`] without asking.
+pub const BRAKE_FILES_MAX: usize = 20;
+
+/// How far back the brake counts, so that a slow `rm -r` cannot trickle past it.
+pub const BRAKE_WINDOW: Duration = Duration::from_secs(10);
+
+/// How long a replaced file is kept, in case a program that had it open still writes to it.
+pub const DISPLACED_KEPT: Duration = Duration::from_secs(5);
+
+/// The time between full surveys. Watchers miss changes, notably on network mounts.
+pub const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
+
+/// The least time between full surveys while the folder cannot be watched or is missing.
+pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The largest file that is merged line by line. Comparing lines is quadratic at worst.
+pub const MERGE_BYTES_MAX: u64 = 1 << 20;
+
+/// The most queued paths that a status names.
+pub const LISTED_PATHS_MAX: usize = 100;

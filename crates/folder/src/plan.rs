@@ -1,0 +1,184 @@
+//! Deciding what to do at one path. Nothing here does I/O.
+
+use cranny_engine::Entry;
+use cranny_format::{Hash, limits::FILE_BYTES_MAX};
+
+use crate::{
+    SkipReason,
+    disk::{Local, Stamp},
+    index::{LocalCopy, Record},
+};
+
+/// What the user asked for at one path, beyond the selection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// To have the file, even if it is not followed or was deleted here.
+    Get,
+    /// To be rid of the local copy.
+    Evict,
+    /// To save the local copy again, because the stores have lost its content.
+    Upload,
+}
+
+/// Everything that is known about one path.
+#[derive(Clone, Debug)]
+pub struct Facts {
+    /// What was last synced.
+    pub record: Option<Record>,
+    /// What is on the disk.
+    pub local: Local,
+    /// What the space shows.
+    pub entry: Option<Entry>,
+    /// The local file's hash, if [`Self::needs_hash`].
+    pub hash: Option<Hash>,
+    /// Whether the recorded version is superseded, or the unrecorded file is a copy of one that is.
+    pub outdated: bool,
+    /// Whether the device wants what the space shows, even if it has nothing there yet.
+    pub followed: bool,
+    pub ignored: bool,
+    pub writable: bool,
+    pub wish: Option<Wish>,
+}
+
+/// The next step at one path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// All three agree.
+    Rest,
+    /// Drop the record, touching no file, and look again.
+    Forget,
+    /// Record that the disk already holds what the space shows.
+    Adopt,
+    /// The user deleted or moved it.
+    Vanish,
+    /// Publish what is on the disk.
+    Save,
+    /// Put what the space shows on the disk.
+    Fetch,
+    /// Give the local file the time and permissions that the space shows.
+    Retouch,
+    /// Take the local copy away, since the space no longer shows it.
+    Remove,
+    /// Take the local copy away, though the space still shows it.
+    Evict,
+    /// Rename a change that this device may not publish, to make room.
+    SetAside,
+    /// Leave it, and say why.
+    Skip(SkipReason),
+}
+
+impl Facts {
+    /// The local file's stamp, if there is a file.
+    pub fn stamp(&self) -> Option<Stamp> {
+        if let Local::File(stamp) = self.local { Some(stamp) } else { None }
+    }
+
+    /// The recorded file, if there is one.
+    pub fn copy(&self) -> Option<&LocalCopy> {
+        self.record.as_ref()?.file.as_ref()
+    }
+
+    /// Whether the stamp alone shows that the local file is the recorded one.
+    pub fn is_as_stamped(&self) -> bool {
+        self.copy().is_some_and(|copy| copy.trusted && Some(copy.stamp) == self.stamp())
+    }
+
+    /// Whether the plan depends on the local file's bytes.
+    pub fn needs_hash(&self) -> bool {
+        let known = [self.copy().map(|copy| copy.info), self.entry.as_ref().and_then(|e| e.file)];
+        let may_match = |stamp: Stamp| known.iter().flatten().any(|info| info.size == stamp.size);
+        !self.ignored && !self.is_as_stamped() && self.stamp().is_some_and(may_match)
+    }
+}
+
+/// Picks the next step. It replaces or removes a local file only if the space has held its bytes.
+pub fn plan(facts: &Facts) -> Step {
+    let recorded = facts.record.is_some();
+    match &facts.local {
+        _ if facts.ignored && recorded => Step::Forget,
+        _ if facts.ignored => Step::Rest,
+        Local::Blocked(SkipReason::BehindLink) if !recorded && !is_wanted(facts) => Step::Rest,
+        Local::Blocked(reason) => Step::Skip(reason.clone()),
+        Local::Absent if recorded => plan_gone(facts),
+        Local::Absent if is_wanted(facts) => Step::Fetch,
+        Local::Absent => Step::Rest,
+        Local::Folder { .. } if facts.copy().is_some() => plan_gone(facts),
+        Local::Folder { empty } => plan_folder(facts, *empty),
+        Local::File(_) if recorded && facts.copy().is_none() => plan_gone(facts),
+        Local::File(stamp) => match facts.record.as_ref().zip(facts.copy()) {
+            Some((record, copy)) if facts.is_as_stamped() || facts.hash == Some(copy.info.hash) => {
+                plan_unedited(facts, record, copy, stamp)
+            }
+            _ => plan_edited(facts, stamp),
+        },
+    }
+}
+
+fn is_wanted(facts: &Facts) -> bool {
+    facts.entry.is_some() && (facts.followed || facts.wish == Some(Wish::Get))
+}
+
+fn plan_gone(facts: &Facts) -> Step {
+    let gone_everywhere = facts.outdated && facts.entry.is_none();
+    if gone_everywhere || !facts.writable || facts.wish == Some(Wish::Get) {
+        Step::Forget
+    } else {
+        Step::Vanish
+    }
+}
+
+fn plan_folder(facts: &Facts, empty: bool) -> Step {
+    let shown = facts.entry.as_ref().filter(|entry| entry.file.is_none());
+    match (&facts.record, shown) {
+        (Some(_), Some(_)) if facts.wish == Some(Wish::Evict) => Step::Evict,
+        (Some(record), Some(entry)) if record.matches(entry) => Step::Rest,
+        (Some(_), Some(_)) => Step::Adopt,
+        (Some(_), None) => Step::Remove,
+        (None, Some(_)) if empty || is_wanted(facts) => Step::Adopt,
+        (None, None) if is_wanted(facts) => Step::Fetch,
+        // A folder with something in it needs no document of its own.
+        (None, None) if empty && facts.writable => Step::Save,
+        (None, _) => Step::Rest,
+    }
+}
+
+fn plan_unedited(facts: &Facts, record: &Record, copy: &LocalCopy, stamp: &Stamp) -> Step {
+    let Some((entry, shown)) = facts.entry.as_ref().and_then(|entry| Some((entry, entry.file?)))
+    else {
+        return Step::Remove;
+    };
+    // A new time on another inode is a copy from a backup, not something that the user did.
+    let touched = stamp.is_same_file(&copy.stamp) && stamp.modified_ns != copy.stamp.modified_ns;
+    let needs_version = (touched || facts.wish == Some(Wish::Upload)) && record.is_shown_by(entry);
+    if facts.writable && (stamp.mode != copy.stamp.mode || needs_version) {
+        Step::Save
+    } else if facts.wish == Some(Wish::Evict) {
+        Step::Evict
+    } else if shown.hash != copy.info.hash {
+        Step::Fetch
+    } else if shown.attributes != copy.info.attributes && shown.attributes != stamp.attributes() {
+        Step::Retouch
+    } else if record.matches(entry) && facts.is_as_stamped() {
+        Step::Rest
+    } else {
+        Step::Adopt
+    }
+}
+
+fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
+    let shown = facts.entry.as_ref().and_then(|entry| entry.file);
+    let has_news = |entry| facts.record.as_ref().is_none_or(|record| !record.is_shown_by(entry));
+    if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) {
+        Step::Adopt
+    } else if facts.record.is_none() && facts.outdated {
+        Step::Fetch
+    } else if stamp.size > FILE_BYTES_MAX {
+        Step::Skip(SkipReason::TooLarge)
+    } else if facts.writable {
+        Step::Save
+    } else if is_wanted(facts) && facts.entry.as_ref().is_some_and(has_news) {
+        Step::SetAside
+    } else {
+        Step::Skip(SkipReason::ReadOnly)
+    }
+}

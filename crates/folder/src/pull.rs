@@ -1,0 +1,290 @@
+//! Making the disk show what the space shows.
+//!
+//! The order survives a power loss at any point: downloads are made durable in the staging
+//! directory, the index notes what is about to happen, names change and are made durable, and only
+//! then does the index say that it happened.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use cranny_engine::{Entry, Fetch, VersionRef};
+use cranny_format::DocPath;
+
+use crate::{
+    Error, Event, Result, SkipReason,
+    disk::{Displaced, FileSource, Local, Staged, Stamp, Tree, Trouble},
+    examine::{Case, ancestors},
+    folder::Shared,
+    index::{Edit, Record},
+    job::{Meter, Report},
+    limits::SINGLE_FLUSHES_MAX,
+    plan::Step,
+    workers::{map_all, offload},
+};
+
+/// A path to fetch, retouch, clear or set aside.
+pub struct Incoming {
+    pub case: Box<Case>,
+    /// A file with the same bytes that is to be removed, and can be moved here instead.
+    pub moved_from: Option<Box<Case>>,
+    /// A local file that may hold some of the bytes.
+    pub similar: Option<(DocPath, Stamp, VersionRef)>,
+}
+
+impl Incoming {
+    /// The paths that it changes.
+    pub fn paths(&self) -> impl Iterator<Item = DocPath> {
+        [Some(&self.case), self.moved_from.as_ref()].into_iter().flatten().map(|c| c.path.clone())
+    }
+
+    /// The bytes to write.
+    pub fn size(&self) -> u64 {
+        self.download().and_then(|entry| entry.file).map_or(0, |file| file.size)
+    }
+
+    fn download(&self) -> Option<&Entry> {
+        let needed = self.case.step == Step::Fetch && self.moved_from.is_none();
+        self.case.facts.entry.as_ref().filter(|entry| needed && entry.file.is_some())
+    }
+
+    /// The case whose local copy goes away.
+    fn removal(&self) -> Option<&Case> {
+        let removes = matches!(self.case.step, Step::Remove | Step::Evict);
+        if removes { Some(&self.case) } else { self.moved_from.as_deref() }
+    }
+}
+
+/// Fetches and places files.
+pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> Result<Report> {
+    let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !Tree::CAN_FLUSH_DISK;
+    let (mut downloads, mut fetches, mut items) = (Vec::new(), Vec::new(), Vec::new());
+    for change in all {
+        let Some((version, Some(file))) = change.download().map(|e| (e.version, e.file)) else {
+            items.push((change, None));
+            continue;
+        };
+        let (old, have) = change.similar.clone().map(|(p, stamp, have)| ((p, stamp), have)).unzip();
+        let old =
+            old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
+        let staged = Staged::new(tree.clone(), file.attributes, change.case.facts.stamp().as_ref());
+        let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
+        fetches.push(Fetch { version, have, sink: staged.clone() });
+        downloads.push((change, staged));
+    }
+    let results = if fetches.is_empty() { Vec::new() } else { shared.space.fetch(fetches).await };
+
+    let shared = shared.clone();
+    offload(&*shared.runtime.clone(), move || {
+        let mut report = Report::default();
+        for ((change, staged), result) in downloads.into_iter().zip(results) {
+            let path = change.case.path.clone();
+            match (result, staged.trouble()) {
+                (Ok(()), _) => items.push((change, Some(staged))),
+                (Err(_), Some(trouble)) => report.troubles.push((path, trouble)),
+                (Err(error), _) if error.is_transient() || error.is_fatal() => {
+                    report.fail([path], error.into());
+                }
+                (Err(cranny_engine::Error::Missing), _) => {
+                    report.troubles.push((path, SkipReason::Missing.into()));
+                }
+                (Err(error), _) => {
+                    report.troubles.push((path, SkipReason::Failed(error.to_string()).into()));
+                }
+            }
+        }
+        let paths: Vec<_> = items.iter().flat_map(|(change, _)| change.paths()).collect();
+        let mut placing =
+            Placing { shared: &shared, tree: &tree, flush_singly, report, gone: vec![] };
+        if let Err(error) = placing.apply(items) {
+            let report = &mut placing.report;
+            (report.edits, report.events, report.settled) = Default::default();
+            report.fail(paths, error);
+        }
+        let Placing { mut report, gone, .. } = placing;
+        report.displaced = (!gone.is_empty()).then_some((tree, gone));
+        Ok(report)
+    })
+    .await
+}
+
+/// Ends an intent that its job could not, by looking at which of its changes reached the disk.
+pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
+    let mut edits = shared.index.intended(intent)?;
+    edits.retain(|edit| {
+        let holds = |record: &Record| match (tree.look(&edit.path), record.file) {
+            (Local::File(stamp), Some(copy)) => stamp.is_same_file(&copy.stamp),
+            (local, copy) => copy.is_none() && matches!(local, Local::Folder { .. }),
+        };
+        edit.new.as_ref().map_or_else(|| !edit.old.as_ref().is_some_and(holds), holds)
+    });
+    tree.flush_parents(edits.iter().map(|edit| &edit.path)).map_err(|t| shared.disk_error(t))?;
+    shared.index.commit(&edits, Some(intent), true)?;
+    Ok(edits)
+}
+
+/// The blocking half of a job.
+struct Placing<'a> {
+    shared: &'a Shared,
+    tree: &'a Arc<Tree>,
+    flush_singly: bool,
+    report: Report,
+    gone: Vec<Displaced>,
+}
+
+impl Placing<'_> {
+    fn apply(&mut self, mut items: Vec<(Incoming, Option<Arc<Staged>>)>) -> Result<()> {
+        let (shared, tree) = (self.shared, self.tree);
+        if items.is_empty() {
+            return Ok(());
+        }
+        if !self.flush_singly && items.iter().any(|(_, staged)| staged.is_some()) {
+            tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
+        }
+        let intent = shared.next_intent.fetch_add(1, Relaxed);
+        // Without this note, a live file that was taken away would look deleted by the user.
+        let takes_live =
+            items.iter().any(|(one, _)| one.removal().is_some_and(|c| !c.facts.outdated));
+        shared.index.intend(intent, &self.intentions(&items), takes_live)?;
+        self.report.stranded = Some(intent);
+
+        // Removals come first, since a file may take the place of a folder or of another spelling.
+        items.retain_mut(|(change, staged)| self.remove(change, staged));
+        self.prune(&items);
+        items.retain(|(change, _)| !matches!(change.case.step, Step::Remove | Step::Evict));
+        let placed =
+            map_all(&items, |(change, staged)| self.place(&change.case, staged.as_deref()));
+        for ((change, _), placed) in items.iter().zip(placed) {
+            self.note_placed(change, placed);
+        }
+
+        let paths = self.report.edits.iter().map(|edit| &edit.path);
+        let flushed = if self.flush_singly { tree.flush_parents(paths) } else { tree.flush_disk() };
+        flushed.map_err(|trouble| shared.disk_error(trouble))?;
+        shared.index.commit(&self.report.edits, Some(intent), false)?;
+        self.report.stranded = None;
+        Ok(())
+    }
+
+    fn intentions(&self, items: &[(Incoming, Option<Arc<Staged>>)]) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for (change, staged) in items {
+            edits.extend(change.removal().map(|case| case.edit(None)));
+            if change.case.step == Step::Fetch {
+                let moved = change.moved_from.as_ref().and_then(|case| case.facts.stamp());
+                let stamp = staged.as_ref().and_then(|staged| staged.stamp()).or(moved);
+                edits.push(change.case.edit(self.record(&change.case, stamp, false)));
+            }
+        }
+        edits
+    }
+
+    /// Takes away what a change removes, and says whether the change can go on.
+    fn remove(&mut self, change: &Incoming, staged: &mut Option<Arc<Staged>>) -> bool {
+        let Some(case) = change.removal() else { return true };
+        if let Some(stamp) = case.facts.stamp() {
+            let arriving = change.case.facts.entry.as_ref().and_then(|entry| entry.file);
+            match (self.tree.displace(&case.path, &stamp), arriving) {
+                (Ok(file), Some(arriving)) if change.moved_from.is_some() => {
+                    *staged =
+                        Some(Staged::reuse(self.tree.clone(), file, arriving.attributes).into());
+                }
+                (Ok(file), _) => self.gone.push(file),
+                (Err(trouble), _) => {
+                    self.report.troubles.push((case.path.clone(), trouble));
+                    self.report.again.extend(change.paths().filter(|path| *path != case.path));
+                    return false;
+                }
+            }
+        }
+        self.report.edits.push(case.edit(None));
+        self.report.events.push(Event::Removed(case.path.clone()));
+        self.report.settled.push(case.path.clone());
+        if case.step == Step::Remove && case.facts.entry.is_some() {
+            self.report.again.push(case.path.clone());
+        }
+        true
+    }
+
+    /// Removes the folders that this job emptied and that have no document to keep them.
+    fn prune(&self, items: &[(Incoming, Option<Arc<Staged>>)]) {
+        let (mut folders, mut removed, mut needed) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for case in items.iter().filter_map(|(change, _)| change.removal()) {
+            removed.extend(case.facts.stamp().is_none().then(|| case.path.clone()));
+            folders.extend(ancestors(&case.path));
+        }
+        folders.extend(removed.iter().cloned());
+        for (change, _) in items.iter().filter(|_| !folders.is_empty()) {
+            if change.case.step == Step::Fetch {
+                needed.extend(ancestors(&change.case.path));
+            }
+        }
+        let selection = self.shared.state.lock().selection.clone();
+        let is_kept = |folder: &DocPath| {
+            let shown = || self.shared.space.entry(folder).ok().flatten();
+            self.shared.index.record(folder).is_ok_and(|record| record.is_some())
+                || selection.contains(folder) && shown().is_some_and(|entry| entry.file.is_none())
+        };
+        for folder in folders.iter().rev().filter(|folder| !needed.contains(*folder)) {
+            if removed.contains(folder) || !is_kept(folder) {
+                self.tree.remove_folder(folder);
+            }
+        }
+    }
+
+    /// Changes one path, and returns its new record and the file that was pushed out.
+    fn place(&self, case: &Case, staged: Option<&Staged>) -> Result<Placed, Trouble> {
+        let (path, old) = (&case.path, case.facts.stamp());
+        let shown = case.facts.entry.as_ref().and_then(|entry| entry.file);
+        Ok(match (&case.step, staged, old.zip(shown)) {
+            (Step::SetAside, ..) => self.tree.set_aside(path).map(|()| (None, None))?,
+            (Step::Retouch, _, Some((old, shown))) => {
+                let stamp = self.tree.retouch(path, &old, shown.attributes)?;
+                // A write just before the new time was set would leave no trace in the stamp.
+                (self.record(case, Some(stamp), false), None)
+            }
+            (_, Some(staged), _) => {
+                let (stamp, displaced) = staged.place(path, old.as_ref())?;
+                let written = staged.stamp().unwrap_or_default();
+                let trusted = stamp.is_unwritten_since(&written);
+                (self.record(case, Some(if trusted { stamp } else { written }), trusted), displaced)
+            }
+            _ => self.tree.make_folder(path).map(|()| (self.record(case, None, true), None))?,
+        })
+    }
+
+    fn note_placed(&mut self, change: &Incoming, placed: Result<Placed, Trouble>) {
+        let (report, path) = (&mut self.report, change.case.path.clone());
+        let (record, displaced) = match placed {
+            Ok(placed) => placed,
+            Err(trouble) => return report.troubles.push((path, trouble)),
+        };
+        self.gone.extend(displaced);
+        if let Some(record) = &record {
+            let from = change.moved_from.as_ref().map(|case| case.path.clone());
+            report.events.push(Event::Fetched(record.item(&path, from)));
+            report.settled.push(path);
+        } else {
+            // Nobody may be watching, and the file that was set aside has to be listed.
+            self.shared.state.lock().surveys.insert(path.parent());
+            report.again.push(path);
+        }
+        report.edits.push(change.case.edit(record));
+    }
+
+    fn record(&self, case: &Case, stamp: Option<Stamp>, trusted: bool) -> Option<Record> {
+        let entry = case.facts.entry.as_ref()?;
+        Some(Record::of(entry, self.shared.device, stamp.unwrap_or_default(), trusted))
+    }
+}
+
+type Placed = (Option<Record>, Option<Displaced>);
+
+impl Shared {
+    /// The error for a failure that concerns the whole folder.
+    pub fn disk_error(&self, trouble: Trouble) -> Error {
+        Error::io(&self.root, trouble)
+    }
+}

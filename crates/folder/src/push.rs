@@ -1,0 +1,171 @@
+//! Saving local changes.
+
+use std::sync::Arc;
+
+use cranny_engine::{Change, Outcome, Target, Written};
+use cranny_format::DocPath;
+
+use crate::{
+    Event, Item, Result, SkipReason,
+    disk::{FileSource, Tree},
+    examine::Case,
+    folder::Shared,
+    index::{Edit, Index, LocalCopy, Record},
+    job::Report,
+    plan::Step,
+};
+
+/// A path to save or to delete.
+pub struct Outgoing {
+    pub case: Box<Case>,
+    /// Where the file vanished from, if it was moved.
+    pub moved_from: Option<Box<Case>>,
+}
+
+impl Outgoing {
+    /// The paths that it changes.
+    pub fn paths(&self) -> impl Iterator<Item = DocPath> {
+        self.cases().map(|case| case.path.clone())
+    }
+
+    /// The bytes to read.
+    pub fn size(&self) -> u64 {
+        self.case.facts.stamp().filter(|_| !self.deletes()).map_or(0, |stamp| stamp.size)
+    }
+
+    fn deletes(&self) -> bool {
+        self.case.step == Step::Vanish
+    }
+
+    fn cases(&self) -> impl Iterator<Item = &Case> {
+        std::iter::once(&*self.case).chain(self.moved_from.as_deref())
+    }
+
+    fn change(&self, source: Option<Arc<FileSource>>) -> Change {
+        // A file that is moved over another continues that one's document, and ends its own.
+        let base = self.cases().filter_map(|Case { facts, .. }| {
+            Some(facts.record.as_ref()?.base(facts.entry.as_ref()))
+        });
+        let before = &self.moved_from.as_ref().unwrap_or(&self.case).facts;
+        let path = self.case.path.clone();
+        let target = match source.zip(self.case.facts.stamp()) {
+            _ if self.deletes() => Target::Deleted,
+            None => Target::Folder(path),
+            Some((source, stamp)) => {
+                let mut attributes = stamp.attributes();
+                // A disk that keeps no permissions must not wipe them for everyone.
+                if let Some(copy) = before.copy().filter(|copy| copy.stamp.mode == stamp.mode) {
+                    attributes.mode = copy.info.attributes.mode;
+                }
+                Target::File { path, attributes, source }
+            }
+        };
+        Change { base: base.flatten().collect(), target }
+    }
+
+    fn edits(&self, written: &Written) -> impl Iterator<Item = Edit> {
+        let trusted = self.case.trusted;
+        let file = written.file.zip(self.case.facts.stamp());
+        let mut new = (!self.deletes()).then(|| Record {
+            version: written.version,
+            twins: Vec::new(),
+            conflict_of: None,
+            mine: true,
+            file: file.map(|(info, stamp)| LocalCopy { info, stamp, trusted }),
+        });
+        self.cases().map(move |case| case.edit(new.take()))
+    }
+
+    fn item(&self, written: &Written) -> Item {
+        Item {
+            path: self.case.path.clone(),
+            version: written.version,
+            file: written.file,
+            deleted: self.deletes(),
+            renamed_from: self.moved_from.as_ref().map(|case| case.path.clone()),
+        }
+    }
+
+    /// Whether its paths will show just what it writes, so that they need no second look.
+    fn is_uncontested(&self) -> bool {
+        self.cases().all(|case| {
+            let agreed = match (&case.facts.record, &case.facts.entry) {
+                (Some(record), Some(entry)) => record.matches(entry) && entry.conflict_of.is_none(),
+                (record, entry) => record.is_none() && entry.is_none(),
+            };
+            let replaced =
+                case.step == Step::Vanish && case.facts.local != crate::disk::Local::Absent;
+            agreed && !replaced && !case.has_copies
+        })
+    }
+}
+
+/// Saves changes in one manifest, and records them in the same write.
+pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
+    let source = |change: &Outgoing| {
+        let stamp = change.case.facts.stamp().filter(|_| !change.deletes())?;
+        let path = change.case.path.clone();
+        Some(Arc::new(FileSource::new(tree.clone(), path, stamp, shared.meter.clone())))
+    };
+    let sources: Vec<_> = all.iter().map(source).collect();
+    let changes = all.iter().zip(&sources).map(|(change, source)| change.change(source.clone()));
+
+    let mut remembered: Option<(Vec<Outcome>, Vec<Edit>)> = None;
+    let remember = |outcomes: &[Outcome]| {
+        let written = all.iter().zip(outcomes).filter_map(|(one, o)| Some((one, o.as_ref().ok()?)));
+        let edits: Vec<_> = written.clone().flat_map(|(one, written)| one.edits(written)).collect();
+        let foreseen = written.filter(|(one, _)| one.is_uncontested());
+        shared.state.lock().foreseen.extend(foreseen.flat_map(|(one, _)| one.paths()));
+        let batch = Index::batch(&edits);
+        remembered = Some((outcomes.to_vec(), edits));
+        batch
+    };
+    let saved = shared.space.save(changes.collect(), remember).await;
+
+    let mut report = Report::default();
+    let (outcomes, failure) = match (remembered, saved) {
+        (Some((outcomes, edits)), saved) if is_recorded(shared, &edits) => {
+            report.edits = edits;
+            (outcomes, saved.err())
+        }
+        (_, saved) => (saved?, None),
+    };
+    let mut items = Vec::new();
+    for ((change, outcome), source) in all.iter().zip(outcomes).zip(sources) {
+        match outcome {
+            Ok(written) => {
+                items.push(change.item(&written));
+                report.settled.extend(change.paths());
+                if !change.is_uncontested() {
+                    report.again.extend(change.paths());
+                    shared.state.lock().disputed.entry(written.version.doc).or_default();
+                }
+            }
+            Err(error) => {
+                let trouble = source.and_then(|source| source.trouble());
+                let trouble =
+                    trouble.unwrap_or_else(|| SkipReason::Failed(error.to_string()).into());
+                report.troubles.push((change.case.path.clone(), trouble));
+                // The old path must not be deleted until the new one has been looked at again.
+                let from = change.moved_from.as_ref().map(|case| case.path.clone());
+                report.troubles.extend(from.map(|from| (from, crate::disk::Trouble::Changed)));
+            }
+        }
+    }
+    match failure {
+        None => report.events.extend(items.into_iter().map(Event::Saved)),
+        Some(error) => {
+            report.events.extend(items.iter().cloned().map(Event::Queued));
+            report.unsaved = Some((shared.space.status().written, items));
+            report.fail([], error.into());
+        }
+    }
+    Ok(report)
+}
+
+/// Whether the write that carried these edits happened. On a full disk it may not have.
+fn is_recorded(shared: &Shared, edits: &[Edit]) -> bool {
+    edits
+        .first()
+        .is_none_or(|edit| shared.index.record(&edit.path).is_ok_and(|now| now == edit.new))
+}

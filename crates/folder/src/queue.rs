@@ -1,0 +1,167 @@
+//! Which paths wait for a look, and which belong to a job. Nothing here does I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use cranny_format::DocPath;
+
+use crate::limits::{CLAIMED_PATHS_MAX, POSTPONE_MAX, QUIET, ROUND_PATHS_MAX, URGENT_PATHS_MAX};
+
+/// The paths that may need work.
+#[derive(Default)]
+pub struct Queue {
+    urgent: BTreeSet<DocPath>,
+    /// Recorded paths come before the rest, so that both ends of a rename meet.
+    recorded: BTreeSet<DocPath>,
+    backlog: BTreeSet<DocPath>,
+    /// The paths that a round or job has, each with whether it was marked again since.
+    claimed: HashMap<DocPath, bool>,
+}
+
+impl Queue {
+    /// Asks for a look at some paths.
+    pub fn mark(&mut self, paths: impl IntoIterator<Item = DocPath>) {
+        let paths = self.unclaimed(paths);
+        let lane =
+            if paths.len() <= URGENT_PATHS_MAX { &mut self.urgent } else { &mut self.backlog };
+        lane.extend(paths);
+    }
+
+    /// Asks for a look at some recorded paths, and after those at some others.
+    pub fn mark_in_order(&mut self, recorded: Vec<DocPath>, others: Vec<DocPath>) {
+        if recorded.len() + others.len() <= URGENT_PATHS_MAX {
+            return self.mark(recorded.into_iter().chain(others));
+        }
+        let (recorded, others) = (self.unclaimed(recorded), self.unclaimed(others));
+        self.recorded.extend(recorded);
+        self.backlog.extend(others);
+    }
+
+    /// Whether [`Self::take`] would give anything.
+    pub fn is_ready(&self) -> bool {
+        !self.urgent.is_empty() || self.waiting() > 0 && self.claimed.len() < CLAIMED_PATHS_MAX
+    }
+
+    /// Claims the paths for the next round.
+    pub fn take(&mut self) -> Vec<DocPath> {
+        let mut taken = Vec::new();
+        while taken.len() < ROUND_PATHS_MAX && self.is_ready() {
+            let lanes = [&mut self.urgent, &mut self.recorded, &mut self.backlog];
+            let next = lanes.into_iter().find_map(BTreeSet::pop_first);
+            taken.extend(next.filter(|path| self.claim(path)));
+        }
+        taken
+    }
+
+    /// Claims one path out of turn. If a job has it, it is marked instead.
+    pub fn claim(&mut self, path: &DocPath) -> bool {
+        if let Some(again) = self.claimed.get_mut(path) {
+            *again = true;
+            return false;
+        }
+        for lane in [&mut self.urgent, &mut self.recorded, &mut self.backlog] {
+            lane.remove(path);
+        }
+        self.claimed.insert(path.clone(), false);
+        true
+    }
+
+    /// Gives up claims.
+    pub fn release<'a>(&mut self, paths: impl IntoIterator<Item = &'a DocPath>) {
+        let again = paths.into_iter().filter(|path| self.claimed.remove(*path) == Some(true));
+        let again: Vec<_> = again.cloned().collect();
+        self.mark(again);
+    }
+
+    pub fn is_claimed(&self, path: &DocPath) -> bool {
+        self.claimed.contains_key(path)
+    }
+
+    /// Whether a path is marked or claimed.
+    pub fn contains(&self, path: &DocPath) -> bool {
+        let lanes = [&self.urgent, &self.recorded, &self.backlog];
+        self.is_claimed(path) || lanes.iter().any(|lane| lane.contains(path))
+    }
+
+    /// How many paths are marked.
+    pub fn waiting(&self) -> usize {
+        self.urgent.len() + self.recorded.len() + self.backlog.len()
+    }
+
+    /// How many paths are marked or claimed.
+    pub fn len(&self) -> usize {
+        self.waiting() + self.claimed.len()
+    }
+
+    fn unclaimed(&mut self, paths: impl IntoIterator<Item = DocPath>) -> Vec<DocPath> {
+        let is_free =
+            |path: &DocPath| self.claimed.get_mut(path).map(|again| *again = true).is_none();
+        paths.into_iter().filter(is_free).collect()
+    }
+}
+
+/// Paths whose work failed, and when to try them again.
+pub struct Retry {
+    pub paths: BTreeSet<DocPath>,
+    pub deadline: Option<Duration>,
+    wait: Duration,
+    wait_max: Duration,
+}
+
+impl Retry {
+    const WAIT_MIN: Duration = Duration::from_millis(250);
+
+    /// The wait doubles with each failure, up to `wait_max`.
+    pub fn new(wait_max: Duration) -> Self {
+        Self { paths: BTreeSet::new(), deadline: None, wait: Self::WAIT_MIN, wait_max }
+    }
+
+    pub fn add(&mut self, paths: impl IntoIterator<Item = DocPath>, now: Duration) {
+        self.paths.extend(paths);
+        if self.deadline.is_none() {
+            self.deadline = Some(now + self.wait);
+            self.wait = self.wait_max.min(self.wait * 2);
+        }
+    }
+
+    /// Takes all the paths, whether or not their time has come.
+    pub fn take(&mut self) -> BTreeSet<DocPath> {
+        self.deadline = None;
+        std::mem::take(&mut self.paths)
+    }
+
+    /// Shortens the wait again if nothing is failing.
+    pub fn relax(&mut self) {
+        if self.deadline.is_none() {
+            self.wait = Self::WAIT_MIN;
+        }
+    }
+}
+
+/// Subtrees in which something happened, each waiting to be quiet.
+#[derive(Default)]
+pub struct Touches {
+    /// When each was first and last touched.
+    paths: BTreeMap<DocPath, (Duration, Duration)>,
+    pub deadline: Option<Duration>,
+}
+
+impl Touches {
+    pub fn add(&mut self, path: DocPath, now: Duration) {
+        self.paths.entry(path).or_insert((now, now)).1 = now;
+        // Half as long again, so that both ends of a rename come due together.
+        self.deadline.get_or_insert(now + QUIET * 3 / 2);
+    }
+
+    /// Takes those that are quiet, or have waited long enough.
+    pub fn take_due(&mut self, now: Duration) -> Vec<DocPath> {
+        let is_due =
+            |(first, last): (Duration, Duration)| (last + QUIET).min(first + POSTPONE_MAX) <= now;
+        let due = self.paths.extract_if(.., |_, times| is_due(*times)).map(|(path, _)| path);
+        let due = due.collect();
+        self.deadline = (!self.paths.is_empty()).then_some(now + QUIET);
+        due
+    }
+}

@@ -1,0 +1,87 @@
+//! Publishing the merge of a document's concurrent versions.
+
+use std::sync::Arc;
+
+use cranny_engine::{Batch, Change, Revision, Source, Target};
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    Error, Event, Item, Result, content,
+    disk::Tree,
+    folder::Shared,
+    job::Report,
+    merge::{self, Content, Texts, Unread},
+    workers::offload,
+};
+
+/// Merges a document if that can be done cleanly. The paths that waited for it are looked at again
+/// either way, and then show the merged version or the conflict.
+pub async fn run(
+    shared: &Shared,
+    tree: Arc<Tree>,
+    doc: DocId,
+    waiting: &[DocPath],
+) -> Result<Report> {
+    let mut report = Report { again: waiting.to_vec(), ..Report::default() };
+    match publish(shared, &tree, doc).await {
+        Ok(merged) => report.events.extend(merged.map(Event::Merged)),
+        Err(error) if error.is_transient() || error.is_fatal() => {
+            shared.state.lock().tried.remove(&doc);
+            return Err(error);
+        }
+        // Keeping both sides is always right.
+        Err(_) => {}
+    }
+    Ok(report)
+}
+
+async fn publish(shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<Option<Item>> {
+    let history = Arc::new(shared.space.history(doc)?);
+    let mut texts = Texts::new();
+    let (base, path, attributes, content) = loop {
+        let (history, known, device) = (history.clone(), texts.clone(), shared.device);
+        let attempt = offload(&*shared.runtime, move || {
+            let merged = merge::merge(&history, device, &known).map_err(|Unread(one)| one.clone());
+            Ok(merged.map(|merged| {
+                merged.map(|merged| {
+                    let content = match &merged.content {
+                        Content::Of(version) => Err((*version).clone()),
+                        Content::Text(text) => Ok(text.clone()),
+                    };
+                    (merged.base(), merged.path.clone(), merged.attributes, content)
+                })
+            }))
+        });
+        match attempt.await? {
+            Ok(Some(merged)) => break merged,
+            Ok(None) => return Ok(None),
+            Err(unread) => {
+                let text =
+                    merge::as_text(read(shared, source(shared, tree, &unread).await?).await?);
+                texts.extend(unread.file.map(|file| (file.hash, text)));
+            }
+        }
+    };
+    let source = match content {
+        Ok(text) => Arc::new(text.into_bytes()),
+        Err(version) => source(shared, tree, &version).await?,
+    };
+    let change = Change { base, target: Target::File { path: path.clone(), attributes, source } };
+    let written = shared.space.save(vec![change], |_| Batch::new()).await?.remove(0)?;
+    let (version, file) = (written.version, written.file);
+    Ok(Some(Item { path, version, file, deleted: false, renamed_from: None }))
+}
+
+async fn source(shared: &Shared, tree: &Arc<Tree>, version: &Revision) -> Result<Arc<dyn Source>> {
+    content::sources(shared, tree, &[version]).await?.remove(0)
+}
+
+async fn read(shared: &Shared, source: Arc<dyn Source>) -> Result<Vec<u8>> {
+    let root = shared.root.clone();
+    offload(&*shared.runtime, move || {
+        let mut bytes = vec![0; source.size() as usize];
+        let read = source.read_at(0, &mut bytes).and_then(|()| source.finish());
+        read.map(|()| bytes).map_err(|error| Error::io(&root, error))
+    })
+    .await
+}

@@ -1,0 +1,358 @@
+//! Turning marked paths into jobs. One round runs at a time, and it touches no store.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+};
+
+use cranny_format::{DocId, DocPath, enrolment::Role};
+
+use crate::{
+    Conflict, ConflictKind, Event, Result,
+    disk::{Local, Tree},
+    examine::{Case, Examiner, Finding},
+    folder::Shared,
+    index::Record,
+    job::{Job, Report, Work, group},
+    limits::ROUND_PATHS_MAX,
+    merge,
+    plan::{Step, Wish},
+    pull::Incoming,
+    push::Outgoing,
+    vanished::Arrival,
+    workers::map_all,
+};
+
+/// A round in progress.
+struct Round<'a> {
+    examiner: Examiner<'a>,
+    shared: &'a Shared,
+    /// How much of this device's chain the stores hold.
+    saved: u64,
+    /// The paths that the round has claimed and not handed to a job.
+    claimed: HashSet<DocPath>,
+    report: Report,
+    jobs: Vec<Job>,
+}
+
+/// Looks at the next marked paths. Unless `acting`, it changes nothing and only counts.
+pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
+    let status = shared.space.status();
+    let (paths, is_last, selection, ignores) = {
+        let mut state = shared.state.lock();
+        let paths = state.queue.take();
+        (paths, state.queue.waiting() == 0, state.selection.clone(), state.ignores.clone())
+    };
+    let writable = status.role >= Role::Writer;
+    let mut round = Round {
+        examiner: Examiner { shared, tree, selection, ignores, writable, acting },
+        shared,
+        saved: status.saved,
+        claimed: paths.iter().cloned().collect(),
+        report: Report::default(),
+        jobs: Vec::new(),
+    };
+    let done = round.examine_all(paths).and_then(|cases| match acting {
+        true => round.act(cases, is_last),
+        false => {
+            round.count(cases);
+            Ok(())
+        }
+    });
+    let Round { claimed, mut report, mut jobs, .. } = round;
+    if let Err(error) = done {
+        report = Report {
+            claimed: jobs.drain(..).flat_map(|job| job.claimed).collect(),
+            ..Report::default()
+        };
+        report.fail([report.claimed.clone(), claimed.iter().cloned().collect()].concat(), error);
+    }
+    report.claimed.extend(claimed);
+    let mut state = shared.state.lock();
+    jobs.into_iter().for_each(|job| state.jobs.add(job, &shared.meter));
+    state.finish(report, shared.runtime.now());
+}
+
+// Cases are large, and move from list to list.
+#[allow(clippy::vec_box)]
+impl Round<'_> {
+    /// Examines paths, and then those that they lead to.
+    fn examine_all(&mut self, mut paths: Vec<DocPath>) -> Result<Vec<Box<Case>>> {
+        let mut all = Vec::new();
+        while !paths.is_empty() {
+            let mut cases = self.examine(&std::mem::take(&mut paths))?;
+            let mut state = self.shared.state.lock();
+            for (path, wanted) in
+                cases.iter_mut().flat_map(|case| std::mem::take(&mut case.related))
+            {
+                if wanted && state.wishes.insert(path.clone(), Wish::Get).is_none() {
+                    // If it was examined already, that was without the wish.
+                    self.report.again.extend(self.claimed.get(&path).cloned());
+                }
+                if !self.claimed.contains(&path) && state.queue.claim(&path) {
+                    self.claimed.insert(path.clone());
+                    paths.push(path);
+                }
+            }
+            all.append(&mut cases);
+        }
+        Ok(all)
+    }
+
+    fn examine(&mut self, paths: &[DocPath]) -> Result<Vec<Box<Case>>> {
+        let mut cases = Vec::new();
+        for finding in map_all(paths, |path| self.examiner.examine(path)) {
+            match finding? {
+                Finding::Case(case) => cases.push(case),
+                Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
+                Finding::Unhashed(path, stamp) => {
+                    self.shared.state.lock().vanished.remove(&path);
+                    self.hand_over(Work::Hash(path.clone(), stamp), vec![path], stamp.size);
+                }
+            }
+        }
+        Ok(cases)
+    }
+
+    fn count(&mut self, cases: Vec<Box<Case>>) {
+        let mut behind = 0;
+        for case in cases {
+            match &case.step {
+                Step::Vanish => self.note_vanished(&case),
+                Step::Save => self.shared.state.lock().queued.extend([case.path]),
+                Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
+                step => {
+                    behind += u64::from(!matches!(step, Step::Rest | Step::Adopt | Step::Forget));
+                    self.report.settled.push(case.path);
+                }
+            }
+        }
+        *self.shared.state.lock().only_looked.get_or_insert(0) += behind;
+    }
+
+    /// `is_last` says that no marked path is left for a later round.
+    fn act(&mut self, cases: Vec<Box<Case>>, is_last: bool) -> Result<()> {
+        let (mut saves, mut pulls) = (Vec::new(), Vec::new());
+        for case in cases {
+            match &case.step {
+                Step::Rest => self.report.settled.push(case.path),
+                Step::Forget => self.forget(&case),
+                Step::Adopt => self.adopt(&case),
+                Step::Vanish => self.note_vanished(&case),
+                Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
+                Step::Evict if !self.is_stored(&case)? => self.report.settled.push(case.path),
+                Step::Save => saves.push(case),
+                _ => pulls.push(case),
+            }
+        }
+        {
+            let mut state = self.shared.state.lock();
+            for path in
+                saves.iter().chain(&pulls).map(|case| &case.path).chain(&self.report.settled)
+            {
+                state.vanished.remove(path);
+            }
+            for case in &pulls {
+                state.queued.remove(&case.path);
+            }
+            state.queued.extend(saves.iter().map(|case| case.path.clone()));
+        }
+        let pushes = self.find_moves_and_deletions(saves, is_last)?;
+        for (changes, bytes) in group(pushes, Outgoing::size) {
+            let paths = changes.iter().flat_map(Outgoing::paths).collect();
+            self.hand_over(Work::Push(changes), paths, bytes);
+        }
+        let pulls = self.hold_back_disputed(pulls)?;
+        for (changes, bytes) in group(pair_up(pulls), Incoming::size) {
+            let paths = changes.iter().flat_map(Incoming::paths).collect();
+            self.hand_over(Work::Pull(changes), paths, bytes);
+        }
+        self.shared.index.commit(&self.report.edits, None, false)
+    }
+
+    fn forget(&mut self, case: &Case) {
+        self.report.edits.push(case.edit(None));
+        self.report.again.push(case.path.clone());
+    }
+
+    fn adopt(&mut self, case: &Case) {
+        let Some(entry) = &case.facts.entry else { return };
+        let stamp = case.facts.stamp().unwrap_or_default();
+        let record = Record::of(entry, self.shared.device, stamp, case.trusted);
+        if case.facts.record.as_ref().is_none_or(|old| old.version != record.version)
+            || case.facts.copy().is_some_and(|copy| copy.stamp != stamp)
+        {
+            self.report.events.push(Event::Matched(record.item(&case.path, None)));
+        }
+        self.report.edits.push(case.edit(Some(record)));
+        self.report.settled.push(case.path.clone());
+    }
+
+    fn note_vanished(&self, case: &Case) {
+        let stamp = case.facts.copy().map(|copy| copy.stamp);
+        let braked = stamp.is_some() && !self.is_git_housekeeping(&case.path);
+        let mut state = self.shared.state.lock();
+        state.vanished.add(&case.path, stamp, braked, self.shared.runtime.now());
+        state.skipped.remove(case.path.as_str());
+        state.queued.insert(case.path.clone());
+    }
+
+    /// Git deletes hundreds of its own files when it packs them, and nobody could judge those.
+    fn is_git_housekeeping(&self, path: &DocPath) -> bool {
+        let repository = crate::examine::ancestors(path).find(|above| above.file_name() == ".git");
+        let head = repository.and_then(|git| DocPath::new(&format!("{git}/HEAD")).ok());
+        head.is_some_and(|head| matches!(self.examiner.tree.look(&head), Local::File(_)))
+    }
+
+    /// Whether the stores have acknowledged the recorded version.
+    fn is_stored(&self, case: &Case) -> Result<bool> {
+        let Some(record) = case.facts.record.as_ref().filter(|record| record.mine) else {
+            return Ok(true);
+        };
+        let revision = self.shared.space.revision(record.version)?;
+        Ok(revision
+            .is_none_or(|one| one.author != self.shared.device || one.sequence <= self.saved))
+    }
+
+    /// Pairs new files with vanished ones, and adds the deletions that may go.
+    fn find_moves_and_deletions(
+        &mut self,
+        saves: Vec<Box<Case>>,
+        is_last: bool,
+    ) -> Result<Vec<Outgoing>> {
+        let mut pushes = Vec::new();
+        let mut moves = HashMap::new();
+        let mut state = self.shared.state.lock();
+        for case in saves {
+            let arrival = match case.facts.copy().zip(case.facts.stamp()) {
+                Some((copy, stamp)) if stamp.is_same_file(&copy.stamp) => Arrival::Unrelated,
+                _ => state.vanished.arrive(&case.path, case.facts.stamp()),
+            };
+            match arrival {
+                Arrival::Wait => {}
+                Arrival::Unrelated => pushes.push(Outgoing { case, moved_from: None }),
+                Arrival::MovedFrom(from) => drop(moves.insert(from, case)),
+            }
+        }
+        let mut gone: Vec<_> = moves.keys().cloned().collect();
+        if is_last && state.vanished.has_ripe() {
+            let held = state.vanished.held_files();
+            gone.extend(state.vanished.take_deletions(self.shared.runtime.now(), ROUND_PATHS_MAX));
+            let now_held = state.vanished.held_files();
+            self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));
+        }
+        gone.retain(|path| {
+            self.claimed.contains(path)
+                || state.queue.claim(path) && self.claimed.insert(path.clone())
+        });
+        drop(state);
+
+        let gone = self.examine(&gone)?;
+        if !gone.is_empty() {
+            // The files may be gone because the whole folder has gone since the round began.
+            self.shared.open_tree()?;
+        }
+        for case in gone {
+            if case.step != Step::Vanish {
+                self.report.again.push(case.path);
+            } else if let Some(to) = moves.remove(&case.path) {
+                pushes.push(Outgoing { case: to, moved_from: Some(case) });
+            } else if case.facts.outdated {
+                // An edit beats a deletion.
+                self.forget(&case);
+            } else {
+                pushes.push(Outgoing { case, moved_from: None });
+            }
+        }
+        self.report.again.extend(moves.into_values().map(|case| case.path));
+        Ok(pushes)
+    }
+
+    /// Starts merges, and keeps their documents' paths as they are meanwhile, so that the authors
+    /// never see a conflict that is about to go away.
+    fn hold_back_disputed(&mut self, pulls: Vec<Box<Case>>) -> Result<Vec<Box<Case>>> {
+        let doc_of = |case: &Case| {
+            let shown = case.facts.entry.as_ref().map(|entry| entry.version);
+            shown.or(case.facts.record.as_ref().map(|record| record.version)).map(|v| v.doc)
+        };
+        let disputed = {
+            let mut state = self.shared.state.lock();
+            let mut disputed = std::mem::take(&mut state.disputed);
+            disputed.retain(|doc, _| state.holdings.authored.contains(doc));
+            let docs = pulls.iter().filter_map(|case| doc_of(case));
+            for doc in docs.filter(|doc| state.holdings.authored.contains(doc)) {
+                disputed.entry(doc).or_default();
+            }
+            disputed
+        };
+        let mut waiting: BTreeMap<DocId, Vec<DocPath>> = BTreeMap::new();
+        for (doc, arrived) in disputed {
+            let history = self.shared.space.history(doc)?;
+            if let Some(kept) = merge::survivor(&history, self.shared.device, &arrived)
+                && let Some(path) = kept.path.clone()
+                && self.shared.state.lock().holdings.revived.insert(path.clone())
+            {
+                self.shared.index.set_revived(&path, Some(kept.version))?;
+                let kind = ConflictKind::DeletedElsewhere;
+                self.report.events.push(Event::Conflict(Conflict { path, kind }));
+            }
+            let live =
+                merge::contenders(&history, self.shared.device).filter(|_| self.examiner.writable);
+            let live = live.map(|live| live.iter().map(|one| one.version.id).collect::<Vec<_>>());
+            let mut state = self.shared.state.lock();
+            match live {
+                Some(live) if state.tried.insert(doc, live.clone()).as_ref() != Some(&live) => {
+                    waiting.insert(doc, Vec::new());
+                }
+                Some(_) => {}
+                None => drop(state.tried.remove(&doc)),
+            }
+        }
+        let mut free = Vec::new();
+        for case in pulls {
+            match doc_of(&case).and_then(|doc| waiting.get_mut(&doc)) {
+                Some(paths) => paths.push(case.path),
+                None => free.push(case),
+            }
+        }
+        for (doc, paths) in waiting {
+            self.hand_over(Work::Resolve(doc), paths, 0);
+        }
+        Ok(free)
+    }
+
+    fn hand_over(&mut self, work: Work, claimed: Vec<DocPath>, bytes: u64) {
+        for path in &claimed {
+            self.claimed.remove(path);
+        }
+        self.jobs.push(Job { tree: self.examiner.tree.clone(), work, claimed, bytes });
+    }
+}
+
+/// Finds local bytes for each fetch: a file that would be removed, or else one that is replaced.
+#[allow(clippy::vec_box)]
+fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
+    let local = |case: &Case| {
+        let record = case.facts.record.as_ref()?;
+        Some((record.file?.info.hash, (case.path.clone(), case.facts.stamp()?, record.version)))
+    };
+    let (removals, others): (Vec<_>, Vec<_>) =
+        cases.into_iter().partition(|case| case.step == Step::Remove && local(case).is_some());
+    let replaced: HashMap<_, _> = others.iter().filter_map(|case| local(case)).collect();
+    let mut spare: HashMap<_, Vec<_>> = HashMap::new();
+    for case in removals {
+        spare.entry(local(&case).map(|(hash, _)| hash)).or_default().push(case);
+    }
+    let mut all = Vec::new();
+    for case in others {
+        let wanted = case.facts.entry.as_ref().and_then(|entry| entry.file);
+        let wanted = wanted.filter(|_| case.step == Step::Fetch).map(|file| file.hash);
+        let moved_from = spare.get_mut(&wanted).and_then(Vec::pop);
+        let same = wanted.and_then(|hash| replaced.get(&hash)).cloned();
+        let similar = same.or_else(|| local(&case).map(|(_, old)| old));
+        all.push(Incoming { case, moved_from, similar });
+    }
+    let removals = spare.into_values().flatten();
+    all.extend(removals.map(|case| Incoming { case, moved_from: None, similar: None }));
+    all
+}

@@ -1,0 +1,120 @@
+//! Finding the paths at which the disk or the space differs from the index.
+//!
+//! The index is reduced to a few words per path, against which the disk and the space are streamed.
+//! Only differences are kept, so a large folder needs little memory.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use cranny_engine::Space;
+use cranny_format::DocPath;
+use parking_lot::Mutex;
+
+use crate::{
+    Result, Selection, Skipped,
+    disk::{Local, Tree},
+    ignores::Ignores,
+    index::{Index, Record},
+};
+
+/// What a survey compares.
+pub struct Survey<'a> {
+    pub index: &'a Index,
+    pub tree: &'a Tree,
+    pub ignores: &'a Ignores,
+    /// The subtree, or `None` for the whole folder.
+    pub scope: Option<&'a DocPath>,
+    /// The space and what is followed of it, unless only the disk is compared.
+    pub remote: Option<(&'a Space, &'a Selection)>,
+}
+
+/// The paths that need a closer look.
+#[derive(Default)]
+pub struct Differences {
+    /// Recorded paths at which the disk differs.
+    pub changed: Vec<DocPath>,
+    /// Unrecorded paths on the disk.
+    pub new: Vec<DocPath>,
+    /// Other recorded paths at which the space may differ.
+    pub stale: Vec<DocPath>,
+    /// Followed paths that the index lacks.
+    pub lacking: Vec<DocPath>,
+    pub bad_names: Vec<Skipped>,
+}
+
+/// A record, in brief.
+struct Known {
+    /// The hash of the file's stamp, or of `None` for a folder.
+    local: u64,
+    remote: u64,
+    local_agrees: AtomicBool,
+    remote_agrees: AtomicBool,
+}
+
+impl Survey<'_> {
+    /// Compares, showing each record to `note` on the way.
+    pub fn run(&self, mut note: impl FnMut(&DocPath, &Record)) -> Result<Differences> {
+        let hasher = RandomState::new();
+        let mut known = HashMap::new();
+        self.index.each(self.scope, |path, record| {
+            note(&path, &record);
+            let trusted = record.file.is_none_or(|copy| copy.trusted);
+            let brief = Known {
+                local: hasher.hash_one((trusted, record.file.map(|copy| copy.stamp))),
+                remote: hasher.hash_one((record.version, &record.twins, &record.conflict_of)),
+                local_agrees: false.into(),
+                remote_agrees: self.remote.is_none().into(),
+            };
+            known.insert(hasher.hash_one(&path), brief);
+        })?;
+        let find = |path: &DocPath| known.get(&hasher.hash_one(path));
+
+        let new = Mutex::new(Vec::new());
+        let bad_names = self.tree.walk(self.scope, self.ignores, &|path, local| {
+            let stamp = match local {
+                Local::File(stamp) => Some(Some(stamp)),
+                Local::Folder { .. } => Some(None),
+                _ => None,
+            };
+            match find(path) {
+                Some(known) => {
+                    let agrees = stamp.is_some_and(|s| hasher.hash_one((true, s)) == known.local);
+                    known.local_agrees.store(agrees, Relaxed);
+                }
+                None if local == (Local::Folder { empty: false }) => {}
+                None => new.lock().push(path.clone()),
+            }
+        })?;
+        let mut differences =
+            Differences { new: new.into_inner(), bad_names, ..Default::default() };
+
+        if let Some((space, selection)) = self.remote {
+            for root in selection.roots() {
+                for entry in space.entries(root.as_ref()) {
+                    let entry = entry?;
+                    let remote = hasher.hash_one((entry.version, &entry.twins, &entry.conflict_of));
+                    match find(&entry.path) {
+                        Some(known) => known.remote_agrees.store(known.remote == remote, Relaxed),
+                        None if selection.contains(&entry.path) => {
+                            differences.lacking.push(entry.path)
+                        }
+                        None => {}
+                    }
+                }
+            }
+        }
+
+        let agreement = |k: &Known| (k.local_agrees.load(Relaxed), k.remote_agrees.load(Relaxed));
+        if known.values().any(|known| agreement(known) != (true, true)) {
+            self.index.each(self.scope, |path, _| match find(&path).map(agreement) {
+                Some((false, _)) => differences.changed.push(path),
+                Some((true, false)) => differences.stale.push(path),
+                _ => {}
+            })?;
+        }
+        Ok(differences)
+    }
+}

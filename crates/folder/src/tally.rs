@@ -1,0 +1,85 @@
+//! Counting unsaved files while the encrypted database cannot be opened.
+//!
+//! The tally is a file of 8-byte fingerprints, one for each synced file's path and stamp. Writing a
+//! fingerprint a second time cancels it. A stamp holds an inode number and times to the nanosecond,
+//! so a title cannot be guessed from the fingerprint of a file that is gone. The tally is only a
+//! hint: it is never flushed, and is mended at each start.
+
+use std::{
+    collections::HashSet,
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use cranny_format::{DocPath, encode};
+use rustix::fs::OFlags;
+
+use crate::{
+    Result,
+    disk::{CLIENT_DIRECTORY, Local, Stamp, Tree},
+    ignores::Ignores,
+};
+
+/// Stands for one path with one stamp.
+pub type Fingerprint = [u8; 8];
+
+/// Roughly how many files were added, changed or deleted since they were last saved.
+///
+/// A changed file shows both as a new fingerprint and as a missing one, so the larger of the two
+/// counts is taken. The result is zero only if nothing changed.
+pub fn count_unsaved(root: &Path) -> Result<u64> {
+    let tree = Tree::open(root, None)?;
+    let mut saved = HashSet::new();
+    for fingerprint in read(root) {
+        if !saved.remove(&fingerprint) {
+            saved.insert(fingerprint);
+        }
+    }
+    let (same, other) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    tree.walk(None, &Ignores::load(root)?, &|path, local| {
+        if let Local::File(stamp) = local {
+            let count = if saved.contains(&fingerprint(path, &stamp)) { &same } else { &other };
+            count.fetch_add(1, Relaxed);
+        }
+    })?;
+    Ok(other.into_inner().max(saved.len().saturating_sub(same.into_inner())) as u64)
+}
+
+pub(crate) fn fingerprint(path: &DocPath, stamp: &Stamp) -> Fingerprint {
+    let hash = blake3::hash(&encode(&(path, stamp)));
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// Adds or cancels fingerprints.
+pub(crate) fn toggle(root: &Path, fingerprints: &[Fingerprint]) {
+    if !fingerprints.is_empty() {
+        let _ = append(root, fingerprints);
+    }
+}
+
+/// Rewrites the tally if it is wrong or mostly cancelled.
+pub(crate) fn mend(root: &Path, fingerprints: &[Fingerprint]) {
+    let sum = |all: &[Fingerprint]| all.iter().fold(0, |sum, one| sum ^ u64::from_le_bytes(*one));
+    let present = read(root);
+    if sum(&present) != sum(fingerprints) || present.len() > 2 * fingerprints.len() {
+        let _ = fs::remove_file(location(root));
+        toggle(root, fingerprints);
+    }
+}
+
+fn append(root: &Path, fingerprints: &[Fingerprint]) -> io::Result<()> {
+    let mut options = fs::File::options();
+    options.append(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+    options.open(location(root))?.write_all(fingerprints.as_flattened())
+}
+
+fn read(root: &Path) -> Vec<Fingerprint> {
+    fs::read(location(root)).unwrap_or_default().as_chunks().0.to_vec()
+}
+
+fn location(root: &Path) -> PathBuf {
+    root.join(CLIENT_DIRECTORY).join("tally")
+}

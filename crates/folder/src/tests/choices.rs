@@ -1,0 +1,132 @@
+//! Following part of a space, evicting, and the brake on mass deletion.
+
+use super::*;
+use crate::{Error, Evicted};
+
+#[test]
+fn only_what_is_followed_is_fetched() {
+    with_two(async |a, _| {
+        let part = a.invite(Role::Writer, Selection::only([path("desk")])).await;
+        ["desk/a", "desk2/b", "archive/c"].iter().for_each(|name| a.write(name, name));
+        sync_all(&[a, &part]).await;
+        assert_eq!(part.names(), ["desk/a"]);
+
+        part.follow(Some(&path("archive"))).await.unwrap();
+        part.write("desk/a", "unsaved");
+        let evicted = part.unfollow(Some(&path("desk"))).await.unwrap();
+        assert_eq!(evicted, Evicted { removed: 1, kept: vec![] });
+        sync_all(&[a, &part]).await;
+        assert_eq!(part.names(), ["archive/c"]);
+        assert_eq!(a.contents(), ["archive/c", "desk2/b", "unsaved"]);
+    });
+}
+
+#[test]
+fn a_fetched_file_stays_in_step_until_evicted() {
+    with_two(async |a, _| {
+        let mut names = a.invite(Role::Writer, Selection::names_only()).await;
+        a.write("archive/one", "1");
+        a.write("archive/two", "2");
+        sync_all(&[a, &names]).await;
+        assert_eq!(names.get(&path("nothing")).await, Err(Error::NotFound(path("nothing"))));
+        assert_eq!(names.get(&path("archive/one")).await, Ok(1));
+
+        names.restart().await;
+        a.write("archive/one", "11");
+        sync_all(&[a, &names]).await;
+        a.rename("archive/one", "moved");
+        sync_all(&[a, &names]).await;
+        assert_eq!(names.tree(), [("moved".into(), "11".into())].into());
+
+        names.evict(&path("moved")).await.unwrap();
+        sync_all(&[&names, a]).await;
+        assert_eq!((names.names().len(), a.names().len()), (0, 2));
+    });
+}
+
+#[test]
+fn writing_over_a_document_that_was_never_fetched_keeps_both() {
+    with_two(async |a, _| {
+        let names = a.invite(Role::Writer, Selection::names_only()).await;
+        a.write("desk/notes", "theirs");
+        sync_all(&[a, &names]).await;
+        names.write("desk/notes", "mine");
+        sync_all(&[&names, a]).await;
+        assert_eq!(a.contents(), ["mine", "theirs"]);
+        assert_eq!(names.tree(), a.tree());
+    });
+}
+
+#[test]
+fn nothing_unsaved_is_evicted() {
+    with_two(async |a, _| {
+        a.write("notes", "1");
+        a.sync().await;
+        a.write("notes", "2");
+        a.machine.set_online(false);
+        assert!(a.evict(&path("notes")).await.unwrap_err().is_transient());
+        assert_eq!(a.read("notes").unwrap(), "2");
+    });
+}
+
+#[test]
+fn twenty_deletions_go_and_more_are_held() {
+    with_two(async |a, b| {
+        let fill = |folder, count| (0..count).for_each(|n| a.write(&format!("{folder}/{n}"), "x"));
+        fill("few", 20);
+        fill("many", 21);
+        sync_all(&[a, b]).await;
+        a.remove("few");
+        sync_all(&[a, b]).await;
+        assert_eq!(b.names().len(), 21);
+
+        a.world.sleep(PATIENCE).await;
+        a.remove("many");
+        a.write("new", "still syncs");
+        sync_all(&[a, b]).await;
+        assert_eq!((b.names().len(), a.status().held_deletions), (22, 21));
+        a.restart().await;
+        assert_eq!(a.scan().await.unwrap().held_deletions, 21);
+
+        assert_eq!(a.undo_deletions().await, Ok(21));
+        assert_eq!(a.tree(), b.tree());
+        assert!(a.status().is_in_sync());
+
+        a.remove("many");
+        a.sync().await;
+        assert_eq!(a.confirm_deletions().await, Ok(21));
+        b.sync().await;
+        assert_eq!(b.names(), ["new"]);
+    });
+}
+
+#[test]
+fn a_slow_mass_deletion_is_held_too() {
+    with_two(async |a, b| {
+        (0..60).for_each(|number| a.write(&number.to_string(), "x"));
+        sync_all(&[a, b]).await;
+        a.start(Watch::Nudges);
+        for number in 0..60 {
+            a.remove(&number.to_string());
+            a.touch(&path(&number.to_string()));
+            a.world.sleep(Duration::from_millis(300)).await;
+        }
+        a.world.sleep(PATIENCE).await;
+        b.sync().await;
+        assert!(b.names().len() >= 40);
+        assert_eq!(a.status().held_deletions, b.names().len() as u64);
+    });
+}
+
+#[test]
+fn held_deletions_end_when_the_files_come_back() {
+    with_two(async |a, b| {
+        (0..30).for_each(|number| a.write(&format!("many/{number}"), "x"));
+        sync_all(&[a, b]).await;
+        fs::rename(a.at("many"), a.at("../trash")).unwrap();
+        assert_eq!(a.sync().await.held_deletions, 30);
+        fs::rename(a.at("../trash"), a.at("many")).unwrap();
+        assert!(a.sync().await.is_in_sync());
+        assert_eq!(a.versions(), 30);
+    });
+}

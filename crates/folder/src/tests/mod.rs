@@ -1,0 +1,232 @@
+//! Real directories and the real engine, on simulated stores and time.
+
+mod basics;
+mod choices;
+mod merging;
+mod random;
+mod traps;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Deref,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use cranny_engine::{InviteTerms, NewSpace, Space, Traffic};
+use cranny_format::{
+    DeviceTag, DocId, DocPath,
+    enrolment::{Profile, Role},
+};
+use cranny_sim::{Action, Machine, Process, Rule, StoreProfile, World, simulate};
+use tempfile::TempDir;
+
+use crate::{Folder, FolderStatus, Selection, SkipReason, Watch};
+
+/// Longer than anything takes on healthy stores.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A device with its folder.
+struct Desk {
+    world: World,
+    machine: Machine,
+    process: Process,
+    folder: Folder,
+    place: TempDir,
+}
+
+/// Runs a test with two writers that follow everything.
+fn with_two(test: impl AsyncFnOnce(&mut Desk, &mut Desk)) {
+    simulate(1, async |world| {
+        let mut a = Desk::create(&world).await;
+        let mut b = a.invite(Role::Writer, Selection::all()).await;
+        test(&mut a, &mut b).await;
+    });
+}
+
+/// Syncs each in turn until all have everything.
+async fn sync_all(desks: &[&Desk]) {
+    for _ in 0..3 {
+        for desk in desks {
+            desk.sync().await;
+        }
+    }
+}
+
+fn path(text: &str) -> DocPath {
+    DocPath::new(text).unwrap()
+}
+
+impl Desk {
+    async fn create(world: &World) -> Self {
+        let stores = (0..3).map(|_| world.add_store(StoreProfile::default()).spec()).collect();
+        let new = NewSpace { stores, lease: Duration::from_secs(2), history: PATIENCE * 1000 };
+        let machine = world.add_machine();
+        let process = machine.boot();
+        let (space, _) = Space::create(process.env(), profile(&machine), new).await.unwrap();
+        Self::attach(world, machine, process, space, Selection::all())
+    }
+
+    async fn invite(&self, role: Role, selection: Selection) -> Self {
+        let invite = self.space().invite(InviteTerms { role, mine: false, valid_for: PATIENCE });
+        let machine = self.world.add_machine();
+        let process = machine.boot();
+        let env = process.env();
+        let anchor = Space::request_entry(&env, profile(&machine), invite.unwrap()).await.unwrap();
+        self.world.sleep(Duration::from_secs(2)).await;
+        self.space().tend().await.unwrap();
+        self.world.sleep(Duration::from_secs(2)).await;
+        let space = Space::open(env, anchor).await.unwrap();
+        Self::attach(&self.world, machine, process, space, selection)
+    }
+
+    fn attach(
+        world: &World,
+        machine: Machine,
+        process: Process,
+        space: Space,
+        selection: Selection,
+    ) -> Self {
+        // Memory, where there is such a disk: flushing a busy real one would slow the tests.
+        let place = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let folder = Folder::attach(space, &place.path().join("folder"), selection).unwrap();
+        Self { world: world.clone(), machine, process, folder, place }
+    }
+
+    /// Cuts the power, and starts again.
+    async fn restart(&mut self) {
+        self.process = self.machine.boot();
+        let anchor = self.machine.with_disk(|disk| disk.anchor.clone()).unwrap();
+        let space = Space::open(self.process.env(), anchor).await.unwrap();
+        self.folder = Folder::open(space, &self.at("")).unwrap();
+    }
+
+    /// Runs the space and the folder in the background.
+    fn start(&self, watch: Watch) {
+        let (space, folder) = (self.space().clone(), self.folder.clone());
+        self.process.start(async move { drop(space.run().await) });
+        self.process.start(async move { drop(folder.run(watch).await) });
+    }
+
+    async fn sync(&self) -> FolderStatus {
+        self.folder.sync().await.unwrap()
+    }
+
+    async fn until(&self, what: &str, condition: impl FnMut() -> bool) {
+        assert!(self.world.until(PATIENCE, condition).await, "{what}: {:?}", self.status());
+    }
+
+    fn at(&self, path: &str) -> PathBuf {
+        self.place.path().join("folder").join(path)
+    }
+
+    fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.at(path).parent().unwrap()).unwrap();
+        fs::write(self.at(path), bytes).unwrap();
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        fs::create_dir_all(self.at(to).parent().unwrap()).unwrap();
+        fs::rename(self.at(from), self.at(to)).unwrap();
+    }
+
+    fn remove(&self, path: &str) {
+        fs::remove_file(self.at(path)).or_else(|_| fs::remove_dir_all(self.at(path))).unwrap();
+    }
+
+    fn read(&self, path: &str) -> Option<String> {
+        fs::read(self.at(path)).ok().map(|bytes| String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// Every file with its content. An empty folder is a name that ends with `/`.
+    fn tree(&self) -> BTreeMap<String, String> {
+        let mut tree = BTreeMap::new();
+        list(&self.at(""), "", &mut tree);
+        tree
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.tree().into_keys().collect()
+    }
+
+    /// The files' contents, in order.
+    fn contents(&self) -> Vec<String> {
+        let mut contents: Vec<_> = self.tree().into_values().collect();
+        contents.sort();
+        contents
+    }
+
+    fn doc(&self, at: &str) -> DocId {
+        self.space().entry(&path(at)).unwrap().expect("a document").version.doc
+    }
+
+    /// How many versions the space holds.
+    fn versions(&self) -> usize {
+        self.space().revisions().count()
+    }
+
+    fn skipped(&self) -> Vec<(String, SkipReason)> {
+        self.status().skipped.into_iter().map(|one| (one.path, one.reason)).collect()
+    }
+
+    /// Holds this device's requests for content.
+    fn hold_content(&self) -> Rule {
+        let machine = self.machine.id();
+        self.world.rule(Action::Hold, move |sent| {
+            sent.from == machine && sent.traffic == Traffic::Content
+        })
+    }
+
+    /// Counts the bytes of content that go up and down from now on.
+    fn meter(&self) -> impl FnMut() -> (u64, u64) + use<> {
+        let (mut events, mut total) = (self.space().subscribe(), (0, 0));
+        move || {
+            while let Ok(event) = events.try_recv() {
+                if let cranny_engine::Event::Transferred { up, down, .. } = event {
+                    total = (total.0 + up, total.1 + down);
+                }
+            }
+            total
+        }
+    }
+}
+
+impl Deref for Desk {
+    type Target = Folder;
+
+    fn deref(&self) -> &Folder {
+        &self.folder
+    }
+}
+
+fn profile(machine: &Machine) -> Profile {
+    let name = format!("desk-{}", machine.id());
+    Profile { device: name.clone(), member: name, tag: DeviceTag([machine.id() as u8; 8]) }
+}
+
+fn list(directory: &Path, prefix: &str, tree: &mut BTreeMap<String, String>) {
+    let entries: Vec<_> = fs::read_dir(directory).unwrap().map(Result::unwrap).collect();
+    if entries.is_empty() && !prefix.is_empty() {
+        tree.insert(prefix.to_owned(), String::new());
+    }
+    for entry in entries {
+        let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
+        let kind = entry.file_type().unwrap();
+        if name.starts_with(".cranny") {
+            continue;
+        } else if kind.is_dir() {
+            list(&entry.path(), &format!("{name}/"), tree);
+        } else if kind.is_file() {
+            let bytes = fs::read(entry.path()).unwrap();
+            tree.insert(name, String::from_utf8_lossy(&bytes).into_owned());
+        }
+    }
+}
+
+/// Bytes that neither compress nor merge.
+fn noise(seed: u8, size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes
+}

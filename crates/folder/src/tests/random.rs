@@ -1,0 +1,69 @@
+//! Several running devices that change a few paths at random, with outages and crashes.
+
+use std::collections::BTreeSet;
+
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::*;
+
+/// Few names, used both for files and for folders, so that changes collide.
+const NAMES: [&str; 8] = ["a", "b", "c", "a/x", "a/y", "b/x", "d/e/x", "d/e"];
+
+#[test]
+fn random_work_converges_and_loses_nothing() {
+    let seeds = std::env::var("FOLDER_SEEDS").map_or(12, |count| count.parse().unwrap());
+    let first = std::env::var("FOLDER_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    (first..first + seeds).for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
+}
+
+async fn work(world: &World, seed: u64) {
+    let mut rng = world.fork_rng();
+    let mut desks = vec![Desk::create(world).await];
+    for _ in 0..2 {
+        desks.push(desks[0].invite(Role::Writer, Selection::all()).await);
+    }
+    desks.iter().for_each(|desk| desk.start(Watch::Nudges));
+    // Every content that was written, and that no user has knowingly destroyed since.
+    let mut precious = BTreeSet::new();
+    for step in 0..80 {
+        let desk = &mut desks[rng.random_range(0..3)];
+        let known = [NAMES.map(String::from).to_vec(), desk.names()].concat();
+        let [name, other] = [(); 2].map(|()| known.choose(&mut rng).unwrap().trim_end_matches('/'));
+        let before = desk.contents();
+        let make_parent = |name| fs::create_dir_all(desk.at(name).parent().unwrap());
+        // Many of these fail, as when a folder is in the way.
+        let _ = match rng.random_range(0..20) {
+            0..9 => make_parent(name).and_then(|()| fs::write(desk.at(name), format!("\0{step}"))),
+            9..12 => make_parent(other).and_then(|()| fs::rename(desk.at(name), desk.at(other))),
+            12..15 => fs::remove_file(desk.at(name)).or_else(|_| fs::remove_dir_all(desk.at(name))),
+            15 => fs::create_dir_all(desk.at(name)),
+            16..19 => Ok(desk.machine.set_online(rng.random_bool(0.6))),
+            _ => {
+                desk.machine.set_online(true);
+                desk.restart().await;
+                Ok(desk.start(Watch::Nudges))
+            }
+        };
+        let after = desk.contents();
+        precious.retain(|content| after.contains(content) || !before.contains(content));
+        precious.extend(after.into_iter().filter(|new| *new == format!("\0{step}")));
+        [name, other].iter().for_each(|name| desk.touch(&path(name.split('/').next().unwrap())));
+        world.sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+    }
+    desks.iter().for_each(|desk| desk.machine.set_online(true));
+    for _ in 0..2 {
+        world.sleep(PATIENCE).await;
+        for desk in &desks {
+            if desk.status().held_deletions > 0 {
+                desk.confirm_deletions().await.unwrap();
+            }
+        }
+    }
+    for desk in &desks {
+        assert!(desk.status().is_in_sync(), "seed {seed}: {:?}", desk.status());
+        assert_eq!(desk.tree(), desks[0].tree(), "seed {seed}");
+    }
+    let kept = desks[0].contents();
+    let lost: Vec<_> = precious.iter().filter(|content| !kept.contains(content)).collect();
+    assert!(lost.is_empty(), "seed {seed} lost {lost:?}");
+}

@@ -1,0 +1,462 @@
+//! Faults that have cost the users of other sync products their data.
+
+use std::{io::Write, os::unix::fs::symlink, process::Command};
+
+use cranny_engine::StoreErrorKind;
+
+use super::*;
+use crate::{
+    ConflictKind, Error, Event,
+    disk::quirks::{FOLDS, FULL},
+    watch,
+};
+
+/// Runs a pass, and calls `meanwhile` when it begins to transfer content.
+async fn sync_while(desk: &Desk, meanwhile: impl FnOnce()) {
+    let held = desk.hold_content();
+    let interfere = async {
+        held.wait_for(1).await;
+        meanwhile();
+        held.release();
+    };
+    futures::join!(desk.sync(), interfere);
+}
+
+fn copy_tree(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn an_unmounted_drive_pauses_and_deletes_nothing() {
+    with_two(async |a, b| {
+        a.write("one", "1");
+        sync_all(&[a, b]).await;
+        a.start(Watch::Nudges);
+        let (root, away) = (a.place.path().join("folder"), a.place.path().join("away"));
+        fs::rename(&root, &away).unwrap();
+        assert!(matches!(a.folder.sync().await, Err(Error::Paused(_))));
+        fs::create_dir(&root).unwrap();
+        b.write("two", "2");
+        b.sync().await;
+        assert!(matches!(a.folder.sync().await, Err(Error::Paused(_))));
+        assert!(a.status().paused.unwrap().contains("mounted"));
+        assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
+
+        fs::rename(&away, &root).unwrap();
+        a.until("it catches up", || a.status().is_in_sync()).await;
+        b.sync().await;
+        assert_eq!((a.names(), b.versions()), (b.names(), 2));
+    });
+}
+
+#[test]
+fn saving_by_moving_the_old_file_away_is_one_edit() {
+    for backup in ["story~", "story.bak"] {
+        with_two(async |a, b| {
+            a.write("story", "1");
+            sync_all(&[a, b]).await;
+            let doc = a.doc("story");
+            a.start(Watch::Nudges);
+            a.rename("story", backup);
+            a.rescan();
+            a.world.sleep(Duration::from_millis(400)).await;
+            a.write("story", "2");
+            a.touch(&path("story"));
+            sync_all(&[a, b]).await;
+            assert_eq!((b.read("story").unwrap(), b.doc("story")), ("2".into(), doc));
+            assert_eq!(b.space().history(doc).unwrap().len(), 2);
+        });
+    }
+}
+
+/// Syncs `desk` as if its disk ignored case and accents.
+async fn sync_folding(desk: &Desk) {
+    FOLDS.set(true);
+    desk.sync().await;
+    desk.sync().await;
+    FOLDS.set(false);
+}
+
+#[test]
+fn a_change_of_case_reaches_a_disk_that_ignores_case() {
+    with_two(async |a, b| {
+        a.write("Desk/Notes.txt", "1");
+        sync_all(&[a, b]).await;
+        for (from, to) in [("Desk/Notes.txt", "Desk/notes.txt"), ("Desk", "desk")] {
+            a.rename(from, to);
+            a.sync().await;
+            sync_folding(b).await;
+            assert_eq!(b.tree(), a.tree());
+        }
+        b.rename("desk/notes.txt", "desk/NOTES.txt");
+        sync_folding(b).await;
+        a.sync().await;
+        assert_eq!((a.names(), a.versions()), (vec!["desk/NOTES.txt".to_owned()], 4));
+    });
+}
+
+#[test]
+fn names_that_a_disk_confuses_are_reported_and_both_kept() {
+    for (one, other) in [("Notes", "notes"), ("caf\u{e9}", "cafe\u{301}"), ("A/x", "a/y")] {
+        with_two(async |a, b| {
+            a.write(one, "1");
+            sync_all(&[a, b]).await;
+            a.write(other, "2");
+            a.sync().await;
+            sync_folding(b).await;
+            assert_eq!(b.skipped(), [(other.to_owned(), SkipReason::NameClash)]);
+            assert_eq!(b.contents(), ["1"]);
+            a.sync().await;
+            assert_eq!((a.contents(), a.versions()), (vec!["1".into(), "2".into()], 2));
+
+            b.sync().await;
+            assert_eq!(b.tree(), a.tree(), "an exact disk holds both");
+        });
+    }
+}
+
+#[test]
+fn a_respelled_name_stays_one_document() {
+    with_two(async |a, b| {
+        a.write("caf\u{e9}", "1");
+        sync_all(&[a, b]).await;
+        let doc = a.doc("caf\u{e9}");
+        b.rename("caf\u{e9}", "cafe\u{301}");
+        sync_folding(b).await;
+        a.sync().await;
+        assert_eq!((a.names().len(), a.doc("cafe\u{301}")), (1, doc));
+    });
+}
+
+#[test]
+fn an_edit_that_keeps_size_and_time_is_noticed_after_a_restart() {
+    with_two(async |a, b| {
+        a.write("vault", "1111");
+        sync_all(&[a, b]).await;
+        a.machine.crash();
+        let modified = fs::metadata(a.at("vault")).unwrap().modified().unwrap();
+        a.write("vault", "2222");
+        fs::File::open(a.at("vault")).unwrap().set_modified(modified).unwrap();
+        a.restart().await;
+        sync_all(&[a, b]).await;
+        assert_eq!(b.read("vault").unwrap(), "2222");
+    });
+}
+
+#[test]
+fn a_clock_that_is_a_year_ahead_decides_nothing() {
+    with_two(async |a, b| {
+        let year = 365 * 86_400;
+        a.machine.set_wall_offset(year);
+        a.write("story", "a");
+        let future = std::time::SystemTime::now() + Duration::from_secs(year as u64);
+        fs::File::open(a.at("story")).unwrap().set_modified(future).unwrap();
+        sync_all(&[a, b]).await;
+        b.write("story", "b");
+        sync_all(&[b, a]).await;
+        assert_eq!(a.contents(), ["b"]);
+    });
+}
+
+#[test]
+fn a_full_disk_keeps_the_old_file_and_resumes() {
+    with_two(async |a, b| {
+        a.write("story", "old");
+        sync_all(&[a, b]).await;
+        a.write("story", "new");
+        a.sync().await;
+        FULL.set(true);
+        b.start(Watch::Nudges);
+        b.until("it is reported", || !b.skipped().is_empty()).await;
+        assert_eq!(b.skipped(), [("story".into(), SkipReason::DiskFull)]);
+        assert_eq!(b.contents(), ["old"]);
+        assert_eq!(fs::read_dir(b.at(".cranny/staging")).unwrap().count(), 0);
+
+        FULL.set(false);
+        b.until("it resumes", || b.status().is_in_sync()).await;
+        assert_eq!((b.contents(), b.versions()), (vec!["new".into()], 2));
+    });
+}
+
+/// Covers a power loss just after a download, a database that cannot be written, and any other
+/// death midway.
+#[test]
+fn a_crash_at_any_step_of_a_pass_publishes_nothing_false() {
+    for steps in 0..16 {
+        with_two(async |a, b| {
+            ["edited", "moved", "deleted", "mine"].iter().for_each(|name| a.write(name, name));
+            sync_all(&[a, b]).await;
+            a.write("edited", "new");
+            a.rename("moved", "there");
+            a.remove("deleted");
+            a.write("added", "added");
+            a.sync().await;
+            b.write("mine", "changed");
+
+            b.machine.fault_after(steps, cranny_sim::Fault::Crash);
+            b.process.run(b.folder.sync()).await;
+            b.write(".cranny/staging/half-written", "");
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            assert_eq!(a.contents(), ["added", "changed", "moved", "new"], "after {steps} steps");
+            assert_eq!((b.tree(), a.versions()), (a.tree(), 9), "after {steps} steps");
+            assert_eq!(fs::read_dir(b.at(".cranny/staging")).unwrap().count(), 0);
+        });
+    }
+}
+
+#[test]
+fn nothing_goes_through_a_link() {
+    with_two(async |a, b| {
+        a.write("desk/edited", "1");
+        a.write("desk/deleted", "1");
+        sync_all(&[a, b]).await;
+        let outside = b.place.path().join("outside");
+        fs::rename(b.at("desk"), &outside).unwrap();
+        fs::write(outside.join("private"), "secret").unwrap();
+        symlink(&outside, b.at("desk")).unwrap();
+        symlink(outside.join("private"), b.at("pointer")).unwrap();
+        let listing = || {
+            let mut tree = BTreeMap::new();
+            list(&outside, "", &mut tree);
+            tree
+        };
+        let before = listing();
+
+        a.write("desk/edited", "2");
+        a.write("desk/added", "2");
+        a.write("pointer", "2");
+        a.remove("desk/deleted");
+        sync_all(&[a, b]).await;
+        assert_eq!(listing(), before);
+        assert_eq!(a.contents(), ["2", "2", "2"]);
+        for link in ["desk", "pointer"] {
+            assert!(b.skipped().contains(&(link.into(), SkipReason::Link)));
+        }
+    });
+}
+
+#[test]
+fn a_file_becomes_a_folder_while_it_is_edited() {
+    for (old, new) in [("plan", "plan/part"), ("plan/part", "plan")] {
+        with_two(async |a, b| {
+            a.write(old, "base");
+            sync_all(&[a, b]).await;
+            a.remove("plan");
+            a.write(new, "a's");
+            assert!(a.sync().await.conflicts.is_empty());
+            b.write(old, "b's");
+            sync_all(&[b, a]).await;
+            assert_eq!(a.contents(), ["a's", "b's"]);
+            assert_eq!(a.tree(), b.tree());
+            assert!(a.status().is_in_sync() && b.status().is_in_sync());
+        });
+    }
+}
+
+#[test]
+fn an_overflowing_or_failing_watcher_misses_nothing() {
+    with_two(async |a, _| {
+        a.start(Watch::Nudges);
+        a.until("at rest", || a.status().is_in_sync()).await;
+        a.write("burst", "1");
+        let overflow = notify::Event::default().set_flag(notify::event::Flag::Rescan);
+        watch::handle(&a.0, a.root(), Ok(overflow));
+        a.until("the burst is saved", || a.versions() == 1).await;
+
+        watch::handle(&a.0, a.root(), Err(notify::Error::new(notify::ErrorKind::MaxFilesWatch)));
+        a.until("at rest", || a.status().is_in_sync()).await;
+        assert!(a.status().warnings[0].contains("max_user_watches"));
+        a.write("unwatched", "2");
+        a.until("polling finds it", || a.versions() == 2).await;
+    });
+}
+
+#[test]
+fn a_device_restored_from_a_backup_undoes_no_newer_work() {
+    with_two(async |a, b| {
+        a.write("story", "1");
+        a.write("deleted", "1");
+        sync_all(&[a, b]).await;
+        let (image, backup) = (a.machine.snapshot(), a.place.path().join("backup"));
+        copy_tree(&a.at(""), &backup);
+        a.write("story", "2");
+        a.remove("deleted");
+        sync_all(&[a, b]).await;
+
+        a.machine.restore(image);
+        a.remove("");
+        copy_tree(&backup, &a.place.path().join("folder"));
+        a.write("new", "3");
+        a.restart().await;
+        sync_all(&[a, b]).await;
+        assert_eq!(b.contents(), ["2", "3"]);
+        assert_eq!(a.tree(), b.tree());
+    });
+}
+
+#[test]
+fn stores_that_go_back_in_time_delete_no_file() {
+    with_two(async |a, b| {
+        let backups: Vec<_> = a.world.stores().iter().map(|store| store.backup()).collect();
+        a.write("story", "1");
+        sync_all(&[a, b]).await;
+        a.start(Watch::Nudges);
+        b.start(Watch::Nudges);
+        a.world.stores().iter().zip(backups).for_each(|(store, old)| store.restore(old));
+        a.world.sleep(PATIENCE).await;
+        let _ = b.folder.sync().await;
+        a.world.stores().iter().for_each(|store| store.wipe());
+        a.world.sleep(PATIENCE).await;
+        assert!(b.folder.sync().await.is_err());
+        assert_eq!([a.contents(), b.contents()], [["1"], ["1"]]);
+    });
+}
+
+#[test]
+fn the_longest_name_can_be_fetched_and_conflict() {
+    with_two(async |a, b| {
+        let name = "\u{8a9e}".repeat(85);
+        a.write(&name, "base");
+        sync_all(&[a, b]).await;
+        a.write(&name, "a's");
+        b.write(&name, "b's");
+        sync_all(&[a, b]).await;
+        assert_eq!(a.contents(), ["a's", "b's"]);
+        assert_eq!(a.tree(), b.tree());
+    });
+}
+
+#[test]
+fn a_write_during_a_download_survives() {
+    for exists in [true, false] {
+        with_two(async |a, b| {
+            if exists {
+                a.write("story", "base");
+                sync_all(&[a, b]).await;
+            }
+            a.write("story", "a's");
+            a.sync().await;
+            sync_while(b, || b.write("story", "b's")).await;
+            sync_all(&[b, a]).await;
+            assert_eq!(a.contents(), ["a's", "b's"]);
+            assert_eq!(a.tree(), b.tree());
+        });
+    }
+}
+
+#[test]
+fn a_write_to_a_file_that_was_open_when_replaced_survives() {
+    with_two(async |a, b| {
+        a.write("log", "base");
+        sync_all(&[a, b]).await;
+        let mut open = fs::File::options().append(true).open(b.at("log")).unwrap();
+        a.write("log", "a's");
+        b.start(Watch::Nudges);
+        a.sync().await;
+        b.until("it is replaced", || b.read("log").unwrap() == "a's").await;
+        open.write_all(b" and b's").unwrap();
+        b.until("it is rescued", || b.names().len() == 2).await;
+        assert_eq!(b.read("log.local-1").unwrap(), "base and b's");
+    });
+}
+
+#[test]
+fn a_file_that_changes_while_it_is_uploaded_never_arrives_mixed() {
+    with_two(async |a, b| {
+        let [first, last] = [1, 2].map(|seed| noise(seed, 200 << 20));
+        a.write("busy", &first);
+        a.write("calm", "1");
+        sync_while(a, || a.write("busy", &last)).await;
+        b.sync().await;
+        assert_eq!(b.read("calm").unwrap(), "1");
+        assert!(fs::read(b.at("busy")).map_or(true, |bytes| bytes == first || bytes == last));
+        a.sync().await;
+        b.sync().await;
+        assert!(fs::read(b.at("busy")).unwrap() == last);
+    });
+}
+
+#[test]
+fn after_weeks_away_an_untouched_copy_goes_and_an_edited_one_is_flagged() {
+    with_two(async |a, b| {
+        a.write("untouched", "1");
+        a.write("edited", "1");
+        sync_all(&[a, b]).await;
+        a.remove("untouched");
+        a.remove("edited");
+        a.sync().await;
+        a.world.sleep(Duration::from_secs(40 * 86_400)).await;
+        a.space().compact().await.unwrap();
+        b.write("edited", "2");
+        sync_all(&[b, a]).await;
+        assert_eq!([a.names(), b.names()], [["edited"], ["edited"]]);
+        b.restart().await;
+        assert_eq!(b.sync().await.conflicts[0].kind, ConflictKind::DeletedElsewhere);
+        b.write("edited", "3");
+        assert!(b.sync().await.conflicts.is_empty());
+    });
+}
+
+#[test]
+fn the_clients_own_files_hold_no_title_or_content() {
+    with_two(async |a, b| {
+        for content in ["informant one", "informant two"] {
+            a.write("whistleblower.txt", content);
+            sync_all(&[a, b]).await;
+        }
+        b.unfollow(None).await.unwrap();
+        let mut left = BTreeMap::new();
+        list(&b.at(".cranny"), "", &mut left);
+        let left = format!("{left:?}{:?}", b.tree());
+        assert!(!left.contains("whistleblower") && !left.contains("informant"), "{left}");
+    });
+}
+
+#[test]
+fn writes_to_failing_stores_are_queued_with_the_cause() {
+    for kind in [StoreErrorKind::Full, StoreErrorKind::Throttled, StoreErrorKind::Unreachable] {
+        with_two(async |a, b| {
+            a.start(Watch::Nudges);
+            a.until("at rest", || a.status().is_in_sync()).await;
+            let mut events = a.subscribe();
+            a.world.stores().iter().for_each(|store| store.fail_with(kind));
+            a.write("story", "1");
+            a.touch(&path("story"));
+            a.world.sleep(PATIENCE).await;
+            let status = a.status();
+            assert_eq!((status.queued, status.warnings.len()), (1, 1), "{status:?}");
+            assert!(!matches!(events.try_recv(), Ok(Event::Saved(_))));
+
+            a.world.stores().iter().for_each(|store| store.start());
+            a.until("it is saved", || a.status().is_in_sync()).await;
+            b.sync().await;
+            assert_eq!(b.contents(), ["1"]);
+        });
+    }
+}
+
+#[test]
+fn lost_content_is_reported_and_spares_the_old_file() {
+    with_two(async |a, b| {
+        a.write("story", "old");
+        sync_all(&[a, b]).await;
+        let start = a.world.with_log(<[_]>::len);
+        a.write("story", "new");
+        a.sync().await;
+        a.world.sleep(PATIENCE).await;
+        let sent =
+            a.world.with_log(|log| log[start..].iter().map(|one| one.request).collect::<Vec<_>>());
+        for blob in sent.iter().filter(|request| request.traffic == Traffic::Content) {
+            a.world.store(blob.store).poke(blob.name, None);
+        }
+        b.sync().await;
+        assert_eq!(b.skipped(), [("story".into(), SkipReason::Missing)]);
+        assert_eq!(b.contents(), ["old"]);
+        assert_eq!(a.space().check(false).await.unwrap().damaged[0].0, path("story"));
+
+        assert_eq!(a.mend(&a.space().check(true).await.unwrap()).await, Ok(1));
+        sync_all(&[a, b]).await;
+        assert_eq!(b.contents(), ["new"]);
+    });
+}

@@ -1,0 +1,29 @@
+//! Running blocking work off the scheduler's threads.
+
+use cranny_engine::Runtime;
+use rayon::prelude::*;
+use tokio::sync::oneshot;
+
+use crate::Result;
+
+/// Fewer items than this are handled in turn, so that a small folder never starts a thread pool.
+const PARALLEL_ITEMS_MIN: usize = 16;
+
+/// Runs blocking work through the runtime.
+pub async fn offload<T: Send + 'static>(
+    runtime: &dyn Runtime,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    runtime.offload(Box::new(move || drop(sender.send(work()))));
+    receiver.await.unwrap_or(Err(cranny_engine::Error::Closed.into()))
+}
+
+/// Maps items in order, on all cores if there are many.
+pub fn map_all<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
+    if items.len() < PARALLEL_ITEMS_MIN {
+        items.iter().map(map).collect()
+    } else {
+        items.par_iter().map(map).collect()
+    }
+}
