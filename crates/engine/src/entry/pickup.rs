@@ -128,7 +128,8 @@ impl Space {
         let reach = Reach::new(self.reach.env.clone(), &anchor.homes, None);
         let ticket = &anchor.ticket;
         let shares = ticket.homes.iter().enumerate();
-        let deletions = shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
+        let deletions =
+            shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
         let outcomes = concurrently(ticket.homes.len(), deletions).await;
         if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
             return outcomes.into_iter().collect();
