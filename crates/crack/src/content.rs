@@ -3,17 +3,41 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cranny_format::document::{BlobId, Chunk, Content};
+use cranny_format::{
+    FormatError,
+    document::{BlobId, Chunk, Content},
+    envelope::Place,
+    layout::{Pieces, SHARDS},
+};
 
 use crate::{Document, Loot};
 
 /// Decrypted blobs.
 #[derive(Default)]
-pub(crate) struct Blobs(BTreeMap<BlobId, Bytes>);
+pub(crate) struct Blobs {
+    whole: BTreeMap<BlobId, Bytes>,
+    shards: BTreeMap<BlobId, Pieces>,
+}
 
 impl Blobs {
-    pub(crate) fn insert(&mut self, blob: BlobId, bytes: Bytes) {
-        self.0.insert(blob, bytes);
+    /// Opens what a store gave for a blob: a whole copy, or a shard of any rank.
+    pub(crate) fn open(
+        &mut self,
+        place: &Place,
+        blob: BlobId,
+        bytes: Bytes,
+    ) -> Result<(), FormatError> {
+        let shard = |rank| Some((rank, place.shard(rank).open_bytes(bytes.clone()).ok()?));
+        let plain = match place.open_bytes(bytes.clone()) {
+            Ok(plain) => Some(plain),
+            Err(error) => {
+                let shards = self.shards.entry(blob).or_default();
+                shards.extend([(0..SHARDS.sites).find_map(shard).ok_or(error)?]);
+                SHARDS.join(shards, |_| true)
+            }
+        };
+        self.whole.extend(plain.map(|plain| (blob, plain)));
+        Ok(())
     }
 
     /// Every known version that these blobs hold in full.
@@ -41,7 +65,7 @@ impl Blobs {
         let mut stored = Vec::with_capacity(chunk.stored as usize);
         let mut skip = chunk.offset as usize % chunk.upload.blob_size();
         for blob in chunk.blobs() {
-            let rest = self.0.get(&blob)?.get(std::mem::take(&mut skip)..)?;
+            let rest = self.whole.get(&blob)?.get(std::mem::take(&mut skip)..)?;
             stored.extend_from_slice(&rest[..rest.len().min(chunk.stored as usize - stored.len())]);
         }
         if chunk.stored < chunk.size {

@@ -145,7 +145,7 @@ impl Walk {
                 digest.entries.iter().for_each(|entry| loot.learn_entry(entry));
                 digest.logs.iter().for_each(|(_, lengths)| loot.learn_logs(lengths));
             }
-            Target::Blob(place, blob) => self.blobs.insert(*blob, place.open_bytes(bytes)?),
+            Target::Blob(place, blob) => self.blobs.open(place, *blob, bytes)?,
         }
         Ok(())
     }

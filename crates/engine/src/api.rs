@@ -166,6 +166,16 @@ pub trait Sink: Send + Sync {
     }
 }
 
+/// The user's own copies of documents. The engine checks whatever it reads from them. Its methods
+/// may block, and run on any thread.
+pub trait LocalFiles: Send + Sync {
+    /// Whether a regular file of this size is at `path`.
+    fn has(&self, path: &DocPath, size: u64) -> bool;
+
+    /// Fills `buffer` from `offset` of the file at `path`.
+    fn read_at(&self, path: &DocPath, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+}
+
 /// One file to fetch.
 #[derive(Clone)]
 pub struct Fetch {

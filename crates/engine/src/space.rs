@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
+    blobs::Freight,
     logs::Sent,
     reach::Reach,
     state::{State, Update, local::Local},
@@ -49,6 +50,7 @@ pub struct Inner {
     /// Taken before `session` where both are held.
     pub(crate) state: Mutex<State>,
     pub(crate) session: Mutex<Session>,
+    pub(crate) freight: Freight,
     pub(crate) epoch_check: SingleFlight,
     /// Log entries are put one at a time, so that a log has no gaps.
     pub(crate) flushing: tokio::sync::Mutex<()>,
@@ -93,6 +95,8 @@ pub(crate) struct Session {
     pub noticed: BTreeMap<(&'static str, EpochId), Duration>,
     /// When replaced credentials may be tested again.
     pub credentials_due: Duration,
+    /// When this device last reported on a job.
+    pub reported_at: Duration,
     /// Why each duty last failed.
     pub troubles: BTreeMap<Duty, Error>,
 }
@@ -147,6 +151,7 @@ impl Space {
             space,
             state: Mutex::new(state),
             session: Mutex::new(Session { quiet_at, settled: fresh, ..Session::default() }),
+            freight: Freight::default(),
             epoch_check: SingleFlight::default(),
             flushing: tokio::sync::Mutex::default(),
             archiving: tokio::sync::Mutex::default(),

@@ -72,6 +72,8 @@ impl Folder {
         let index = Index(space.db());
         let selection = index.selection()?.ok_or(Error::NotAttached)?;
         let stranded = index.intents()?;
+        let (path, owner) = (root.to_owned(), owner(&space));
+        space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner)).ok()?)));
         let shared = Arc::new(Shared {
             runtime: space.runtime(),
             device: space.device(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DocId, DocPath, Hash, VersionId,
     epoch::EpochId,
+    layout::{SHARDED_BYTES_STEP, SHARDED_SHIFT_MIN},
     limits::{BLOB_SHIFT_MAX, CHUNK_BYTES_MAX, FILE_BYTES_MAX, UPLOAD_BLOBS_MAX},
 };
 
@@ -184,6 +185,8 @@ impl Upload {
     /// Whether its sizes agree and are within the format's limits.
     pub fn is_valid(&self) -> bool {
         self.id.is_valid()
+            && (self.id.shift < SHARDED_SHIFT_MIN
+                || self.size.is_multiple_of(SHARDED_BYTES_STEP as u64))
             && self.blobs.len() <= UPLOAD_BLOBS_MAX as usize
             && self.size.div_ceil(self.id.blob_size() as u64) == self.blobs.len() as u64
     }

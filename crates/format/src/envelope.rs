@@ -54,6 +54,11 @@ impl Place {
         Self { name, read_key }
     }
 
+    /// The place of a blob's shard: the same name, and a key that binds the shard's rank.
+    pub fn shard(&self, rank: usize) -> Self {
+        Self { name: self.name, read_key: self.read_key.derive("shard key", &rank) }
+    }
+
     /// Encodes, compresses, pads and encrypts a record.
     pub fn seal(&self, record: &impl Serialize, rng: &mut impl CryptoRng) -> Bytes {
         let plain = Zeroizing::new(encode(record));

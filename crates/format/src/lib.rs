@@ -10,6 +10,7 @@ pub mod enrolment;
 pub mod envelope;
 pub mod epoch;
 pub mod keys;
+pub mod layout;
 pub mod limits;
 pub mod link;
 pub mod manifest;

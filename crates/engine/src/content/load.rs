@@ -12,7 +12,7 @@ use cranny_format::{
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 
-use super::{Blobs, WINDOW_BLOBS, Wanted, Window, codec::Decoder, local_error, offload};
+use super::{Blobs, Wanted, codec::Decoder, local_error, offload, window::BLOBS_AT_ONCE};
 use crate::{Result, Runtime, Sink};
 
 /// Chunks being copied from local files at once.
@@ -100,7 +100,7 @@ impl File {
 }
 
 /// A file's chunks, each with its offset.
-fn placed(content: &Content) -> impl Iterator<Item = (u64, Chunk)> {
+pub(crate) fn placed(content: &Content) -> impl Iterator<Item = (u64, Chunk)> {
     content.chunks.iter().scan(0, |end, chunk| {
         *end += u64::from(chunk.size);
         Some((*end - u64::from(chunk.size), *chunk))
@@ -130,10 +130,12 @@ async fn copy_local(
 }
 
 async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, needs: Vec<Need>) {
-    let window = &Window::new();
+    let window = &blobs.budget().for_blobs();
     let mut recent = Recent::new();
     stream::iter(uses_by_blob(needs))
-        .then(|(blob, uses)| async move { (window.admit(blob).await, blob, uses) })
+        .then(
+            |(blob, uses)| async move { (window.admit(1 << blob.upload.shift).await, blob, uses) },
+        )
         .boxed()
         .map(|(room, blob, Uses { files, needs })| async move {
             // A blob that only failed files would use is not worth fetching.
@@ -144,7 +146,7 @@ async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, ne
             };
             (room, blob, needs, bytes)
         })
-        .buffered(WINDOW_BLOBS)
+        .buffered(BLOBS_AT_ONCE)
         .map(move |(room, blob, needs, bytes)| {
             let reach = CHUNK_BYTES_MAX.div_ceil(blob.upload.blob_size()) as u32;
             recent.retain(|old, _| old.upload == blob.upload && blob.index - old.index <= reach);
@@ -160,7 +162,7 @@ async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, ne
                 drop(room);
             })
         })
-        .buffer_unordered(WINDOW_BLOBS)
+        .buffer_unordered(BLOBS_AT_ONCE)
         .collect()
         .await
 }

@@ -7,9 +7,11 @@ mod cut;
 mod load;
 mod pack;
 mod plan;
+mod rebuild;
 mod store;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::{
     io,
@@ -24,22 +26,18 @@ use cranny_format::{
     document::{BlobId, Chunk, Content, Upload, UploadId},
     epoch::EpochId,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 
-pub(crate) use self::{load::load, store::store};
+pub(crate) use self::{
+    load::{load, placed},
+    rebuild::{Extent, rebuild},
+    store::store,
+    window::{Budget, Window},
+};
 use crate::{DiskError, Error, Result, Runtime, Sink, Source};
 
 /// Small files share blobs of `1 << SMALL_SHIFT` bytes, which is what fetching one of them costs.
 pub(crate) const SMALL_SHIFT: u8 = 20;
-
-/// A large file has blobs of `1 << LARGE_SHIFT` bytes, since stores charge by the request.
-const LARGE_SHIFT: u8 = 22;
-
-/// The most bytes of blobs on their way at once. It fills 10 Gbit/s at a 40 ms round trip.
-const WINDOW_BYTES: usize = 96 << 20;
-
-/// The most blobs on their way at once, however small.
-const WINDOW_BLOBS: usize = 128;
 
 /// Where blobs are kept.
 #[async_trait]
@@ -52,6 +50,12 @@ pub(crate) trait Blobs: Send + Sync {
 
     /// A blob's plain bytes, checked against its upload's record.
     async fn get(&self, blob: BlobId) -> Result<Bytes>;
+
+    /// Large files get blobs of `1 << large_shift()` bytes, since stores charge by the request.
+    fn large_shift(&self) -> u8;
+
+    /// The memory that this transfer shares with others.
+    fn budget(&self) -> &Budget;
 }
 
 /// A file to store.
@@ -93,21 +97,6 @@ pub(crate) async fn offload<T: Send + 'static>(
         Ok(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
         // Only a runtime that is shutting down drops work, and it will drop the caller next.
         Err(_) => std::future::pending().await,
-    }
-}
-
-/// Bounds the bytes of blobs on their way.
-struct Window(Arc<Semaphore>);
-
-impl Window {
-    fn new() -> Self {
-        Self(Arc::new(Semaphore::new(WINDOW_BYTES)))
-    }
-
-    /// Waits for room for one blob. The room is given back when the permit is dropped.
-    async fn admit(&self, blob: BlobId) -> OwnedSemaphorePermit {
-        let bytes = blob.upload.blob_size().max(WINDOW_BYTES / WINDOW_BLOBS);
-        self.0.clone().acquire_many_owned(bytes as u32).await.expect("the window is never closed")
     }
 }
 

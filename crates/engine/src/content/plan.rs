@@ -1,6 +1,6 @@
 //! Decides which files share an upload, and in what steps they are read.
 
-use super::{LARGE_SHIFT, SMALL_SHIFT};
+use super::SMALL_SHIFT;
 
 /// Files are read and hashed in segments of this size, several at once.
 pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
@@ -8,7 +8,10 @@ pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 /// From this size a file has an upload to itself, so that deleting it frees whole blobs.
 const LARGE_FILE_BYTES: u64 = 16 << 20;
 
-/// The most bytes of small files in one upload. It keeps each upload's record small.
+/// Files from this size, such as photos, share large blobs when there are enough to fill some.
+const MEDIUM_FILE_BYTES: u64 = 2 << 20;
+
+/// The most bytes of files that share an upload. It keeps each upload's record small.
 const SHARED_BYTES_MAX: u64 = 1 << 30;
 
 /// The most files read in one step: enough to hide the hop to a worker, few enough to use them all.
@@ -51,24 +54,30 @@ impl Span {
     }
 }
 
-/// Groups files, given by position and size. Small ones keep their order, as neighbours tend to be
-/// fetched together.
-pub(super) fn groups(files: impl Iterator<Item = (usize, u64)>) -> Vec<Group> {
-    let mut shared: Vec<Group> = Vec::new();
-    let mut large = Vec::new();
+/// Groups files, given by position and size. Those that share an upload keep their order, as
+/// neighbours tend to be fetched together.
+pub(super) fn groups(files: impl Iterator<Item = (usize, u64)>, large_shift: u8) -> Vec<Group> {
+    let (large, rest): (Vec<_>, Vec<_>) = files.partition(|(_, size)| *size >= LARGE_FILE_BYTES);
+    let medium_sizes = rest.iter().map(|(_, size)| *size).filter(|size| *size >= MEDIUM_FILE_BYTES);
+    let enough = medium_sizes.sum::<u64>() >= LARGE_FILE_BYTES;
+    let (medium, small) =
+        rest.into_iter().partition(|(_, size)| enough && *size >= MEDIUM_FILE_BYTES);
+    let alone = large.into_iter().flat_map(|file| shared(vec![file], large_shift));
+    shared(small, SMALL_SHIFT).into_iter().chain(shared(medium, large_shift)).chain(alone).collect()
+}
+
+fn shared(files: Vec<(usize, u64)>, shift: u8) -> Vec<Group> {
+    let mut groups: Vec<Group> = Vec::new();
     for (item, size) in files {
-        let alone = |shift| Group { shift, bytes: size, files: vec![(item, size)] };
-        match shared.last_mut() {
-            _ if size >= LARGE_FILE_BYTES => large.push(alone(LARGE_SHIFT)),
+        match groups.last_mut() {
             Some(group) if group.bytes + size <= SHARED_BYTES_MAX => {
                 group.bytes += size;
                 group.files.push((item, size));
             }
-            _ => shared.push(alone(SMALL_SHIFT)),
+            _ => groups.push(Group { shift, bytes: size, files: vec![(item, size)] }),
         }
     }
-    shared.extend(large);
-    shared
+    groups
 }
 
 /// Every segment in upload order, gathered into steps of at most a segment's worth of bytes.

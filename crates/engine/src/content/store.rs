@@ -18,18 +18,18 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{
-    Blobs, Item, Stored, WINDOW_BLOBS, Window,
+    Blobs, Item, Stored,
     codec::Encoder,
     cut::{CHUNK_BYTES_MIN, Cutter},
     local_error, offload,
     pack::{Packed, Packer},
     plan::{self, Group, Span},
+    window::{BLOBS_AT_ONCE, Room, Window},
 };
 use crate::{Error, Result, Runtime};
 
-/// Steps being read at once, and steps being encoded at once. Each holds up to a segment.
-const READ_STEPS: usize = 6;
-const ENCODE_STEPS: usize = 8;
+/// The most steps in one stage. Their bytes are bounded by the budget.
+const STEPS_AT_ONCE: usize = 16;
 
 /// Stores files, and returns once every blob is put. A source that fails spoils only its own item.
 pub(crate) async fn store(
@@ -41,12 +41,15 @@ pub(crate) async fn store(
     items.iter_mut().for_each(|item| item.reusable.sort_by_key(|chunk| chunk.id));
     let sizes: Vec<u64> = items.iter().map(|item| item.source.size()).collect();
     let contents: Vec<_> = sizes.iter().map(|size| blank_content(*size)).collect();
-    let groups =
-        plan::groups(sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()));
+    let groups = plan::groups(
+        sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()),
+        blobs.large_shift(),
+    );
     let job = Arc::new(Job { key: key.clone(), items, cutting: Mutex::default() });
 
     let (sender, receiver) = mpsc::channel(1);
-    let packing = pack(blobs, &groups, job.encoded(runtime, &groups), contents, sender);
+    let window = blobs.budget().for_steps();
+    let packing = pack(blobs, &groups, job.encoded(runtime, &groups, &window), contents, sender);
     let ((contents, reserved), puts) =
         futures::try_join!(packing.boxed(), put_all(runtime, key, blobs, receiver).boxed())?;
     Ok(Stored { contents, uploads: reserved.into_iter().map(|id| record(id, &puts)).collect() })
@@ -62,7 +65,18 @@ struct Job {
 }
 
 /// One step's segments, each at some stage or failed.
-type Step<T> = Vec<(Span, Result<T>)>;
+struct Step<T> {
+    segments: Vec<(Span, Result<T>)>,
+    room: Room,
+}
+
+impl<A> Step<A> {
+    fn advance<B>(self, mut stage: impl FnMut(Span, A) -> Result<B>) -> Step<B> {
+        let advance =
+            |(span, value): (Span, Result<A>)| (span, value.and_then(|it| stage(span, it)));
+        Step { segments: self.segments.into_iter().map(advance).collect(), room: self.room }
+    }
+}
 
 enum Segment {
     /// A whole file, which needs nothing from the steps before it.
@@ -94,26 +108,32 @@ impl Job {
         self: Arc<Self>,
         runtime: &'a Arc<dyn Runtime>,
         groups: &[Group],
+        window: &'a Window,
     ) -> BoxStream<'a, Step<Run<Encoded>>> {
         let (reader, cutter, encoder) = (self.clone(), self.clone(), self);
         stream::iter(plan::batches(groups))
-            .map(move |spans| {
-                let job = reader.clone();
-                offload(runtime, move || spans.into_iter().map(|at| (at, job.read(at))).collect())
+            .then(move |spans: Vec<Span>| async move {
+                let room = window.admit(spans.iter().map(|span| span.length as u64).sum()).await;
+                Step { segments: spans.into_iter().map(|span| (span, Ok(()))).collect(), room }
             })
-            .buffered(READ_STEPS)
+            .boxed()
+            .map(move |step| {
+                let job = reader.clone();
+                offload(runtime, move || step.advance(|span, ()| job.read(span)))
+            })
+            .buffered(STEPS_AT_ONCE)
             .then(move |step: Step<Segment>| {
                 let job = cutter.clone();
-                offload(runtime, move || advance(step, |span, segment| job.cut(span, segment)))
+                offload(runtime, move || step.advance(|span, segment| job.cut(span, segment)))
             })
             .map(move |step| {
                 let job = encoder.clone();
                 offload(runtime, move || {
                     let mut encoder = Encoder::new();
-                    advance(step, |span, run| Ok(job.encode(span, run, &mut encoder)))
+                    step.advance(|span, run| Ok(job.encode(span, run, &mut encoder)))
                 })
             })
-            .buffered(ENCODE_STEPS)
+            .buffered(STEPS_AT_ONCE)
             .boxed()
     }
 
@@ -173,10 +193,6 @@ impl Job {
     }
 }
 
-fn advance<A, B>(step: Step<A>, mut stage: impl FnMut(Span, A) -> Result<B>) -> Step<B> {
-    step.into_iter().map(|(span, value)| (span, value.and_then(|it| stage(span, it)))).collect()
-}
-
 fn blank_content(size: u64) -> Result<Content> {
     if size > FILE_BYTES_MAX {
         let limit = FILE_BYTES_MAX >> 30;
@@ -197,7 +213,7 @@ async fn pack(
     let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
     let mut full = Vec::new();
     while let Some(step) = steps.next().await {
-        for (span, run) in step {
+        for (span, run) in step.segments {
             // Groups come one after another, so any earlier one is complete.
             while let Some(done) = packers.first_entry().filter(|it| *it.key() < span.group) {
                 done.remove().finish(&mut full);
@@ -246,9 +262,9 @@ async fn put_all(
     blobs: &dyn Blobs,
     mut packed: mpsc::Receiver<Packed>,
 ) -> Result<BTreeMap<BlobId, Put>> {
-    let window = &Window::new();
+    let window = &blobs.budget().for_blobs();
     stream::poll_fn(|context| packed.poll_recv(context))
-        .then(|blob: Packed| async move { (window.admit(blob.id).await, blob) })
+        .then(|blob: Packed| async move { (window.admit(1 << blob.id.upload.shift).await, blob) })
         .boxed()
         .map(|(room, Packed { id, parts })| async move {
             let key = key.clone();
@@ -262,7 +278,7 @@ async fn put_all(
             drop(room);
             Ok((id, Put { hash, size, epoch }))
         })
-        .buffer_unordered(WINDOW_BLOBS)
+        .buffer_unordered(BLOBS_AT_ONCE)
         .try_collect()
         .await
 }

@@ -41,6 +41,7 @@ struct Shelf {
     reserved: Mutex<BTreeMap<UploadId, u32>>,
     blobs: Mutex<BTreeMap<BlobId, Bytes>>,
     gets: Mutex<Vec<BlobId>>,
+    budget: Budget,
 }
 
 #[async_trait]
@@ -64,6 +65,14 @@ impl Blobs for Shelf {
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
         self.gets.lock().push(blob);
         self.blobs.lock().get(&blob).cloned().ok_or(Error::Missing)
+    }
+
+    fn large_shift(&self) -> u8 {
+        22
+    }
+
+    fn budget(&self) -> &Budget {
+        &self.budget
     }
 }
 

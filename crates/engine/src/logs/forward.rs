@@ -189,7 +189,7 @@ impl Space {
                     Some((from, plain))
                         if self.with(|state| !state.standing.open.contains(&from)) =>
                     {
-                        epochs.insert(self.put_blob(blob, plain, Traffic::Move).await?);
+                        epochs.insert(self.put_blob(blob, plain, Traffic::Move, || false).await?);
                         old_copies.push(self.blob_sites(&self.stratum(from), blob));
                     }
                     None if row.complete.is_some() => drop(lost.insert(id)),

@@ -230,6 +230,23 @@ impl Reach {
         }));
     }
 
+    /// Runs `work` as a task of its own until the returned future ends or is dropped. A request
+    /// copies its bytes in the task that awaits it, so one task would hold a transfer to one core.
+    pub async fn apart<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (mut sender, receiver) = tokio::sync::oneshot::channel();
+        self.spawn(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                result = work => drop(sender.send(result)),
+            }
+        });
+        receiver.await.unwrap_or_else(|_| Err(self.check_running().err().unwrap_or(Error::Closed)))
+    }
+
     /// Stops the space for good in this run. The first reason stands, and is returned.
     pub fn stop(&self, reason: Error) -> Error {
         self.stopped.change(|stopped| _ = stopped.get_or_insert(reason.clone()));

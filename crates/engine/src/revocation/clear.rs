@@ -1,6 +1,6 @@
 //! Clearing closed epochs: who does which piece of a job, and when the job is done.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use cranny_format::{
     DeviceId,
@@ -9,6 +9,7 @@ use cranny_format::{
 };
 use parking_lot::Mutex;
 
+use super::share::Crew;
 use crate::{
     Result, Safeguard, Space, Traffic,
     state::{
@@ -76,6 +77,11 @@ impl Space {
         }
         let pieces = self.my_pieces(&job, &progress);
         if pieces.is_empty() {
+            // An idle helper that fell silent would count on being heir to pieces, and nobody else
+            // would agree.
+            if job.helpers.contains(&self.me) {
+                self.report(&job, &Mutex::default(), self.is_heartbeat_due(&job)).await?;
+            }
             // The helpers' reports reach everyone, but sooner this way.
             if is_admin && progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me) {
                 self.clock().sleep(REPORT_PAUSE / 2).await;
@@ -108,15 +114,13 @@ impl Space {
         HEARTBEATS[usize::from(self.waited("job", job.below) > young_for)]
     }
 
-    /// The pieces that fall to this device: its own, and a share of those of silent helpers.
-    fn my_pieces(&self, job: &Job, progress: &JobState) -> BTreeSet<u16> {
+    /// The pieces that fall to this device, in the order in which to do them.
+    fn my_pieces(&self, job: &Job, progress: &JobState) -> Vec<u16> {
         let (patience, age, now) =
             (self.helper_patience(job), self.waited("job", job.below), self.now());
+        // Reports lag, and a helper that is about to finish must not look as if it were behind.
+        let lag = 3 * self.staleness() + 2 * self.heartbeat(job, LONG_JOB);
         self.with(|state| {
-            let owner = |piece: u16| {
-                job.helpers.get(usize::from(piece) % job.helpers.len().max(1)).copied()
-            };
-            let busy: BTreeSet<_> = progress.pieces_left().filter_map(owner).collect();
             let heard = |device: &DeviceId| {
                 state.chains.heard.get(device).is_some_and(|at| now < *at + patience)
             };
@@ -124,30 +128,31 @@ impl Space {
                 !state.standing.revoked.contains(device)
                     && (*device == self.me || age < patience || heard(device))
             };
-            // An admin that is no helper steps in only when none is left.
-            let outsider = !job.helpers.contains(&self.me);
-            let alive: Vec<_> = job.helpers.iter().copied().filter(is_alive).collect();
-            let stand_in =
-                outsider && alive.is_empty() && age >= patience * (1 + state.admin_rank());
-            let takes = |piece: &u16| match owner(*piece)
-                .filter(|owner| alive.contains(owner) && busy.contains(owner))
-            {
-                Some(owner) => owner == self.me,
-                None if outsider => stand_in,
-                // Dividing first spreads one helper's pieces, which all leave the same remainder.
-                None => alive[usize::from(*piece) / job.helpers.len() % alive.len()] == self.me,
+            let alive = job.helpers.iter().copied().filter(is_alive).collect();
+            let crew =
+                Crew { helpers: &job.helpers, alive, left: progress.pieces_left().collect() };
+            let mine = if job.helpers.contains(&self.me) {
+                crew.share(self.me, |ratio| age >= lag && age.mul_f64(ratio) > lag)
+            } else if crew.alive.is_empty() && age >= patience * (1 + state.admin_rank()) {
+                // An admin that is no helper steps in only when none is left.
+                crew.left.clone()
+            } else {
+                Vec::new()
             };
-            let mine: BTreeSet<_> = progress.pieces_left().filter(takes).collect();
-            if mine.iter().any(|piece| owner(*piece) != Some(self.me)) {
+            if mine.iter().any(|piece| crew.owner(*piece) != Some(self.me)) {
                 self.reach.rare("a helper's pieces were taken over");
             }
             mine
         })
     }
 
+    fn is_heartbeat_due(&self, job: &Job) -> bool {
+        let silent_for = self.now() - self.with_session(|session| session.reported_at);
+        silent_for.min(self.waited("job", job.below)) >= self.heartbeat(job, LONG_JOB)
+    }
+
     /// Reports progress until the job is no longer the active one.
     async fn keep_reporting(&self, job: &Job, finished: &Mutex<Vec<u16>>) -> Result<()> {
-        let mut reported = self.now();
         while self
             .with(|state| state.active_job().is_some_and(|(active, _)| active.from == job.from))
         {
@@ -156,9 +161,7 @@ impl Space {
                 .sleep(if heartbeat == HEARTBEATS[0] { REPORT_PAUSE } else { heartbeat })
                 .await;
             // A report that fails is made again, and is no reason to stop moving.
-            if self.report(job, finished, self.now() >= reported + heartbeat).await == Ok(true) {
-                reported = self.now();
-            }
+            let _ = self.report(job, finished, self.is_heartbeat_due(job)).await;
         }
         Ok(())
     }
@@ -168,15 +171,16 @@ impl Space {
         job: &Job,
         finished: &Mutex<Vec<u16>>,
         even_if_none: bool,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let pieces = finished.lock().clone();
         let count = pieces.len();
         if count == 0 && !even_if_none {
-            return Ok(false);
+            return Ok(());
         }
         self.publish(vec![Fact::Progress { below: job.below, moves: job.moves, pieces }]).await?;
         finished.lock().drain(..count);
-        Ok(true)
+        self.with_session(|session| session.reported_at = self.now());
+        Ok(())
     }
 
     async fn start_job(&self) -> Result<Next> {

@@ -6,6 +6,7 @@ mod drain;
 mod pieces;
 mod request;
 mod rotate;
+mod share;
 
 use std::time::Duration;
 

@@ -11,6 +11,7 @@ use cranny_format::{
     document::BlobId,
     encode,
     epoch::{EpochId, Stratum},
+    layout::{Layout, Scheme},
     manifest::{JOB_PIECES, Job, Vector},
 };
 use futures::{StreamExt, stream};
@@ -19,15 +20,16 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
-    blobs::COPIES,
-    state::uploads::UploadRow,
+    blobs::Recipes,
+    content::{Budget, Window},
+    state::{State, jobs::JobState, uploads::UploadRow},
     tables::{self, Table},
 };
 
-/// The most bytes of blobs that one device holds at once.
-const WINDOW_BYTES: u64 = 96 << 20;
 /// The most objects that one device works on at once.
-const WINDOW_OBJECTS: usize = 128;
+const OBJECTS_AT_ONCE: usize = 128;
+
+const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 
 /// One object to clear.
 enum Task {
@@ -37,43 +39,70 @@ enum Task {
 
 type Deleted = Vec<(StoreId, Name)>;
 
+/// What the tasks of one round share.
+struct Round {
+    space: Space,
+    job: Job,
+    recipes: Recipes,
+    /// Apart from that of saves and fetches, which a limited move would otherwise hold up.
+    window: Window,
+    /// The pieces of which some blob was made from local files.
+    rebuilt: Mutex<BTreeSet<u16>>,
+}
+
 fn piece_of(key: &impl serde::Serialize) -> u16 {
     let hash = Hash::of(&encode(key)).0;
     u16::from_le_bytes([hash[0], hash[1]]) % JOB_PIECES
 }
 
 impl Space {
-    /// Clears these pieces, adding each to `finished`. One that fails does not stop the others.
+    /// Clears these pieces in order, adding each to `finished`. One that fails does not stop the
+    /// others. In a very large space it leaves the last for another call.
     pub(super) async fn clear_pieces(
         &self,
         job: &Job,
-        pieces: &BTreeSet<u16>,
+        pieces: &[u16],
         finished: &Mutex<Vec<u16>>,
     ) -> Result<()> {
-        let tasks = self.tasks(job, pieces)?;
+        let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
-        let window = &Semaphore::new(WINDOW_BYTES as usize);
-        let cleared = stream::iter(tasks).map(|(piece, tasks)| async move {
-            let work = stream::iter(tasks).map(|task| self.clear_one(job, task, window));
-            let results: Vec<_> = work.buffer_unordered(WINDOW_OBJECTS).boxed().collect().await;
+        let recipes = self.recipes_for(job, pieces).await?;
+        let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
+        let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
+        let (window, rebuilt) = (Budget::default().for_blobs(), Mutex::default());
+        let round =
+            &Arc::new(Round { space: self.clone(), job: job.clone(), recipes, window, rebuilt });
+
+        let slots = &Semaphore::new(OBJECTS_AT_ONCE);
+        let cleared = stream::iter(queue).map(|(piece, tasks)| async move {
+            let work = stream::iter(tasks).map(|task| async move {
+                let _slot = slots.acquire().await;
+                self.reach.apart(round.clone().clear(piece, task)).await
+            });
+            let results: Vec<_> = work.buffer_unordered(OBJECTS_AT_ONCE).boxed().collect().await;
             (piece, results.into_iter().collect::<Result<Vec<Deleted>>>())
         });
-        let at_once = (2 * WINDOW_OBJECTS / per_piece.max(1)).max(2);
+        let at_once = (2 * OBJECTS_AT_ONCE / per_piece.max(1)).max(2);
         let confirmed =
             cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| async move {
-                let deleted = deleted?.concat();
-                if !deleted.is_empty() {
-                    self.wait_out_staleness(job).await;
-                    self.confirm_gone(deleted, Traffic::Move).await?;
-                }
-                finished.lock().push(piece);
-                Ok(())
+                round.confirm(piece, deleted).await.map(|()| finished.lock().push(piece))
             });
         let results: Vec<_> = confirmed.buffer_unordered(JOB_PIECES.into()).boxed().collect().await;
         results.into_iter().collect()
     }
 
-    fn tasks(&self, job: &Job, pieces: &BTreeSet<u16>) -> Result<BTreeMap<u16, Vec<Task>>> {
+    /// How to make these pieces' blobs from local files, in one batch for each piece.
+    async fn recipes_for(&self, job: &Job, pieces: &[u16]) -> Result<Recipes> {
+        if !job.moves {
+            return Ok(Recipes::default());
+        }
+        let begun = self.with(|state| progress(state, job).map(|it| it.begun.clone()));
+        let mut turns: BTreeMap<u16, u16> = pieces.iter().copied().zip(0..).collect();
+        turns.retain(|piece, _| !begun.as_ref().is_some_and(|begun| begun.contains(piece)));
+        self.recipes(move |blob| turns.get(&piece_of(&blob)).copied()).await
+    }
+
+    fn tasks(&self, job: &Job, pieces: &[u16]) -> Result<BTreeMap<u16, Vec<Task>>> {
         let mut tasks: BTreeMap<_, _> = pieces.iter().map(|piece| (*piece, Vec::new())).collect();
         let mut add =
             |piece, task| tasks.get_mut(&piece).map(|tasks: &mut Vec<Task>| tasks.push(task));
@@ -110,66 +139,120 @@ impl Space {
             .flat_map(|(device, length)| (0..=length).map(move |position| (device, position)));
         Ok(entries.map(|(device, position)| stratum.key.log(device, position).name).collect())
     }
+}
 
-    async fn clear_one(&self, job: &Job, task: Task, window: &Semaphore) -> Result<Deleted> {
-        let size = match &task {
-            Task::Blob(row, blob) => row.blob_size(blob.index).unwrap_or(0),
-            Task::Control(..) => 0,
-        };
-        let weight = size.max(WINDOW_BYTES / WINDOW_OBJECTS as u64) as u32;
-        let _room = window.acquire_many(weight).await.expect("the window is never closed");
+fn progress<'a>(state: &'a State, job: &Job) -> Option<&'a JobState> {
+    state.jobs.all.get(&(job.below, job.moves))
+}
+
+impl Round {
+    /// Whether another helper has reported this piece finished.
+    fn is_finished(&self, piece: u16) -> bool {
+        let has = |job: &JobState| job.finished.contains(&piece);
+        self.space.with(|state| progress(state, &self.job).is_some_and(has))
+    }
+
+    async fn clear(self: Arc<Self>, piece: u16, task: Task) -> Result<Deleted> {
+        let space = &self.space;
         let sites = match task {
-            Task::Control(name, stratum) => vec![(name, self.reach.existing(&stratum.homes))],
+            Task::Control(name, stratum) => vec![(name, space.reach.existing(&stratum.homes))],
             Task::Blob(row, blob) => {
-                let from: Vec<_> = self.with(|state| {
-                    job.from.iter().copied().filter(|e| state.may_hold(&row, *e)).collect()
-                });
+                let holds = |state: &State| {
+                    self.job.from.iter().copied().filter(|it| state.may_hold(&row, *it)).collect()
+                };
+                let from: Vec<_> = space.with(holds);
                 if row.is_wanted(blob.index) {
-                    self.move_blob(&row, blob, &from).await?;
+                    let _room = self.window.admit(row.blob_size(blob.index).unwrap_or(0)).await;
+                    if self.is_finished(piece) {
+                        return Ok(Deleted::new());
+                    }
+                    self.move_blob(piece, &row, blob, &from).await?;
                 }
-                let mut sites: Vec<_> =
-                    from.iter().map(|epoch| self.blob_sites(&self.stratum(*epoch), blob)).collect();
-                if !self.keeps(Safeguard::DeleteSpares) {
-                    sites.iter_mut().for_each(|(_, stores)| stores.truncate(COPIES));
-                }
-                sites
+                from.into_iter().map(|epoch| self.old_sites(epoch, blob)).collect()
             }
         };
-        for (name, stores) in &sites {
-            self.reach.delete_all(stores, *name, Traffic::Move).await?;
+        let mut deleted = Deleted::new();
+        for (name, stores) in sites {
+            space.reach.delete_all(&stores, name, Traffic::Move).await?;
+            deleted.extend(stores.into_iter().map(|store| (store, name)));
         }
-        Ok(sites
-            .into_iter()
-            .flat_map(|(name, stores)| stores.into_iter().map(move |store| (store, name)))
-            .collect())
+        Ok(deleted)
+    }
+
+    fn old_sites(&self, epoch: EpochId, blob: BlobId) -> (Name, Vec<StoreId>) {
+        let mut layout = Layout::new(&self.space.stratum(epoch), blob);
+        if !self.space.keeps(Safeguard::DeleteSpares) {
+            layout.stores.truncate(layout.scheme.kept);
+        }
+        (layout.name(), self.space.reach.existing(&layout.stores))
     }
 
     /// Copies a blob to the newest epoch. If no old epoch has it, it was moved already or never put.
-    async fn move_blob(&self, row: &UploadRow, blob: BlobId, from: &[EpochId]) -> Result<()> {
-        let mut found = Ok(None);
-        for epoch in from.iter().rev() {
-            match self.read_blob(&self.stratum(*epoch), row, blob, Traffic::Move).await {
-                Ok(None) => {}
-                Ok(plain) => {
-                    found = Ok(plain);
-                    break;
+    async fn move_blob(
+        &self,
+        piece: u16,
+        row: &UploadRow,
+        blob: BlobId,
+        from: &[EpochId],
+    ) -> Result<()> {
+        let space = &self.space;
+        let local = space.rebuild(&self.recipes, row, blob).await;
+        let is_local = local.is_some();
+        let plain = match local {
+            Some(plain) => plain,
+            None => {
+                let size = row.blob_size(blob.index).unwrap_or(0);
+                space.spend_on_move(size).await;
+                let newest_first = from.iter().rev().copied().collect();
+                match space.read_first(newest_first, row, blob, Traffic::Move).await {
+                    Ok(Some((_, plain))) => plain,
+                    nothing => {
+                        space.refund_move(size);
+                        return nothing.map(drop);
+                    }
                 }
-                Err(error) => found = Err(error),
             }
-        }
-        let Some(plain) = found? else { return Ok(()) };
-        let (lease, moved) = (self.hold_clean_epoch().await?, plain.len() as u64);
+        };
+        let moved = plain.len() as u64;
+        let stores = space.top().stratum.stores.len();
+        let scheme = Scheme::of(stores, blob.upload.shift);
+        space.spend_on_move(moved * scheme.kept.min(stores) as u64 / scheme.needed as u64).await;
+
+        let lease = space.hold_clean_epoch().await?;
         let target = &lease.epoch.stratum;
-        let above = self.with(|state| state.epochs.ancestors(target.id));
+        let above = space.with(|state| state.epochs.ancestors(target.id));
         if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
-            return Err(Error::Waiting("the keys changed during a move"));
+            return Err(KEYS_CHANGED);
         }
-        self.replicate(&lease, blob, self.seal_blob(target, blob, plain).await, Traffic::Move)
-            .await?;
-        if !self.landed_in_time(&lease).await? {
-            return Err(Error::Waiting("the keys changed during a move"));
+        let sealed = space.seal_blob(&lease, blob, plain).await;
+        if !space.spread_blob(&lease, sealed, Traffic::Move).await? {
+            return Err(KEYS_CHANGED);
         }
-        self.reach.emit(Event::Transferred { up: 0, down: 0, moved });
+        if is_local {
+            self.rebuilt.lock().insert(piece);
+        }
+        space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
         Ok(())
+    }
+
+    /// Reads a piece's deletions back.
+    async fn confirm(&self, piece: u16, deleted: Result<Vec<Deleted>>) -> Result<()> {
+        let (space, job) = (&self.space, &self.job);
+        let confirmed = async {
+            let deleted = deleted?.concat();
+            if !deleted.is_empty() {
+                space.wait_out_staleness(job).await;
+                space.confirm_gone(deleted, Traffic::Move).await?;
+            }
+            Ok(())
+        };
+        let result = confirmed.await;
+        if result.is_err() && self.rebuilt.lock().contains(&piece) {
+            space.update(|state, update| {
+                state.jobs.edit(update, (job.below, job.moves), |it| it.begun.extend([piece]));
+                Ok(())
+            })?;
+        }
+        result
     }
 }

@@ -114,5 +114,5 @@ pub(crate) fn restate(stores: &mut BTreeMap<StoreId, StoreSpec>, spec: &StoreSpe
 pub(crate) fn must_move(old: &Stratum, new: &Stratum) -> bool {
     !new.excluded.is_subset(&old.excluded)
         || old.stores.iter().any(|store| !new.stores.contains(store))
-        || old.stores.len() < new.stores.len().min(crate::blobs::COPIES)
+        || old.stores.len() < new.stores.len().min(cranny_format::layout::COPIES.kept)
 }

@@ -37,6 +37,9 @@ pub(crate) struct JobState {
     /// The job and the admin that started it.
     pub plan: Option<(DeviceId, Job)>,
     pub finished: BTreeSet<u16>,
+    /// Pieces that this device half moved from its own files. Another try reads the stores, which
+    /// show what is left, and does not send it all again.
+    pub begun: BTreeSet<u16>,
     pub cleared: bool,
     /// When this run first heard of the plan, with the pieces finished by then.
     #[serde(skip)]

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
     Name, Signed, StoreId,
-    document::{BlobId, Chunk},
+    document::Chunk,
     epoch::{Epoch, EpochId, Stratum},
     manifest::LogEntry,
 };
@@ -13,7 +13,6 @@ use futures::{StreamExt, stream};
 use super::Next;
 use crate::{
     Check, Error, Result, Space, Traffic,
-    blobs::COPIES,
     state::{State, chains::Verified, uploads::UploadRow},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
@@ -222,6 +221,9 @@ impl Space {
             check.add(one);
             lost.extend(missing);
         }
+        if repair {
+            check.repaired += self.restore_blobs(&mut lost).await?;
+        }
         self.with_session(|session| session.damaged.extend(lost.iter().map(|blob| blob.upload)));
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
             let (version, row) = row?;
@@ -279,56 +281,9 @@ impl Space {
         Ok(check)
     }
 
-    /// Checks a blob's copies, and returns the blob too if none is good.
-    async fn check_blob(
-        &self,
-        row: Arc<UploadRow>,
-        blob: BlobId,
-        only: Option<StoreId>,
-        repair: bool,
-    ) -> Result<(Check, Option<BlobId>)> {
-        let mut check = Check::default();
-        let mut passed_over = false;
-        for epoch in self.with(|state| state.holders(&row)) {
-            let stratum = self.stratum(epoch);
-            let (name, stores) = self.blob_sites(&stratum, blob);
-            let wanted = COPIES.min(stores.len());
-            if only.is_some_and(|store| !stores.contains(&store)) {
-                passed_over = true;
-                continue;
-            }
-            check.objects = 1;
-            let (mut plain, mut copies, mut bad, mut unchecked) = (None, 0, Vec::new(), 0);
-            for store in stores {
-                match self.read_copy(&stratum, &row, blob, store, Traffic::Move).await {
-                    Ok(Some(copy)) => (plain, copies) = (Some(copy), copies + 1),
-                    Ok(None) => bad.push(store),
-                    Err(error) if error.is_transient() => unchecked += 1,
-                    Err(error) => return Err(error),
-                }
-                if copies == wanted {
-                    return Ok((check, None));
-                }
-            }
-            check.unchecked += unchecked as u64;
-            let Some(plain) = plain else { continue };
-            bad.truncate(wanted.saturating_sub(copies + unchecked));
-            check.bad_copies = bad.len() as u64;
-            if repair && !bad.is_empty() {
-                check.repaired = self
-                    .put_back(epoch, name, self.seal_blob(&stratum, blob, plain).await, bad)
-                    .await?;
-            }
-            return Ok((check, None));
-        }
-        let lost = check.unchecked == 0 && !passed_over && !self.with(State::owes_move);
-        check.bad_copies += u64::from(lost);
-        Ok((check, lost.then_some(blob)))
-    }
-
     /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back
     /// what a move has deleted.
-    async fn put_back(
+    pub(crate) async fn put_back(
         &self,
         epoch: EpochId,
         name: Name,

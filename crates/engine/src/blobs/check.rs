@@ -1,0 +1,128 @@
+//! Checking every piece of a blob, and making anew those that are bad or gone.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use cranny_format::{
+    StoreId,
+    document::BlobId,
+    layout::{Layout, Pieces},
+    manifest::Fact,
+};
+
+use crate::{
+    Check, Result, Space, Traffic,
+    content::offload,
+    state::{State, uploads::UploadRow},
+    tables::{self, Table},
+};
+
+/// What one epoch's stores hold of a blob.
+#[derive(Default)]
+struct Holdings {
+    plain: Option<Bytes>,
+    /// The ranks that should get a new piece.
+    bad: Vec<usize>,
+    /// How many stores did not answer.
+    unchecked: usize,
+}
+
+impl Space {
+    /// Checks a blob's pieces, and returns the blob too if it is lost. With `only`, it passes over
+    /// a blob that has nothing to do with that store.
+    pub(crate) async fn check_blob(
+        &self,
+        row: Arc<UploadRow>,
+        blob: BlobId,
+        only: Option<StoreId>,
+        repair: bool,
+    ) -> Result<(Check, Option<BlobId>)> {
+        let mut check = Check::default();
+        let mut passed_over = false;
+        for epoch in self.with(|state| state.holders(&row)) {
+            let layout = Arc::new(Layout::new(&self.stratum(epoch), blob));
+            if only.is_some_and(|store| !layout.stores.contains(&store)) {
+                passed_over = true;
+                continue;
+            }
+            check.objects = 1;
+            let Holdings { plain, bad, unchecked } = self.holdings(&layout, &row, blob).await?;
+            check.unchecked += unchecked as u64;
+            let Some(plain) = plain else { continue };
+            check.bad_copies = bad.len() as u64;
+            if repair && !bad.is_empty() {
+                let (shared, mut rng) = (layout.clone(), self.rng());
+                let seal = move || shared.seal(&plain, &bad, &mut rng);
+                for (rank, bytes) in offload(&self.runtime(), seal).await {
+                    let stores = vec![layout.stores[rank]];
+                    check.repaired += self.put_back(epoch, layout.name(), bytes, stores).await?;
+                }
+            }
+            return Ok((check, None));
+        }
+        let lost = check.unchecked == 0 && !passed_over && !self.with(State::owes_move);
+        check.bad_copies += u64::from(lost);
+        Ok((check, lost.then_some(blob)))
+    }
+
+    /// Reads down the ranks until as many true pieces are found as should be kept.
+    async fn holdings(
+        &self,
+        layout: &Arc<Layout>,
+        row: &UploadRow,
+        blob: BlobId,
+    ) -> Result<Holdings> {
+        let ranks = self.ranks(layout);
+        let kept = layout.scheme.kept.min(ranks.len());
+        let (mut found, mut pieces) = (Holdings::default(), Pieces::new());
+        for (asked, rank) in (1..).zip(&ranks) {
+            match self.read_piece(layout, *rank, Traffic::Move).await {
+                Ok(Some(piece)) => drop(pieces.insert(*rank, piece)),
+                Ok(None) => found.bad.push(*rank),
+                Err(error) if error.is_transient() => found.unchecked += 1,
+                Err(error) => return Err(error),
+            }
+            if pieces.len() < kept && asked < ranks.len() {
+                continue;
+            }
+            if found.plain.is_none() {
+                found.plain = self.join(layout, row, blob, &pieces).await;
+            }
+            let Some(plain) = &found.plain else { continue };
+            for rank in self.false_ranks(layout, plain, &pieces).await {
+                pieces.remove(&rank);
+                found.bad.push(rank);
+            }
+            if pieces.len() >= kept {
+                return Ok(Holdings { plain: found.plain, ..Holdings::default() });
+            }
+        }
+        found.bad.sort();
+        found.bad.truncate(kept.saturating_sub(pieces.len() + found.unchecked));
+        Ok(found)
+    }
+
+    /// Makes lost blobs anew from this device's files. It takes those that it made out of `lost`,
+    /// and returns their number.
+    pub(crate) async fn restore_blobs(&self, lost: &mut BTreeSet<BlobId>) -> Result<u64> {
+        if lost.is_empty() || self.with(|state| state.check_writable().is_err()) {
+            return Ok(0);
+        }
+        let wanted = lost.clone();
+        let recipes = self.recipes(move |blob| wanted.contains(&blob).then_some(0)).await?;
+        let (mut copied, before) = (BTreeSet::new(), lost.len());
+        for blob in lost.clone() {
+            let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+            let Some(row) = row else { continue };
+            let Some(plain) = self.rebuild(&recipes, &row, blob).await else { continue };
+            copied
+                .insert((blob.upload, self.put_blob(blob, plain, Traffic::Move, || false).await?));
+            lost.remove(&blob);
+        }
+        if !copied.is_empty() {
+            let facts = copied.into_iter().map(|(upload, epoch)| Fact::Copied { upload, epoch });
+            self.publish(facts.collect::<Vec<_>>()).await?;
+        }
+        Ok((before - lost.len()) as u64)
+    }
+}

@@ -1,0 +1,76 @@
+//! Placing blobs on stores, and finding them again in whichever epoch holds them.
+
+mod check;
+mod get;
+mod local;
+mod put;
+mod throttle;
+mod transfer;
+
+use std::sync::Arc;
+
+use cranny_format::{
+    Name, StoreId,
+    document::BlobId,
+    epoch::{EpochId, Stratum},
+    layout::Layout,
+};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+pub(crate) use self::{local::Recipes, transfer::Transfer};
+use crate::{
+    LocalFiles, Space,
+    content::Budget,
+    state::{State, uploads::UploadRow},
+};
+
+/// The most second tries at slow reads at once. When it is this device's own link that is slow,
+/// every read is late, and trying each twice would halve its speed.
+const HEDGES_MAX: usize = 2;
+
+/// Opens the user's files, if they are there.
+type Lender = dyn Fn() -> Option<Arc<dyn LocalFiles>> + Send + Sync;
+
+/// What one run keeps about moving blobs.
+pub(crate) struct Freight {
+    budget: Budget,
+    lender: Mutex<Option<Arc<Lender>>>,
+    throttle: throttle::Throttle,
+    hedges: Semaphore,
+}
+
+impl Default for Freight {
+    fn default() -> Self {
+        let (budget, lender, throttle) = Default::default();
+        Self { budget, lender, throttle, hedges: Semaphore::new(HEDGES_MAX) }
+    }
+}
+
+impl Space {
+    /// A blob's name in an epoch, and every store that may hold a piece of it.
+    pub(crate) fn blob_sites(&self, stratum: &Stratum, blob: BlobId) -> (Name, Vec<StoreId>) {
+        let layout = Layout::new(stratum, blob);
+        (layout.name(), self.reach.existing(&layout.stores))
+    }
+
+    /// The ranks whose stores still exist.
+    fn ranks(&self, layout: &Layout) -> Vec<usize> {
+        let existing = self.reach.existing(&layout.stores);
+        (0..layout.stores.len()).filter(|rank| existing.contains(&layout.stores[*rank])).collect()
+    }
+
+    /// The same, with stores that failed or dawdled lately put last.
+    fn ranks_to_try(&self, layout: &Layout) -> Vec<usize> {
+        let mut ranks = self.ranks(layout);
+        ranks.sort_by_key(|rank| self.reach.is_shunned(layout.stores[*rank]));
+        ranks
+    }
+}
+
+impl State {
+    /// The live epochs that may hold this upload's blobs, lowest first.
+    pub fn holders(&self, row: &UploadRow) -> Vec<EpochId> {
+        self.live_epochs().filter(|epoch| self.may_hold(row, *epoch)).collect()
+    }
+}

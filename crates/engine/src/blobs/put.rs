@@ -1,0 +1,265 @@
+//! Putting a blob's pieces on their stores.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cranny_format::{
+    Name, StoreId,
+    document::BlobId,
+    epoch::EpochId,
+    layout::{Layout, Pieces},
+};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+
+use crate::{
+    Error, Result, Space, Traffic,
+    content::offload,
+    logs::EpochLease,
+    upkeep::litter::{Litter, When},
+};
+
+/// Beyond this, a put waits for its last piece, so that a slow store cannot fill memory.
+const TRAILING_BYTES_MAX: usize = 48 << 20;
+/// The least time that a store may lag behind the others before a stand-in is tried too.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a write waits for an admin to change the keys before it counts as queued.
+const ROTATION_WAIT: Duration = Duration::from_secs(20);
+
+/// A blob that is encrypted for one epoch. Its plain bytes are not kept, which halves the memory
+/// of an upload. The few puts that need them again decrypt them.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    layout: Arc<Layout>,
+    /// The ranks to use, best first.
+    ranks: VecDeque<usize>,
+    /// The pieces of as many of them as are kept.
+    pieces: Arc<Pieces>,
+}
+
+impl Sealed {
+    fn reopen(&self) -> Result<Bytes> {
+        let open = |(rank, sealed): (&usize, &Bytes)| {
+            Ok((*rank, self.layout.open(*rank, sealed.clone())?))
+        };
+        let pieces = self.pieces.iter().take(self.layout.scheme.needed).map(open);
+        let pieces = pieces.collect::<Result<Pieces>>()?;
+        self.layout.scheme.join(&pieces, |_| true).ok_or(TOO_FEW_STORES)
+    }
+
+    /// The bytes that it takes in memory.
+    fn size(&self) -> usize {
+        let buffers = if self.layout.scheme.needed == 1 { 1 } else { self.pieces.len() };
+        self.pieces.values().take(buffers).map(Bytes::len).sum()
+    }
+}
+
+const TOO_FEW_STORES: Error = Error::Waiting("too many stores are destroyed");
+
+impl Space {
+    /// Returns a lease on an epoch whose key no revoked device holds.
+    pub(crate) async fn hold_clean_epoch(&self) -> Result<EpochLease> {
+        let deadline = self.now() + ROTATION_WAIT;
+        let mut lease = self.hold_epoch().await?;
+        loop {
+            match self.with(|state| state.check_writable().map(|()| state.standing.top.id())) {
+                Ok(top) if top == lease.epoch.id() => return Ok(lease),
+                Ok(_) => {}
+                Err(error) if self.now() >= deadline => return Err(error),
+                Err(_) => self.clock().sleep(self.reach.lease_length() / 2).await,
+            }
+            lease = self.recheck_epoch().await?;
+        }
+    }
+
+    /// Stores a blob under the newest epoch, and returns that epoch. It sits out an outage for as
+    /// long as `keep_trying` says.
+    pub(crate) async fn put_blob(
+        &self,
+        blob: BlobId,
+        mut plain: Bytes,
+        traffic: Traffic,
+        keep_trying: impl Fn() -> bool,
+    ) -> Result<EpochId> {
+        let mut tried = BTreeMap::new();
+        let sit_out = async |error: Error| {
+            if !error.is_transient() || !keep_trying() {
+                return Err(error);
+            }
+            self.clock().sleep(PATIENCE).await;
+            Ok(())
+        };
+        loop {
+            let lease = match self.hold_clean_epoch().await {
+                Ok(lease) => lease,
+                Err(error) => {
+                    sit_out(error).await?;
+                    continue;
+                }
+            };
+            let sealed = self.seal_blob(&lease, blob, plain).await;
+            let epoch = lease.epoch.id();
+            match self.spread_blob(&lease, sealed.clone(), traffic).await {
+                Ok(true) => {
+                    tried.remove(&epoch);
+                    return self.discard_tries(tried.into_values().collect()).map(|()| epoch);
+                }
+                Ok(false) => {}
+                Err(error) => sit_out(error).await?,
+            }
+            tried.insert(epoch, self.blob_sites(&lease.epoch.stratum, blob));
+            plain = offload(&self.runtime(), move || sealed.reopen()).await?;
+        }
+    }
+
+    /// Arranges to delete what failed puts left in other epochs, of which no record will tell.
+    fn discard_tries(&self, sites: Vec<(Name, Vec<StoreId>)>) -> Result<()> {
+        if sites.is_empty() {
+            return Ok(());
+        }
+        self.update(|_, update| {
+            for (name, stores) in sites {
+                Litter { name, stores, when: When::Saved(0) }.record(update);
+            }
+            Ok(())
+        })
+    }
+
+    /// Encrypts a blob for the stores that are healthy now.
+    pub(crate) async fn seal_blob(&self, lease: &EpochLease, blob: BlobId, plain: Bytes) -> Sealed {
+        let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
+        let ranks = self.ranks_to_try(&layout);
+        offload(&self.runtime(), move || {
+            let first = &ranks[..ranks.len().min(layout.scheme.kept)];
+            let pieces = layout.seal(&plain, first, &mut rng).into();
+            Sealed { layout: layout.into(), ranks: ranks.into(), pieces }
+        })
+        .await
+    }
+
+    /// Puts a sealed blob's pieces, moving down the ranks for each store that is out. Once a quorum
+    /// is acknowledged it says whether that was in time, and the rest follow in the background.
+    pub(crate) async fn spread_blob(
+        &self,
+        lease: &EpochLease,
+        sealed: Sealed,
+        traffic: Traffic,
+    ) -> Result<bool> {
+        self.reach.hold_lease().await?;
+        let (scheme, size, start) = (sealed.layout.scheme, sealed.size(), self.now());
+        let kept = sealed.pieces.len();
+        let quorum = scheme.quorum.min(kept).max(scheme.needed);
+        let mut spread = Spread::new(self, lease, sealed, traffic);
+        (0..kept).for_each(|_| spread.try_next_store());
+        spread.until_stored(quorum).await?;
+
+        let patience = PATIENCE.max(self.now() - start);
+        let rest = async move {
+            let _ = spread.until_stored(kept).await;
+            // A put that was overtaken is seen through, in case it lands too late.
+            while spread.flight.next().await.is_some() {}
+        };
+        if self.reach.trailing.get() < TRAILING_BYTES_MAX {
+            self.reach.trail(size, rest);
+        } else {
+            // Twice, so that a stand-in gets its turn.
+            self.clock().timeout(2 * patience, rest).await;
+        }
+        self.landed_in_time(lease).await
+    }
+
+    async fn put_piece(
+        self,
+        lease: EpochLease,
+        sealed: Sealed,
+        rank: usize,
+        traffic: Traffic,
+    ) -> Result<()> {
+        let (store, name) = (sealed.layout.stores[rank], sealed.layout.name());
+        let bytes = match sealed.pieces.get(&rank) {
+            Some(bytes) => bytes.clone(),
+            None => {
+                let mut rng = self.rng();
+                let stand_in = move || {
+                    let pieces = sealed.layout.seal(&sealed.reopen()?, &[rank], &mut rng);
+                    Ok::<_, Error>(pieces[&rank].clone())
+                };
+                offload(&self.runtime(), stand_in).await?
+            }
+        };
+        // A stand-in is tried only while nobody can be deleting this epoch.
+        if !self.landed_in_time(&lease).await? {
+            return Err(Error::Waiting("the keys changed during an upload"));
+        }
+        self.reach.put(store, name, bytes, traffic).await?;
+        self.sweep_if_late(&lease, name, vec![store]).await
+    }
+}
+
+/// The puts of one blob's pieces.
+struct Spread {
+    space: Space,
+    lease: EpochLease,
+    sealed: Sealed,
+    traffic: Traffic,
+    flight: FuturesUnordered<BoxFuture<'static, (usize, Result<()>)>>,
+    /// The ranks in flight for which no stand-in has been tried.
+    awaited: VecDeque<usize>,
+    stored: usize,
+    started: Duration,
+    /// How long the first acknowledgement took.
+    pace: Option<Duration>,
+}
+
+impl Spread {
+    fn new(space: &Space, lease: &EpochLease, sealed: Sealed, traffic: Traffic) -> Self {
+        let (flight, awaited, stored, pace) = Default::default();
+        let (space, lease, started) = (space.clone(), lease.clone(), space.now());
+        Self { space, lease, sealed, traffic, flight, awaited, stored, started, pace }
+    }
+
+    fn try_next_store(&mut self) {
+        let Some(rank) = self.sealed.ranks.pop_front() else { return };
+        let (lease, sealed) = (self.lease.clone(), self.sealed.clone());
+        let put = self.space.clone().put_piece(lease, sealed, rank, self.traffic);
+        self.flight.push(put.map(move |result| (rank, result)).boxed());
+        self.awaited.push_back(rank);
+    }
+
+    async fn until_stored(&mut self, wanted: usize) -> Result<()> {
+        let mut failure = TOO_FEW_STORES;
+        while self.stored < wanted {
+            let next = match self.pace {
+                // With nothing acknowledged, it is this device's own link that is slow.
+                None => Some(self.flight.next().await),
+                Some(pace) => {
+                    self.space.clock().timeout(pace.max(PATIENCE), self.flight.next()).await
+                }
+            };
+            match next {
+                Some(Some((rank, result))) => {
+                    self.awaited.retain(|awaited| *awaited != rank);
+                    match result {
+                        Ok(()) => {
+                            self.stored += 1;
+                            self.pace.get_or_insert(self.space.now() - self.started);
+                        }
+                        Err(error) => failure = error,
+                    }
+                }
+                Some(None) => return Err(failure),
+                None => {
+                    for rank in self.awaited.drain(..) {
+                        self.space.reach.shun(self.sealed.layout.stores[rank]);
+                    }
+                }
+            }
+            (self.stored + self.awaited.len()..self.sealed.pieces.len())
+                .for_each(|_| self.try_next_store());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! Which helper does which piece of a job. Devices that have heard the same reports agree.
+
+use std::collections::BTreeMap;
+
+use cranny_format::{DeviceId, Hash, encode, manifest::JOB_PIECES};
+
+/// A helper is relieved only while it has this many pieces left, so that its relief, working from
+/// the far end, does not meet it.
+const RELIEF_FROM_PIECES: usize = 3;
+
+/// The state of a job, as one device has heard it.
+pub(super) struct Crew<'a> {
+    /// The helpers in the job's plan. Pieces are dealt to them in turn.
+    pub helpers: &'a [DeviceId],
+    /// Those that have not gone silent.
+    pub alive: Vec<DeviceId>,
+    /// The pieces that nobody has reported finished, in order.
+    pub left: Vec<u16>,
+}
+
+impl Crew<'_> {
+    /// The helper that a piece was dealt to.
+    pub fn owner(&self, piece: u16) -> Option<DeviceId> {
+        self.helpers.get(usize::from(piece) % self.helpers.len().max(1)).copied()
+    }
+
+    /// The pieces for `me` to do next, in order: its own, then its part of those of the silent.
+    ///
+    /// With none of those, it relieves helpers that are behind. `is_worth_relief` is told how many
+    /// times as many pieces such a helper has left as it has done.
+    pub fn share(&self, me: DeviceId, is_worth_relief: impl Fn(f64) -> bool) -> Vec<u16> {
+        let mut queues = self.queues();
+        if let Some(mine) = queues.remove(&me) {
+            return mine;
+        }
+        let idle: Vec<_> = self.alive.iter().filter(|id| !queues.contains_key(id)).collect();
+        let dealt = f64::from(JOB_PIECES) / self.helpers.len() as f64;
+        let behind = queues.into_values().filter(|queue| {
+            let left = queue.len() as f64;
+            queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(left / (dealt - left).max(1.0))
+        });
+        let far_halves =
+            behind.flat_map(|mut queue| queue.split_off(queue.len().div_ceil(2)).into_iter().rev());
+        // Rendezvous hashing moves few pieces when one more helper falls idle.
+        let relief = |piece: u16| idle.iter().min_by_key(|id| Hash::of(&encode(&(piece, id))));
+        far_halves.filter(|piece| relief(*piece) == Some(&&me)).collect()
+    }
+
+    /// What each living helper has left, in the order in which it will do it.
+    fn queues(&self) -> BTreeMap<DeviceId, Vec<u16>> {
+        let mut queues = BTreeMap::<_, Vec<_>>::new();
+        let mut orphans = Vec::new();
+        for &piece in &self.left {
+            match self.owner(piece).filter(|owner| self.alive.contains(owner)) {
+                Some(owner) => queues.entry(owner).or_default().push(piece),
+                None => orphans.push(piece),
+            }
+        }
+        for piece in orphans.into_iter().take_while(|_| !self.alive.is_empty()) {
+            // Dividing first spreads one helper's pieces, which all leave the same remainder.
+            let heir = self.alive[usize::from(piece) / self.helpers.len() % self.alive.len()];
+            queues.entry(heir).or_default().push(piece);
+        }
+        queues
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HELPERS: [DeviceId; 4] =
+        [DeviceId([0; 16]), DeviceId([1; 16]), DeviceId([2; 16]), DeviceId([3; 16])];
+
+    fn shares(alive: &[DeviceId], left: &[u16], relief: bool) -> Vec<Vec<u16>> {
+        let crew = Crew { helpers: &HELPERS, alive: alive.to_vec(), left: left.to_vec() };
+        alive.iter().map(|me| crew.share(*me, |_| relief)).collect()
+    }
+
+    fn sorted(shares: &[Vec<u16>]) -> Vec<u16> {
+        let mut all = shares.concat();
+        all.sort();
+        all
+    }
+
+    #[test]
+    fn every_piece_falls_to_one_living_helper_and_evenly() {
+        let all: Vec<_> = (0..JOB_PIECES).collect();
+        for alive in 1..=HELPERS.len() {
+            let shares = shares(&HELPERS[..alive], &all, true);
+            assert_eq!(sorted(&shares), all);
+            assert!(shares.iter().all(|share| share.len().abs_diff(all.len() / alive) <= 2));
+        }
+    }
+
+    #[test]
+    fn idle_helpers_split_the_far_half_of_a_slow_one() {
+        let left: Vec<_> = (96..JOB_PIECES).step_by(HELPERS.len()).collect();
+        assert_eq!(sorted(&shares(&HELPERS, &left, true)[1..]), left[left.len() / 2..]);
+        assert_eq!(sorted(&shares(&HELPERS, &left, false)[1..]), []);
+    }
+}

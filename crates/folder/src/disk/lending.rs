@@ -1,0 +1,21 @@
+//! Lends the folder's files to the engine, which can then move old data without downloading it.
+
+use std::{io, os::unix::fs::FileExt};
+
+use cranny_engine::LocalFiles;
+use cranny_format::DocPath;
+
+use super::{Local, Tree};
+
+impl LocalFiles for Tree {
+    fn has(&self, path: &DocPath, size: u64) -> bool {
+        matches!(self.look(path), Local::File(stamp) if stamp.size == size)
+    }
+
+    fn read_at(&self, path: &DocPath, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let Local::File(stamp) = self.look(path) else {
+            return Err(io::ErrorKind::NotFound.into());
+        };
+        self.open_file(path, &stamp).map_err(io::Error::other)?.read_exact_at(buffer, offset)
+    }
+}
