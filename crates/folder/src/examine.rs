@@ -34,8 +34,8 @@ pub struct Case {
     pub step: Step,
     /// Whether the stamp will show any later write.
     pub trusted: bool,
-    /// Whether the path has conflict copies.
-    pub has_copies: bool,
+    /// Whether the path has conflict copies, or a file saved there would become one.
+    pub has_rivals: bool,
     /// Paths that the same change may concern, each with whether the user wants it.
     pub related: Vec<(DocPath, bool)>,
 }
@@ -108,10 +108,12 @@ impl Examiner<'_> {
         let step = plan(&facts);
         let others = copies.into_iter().map(|entry| entry.path).chain(held_copies);
         let mut related: Vec<_> = others.map(|path| (path, false)).collect();
-        let has_copies = !related.is_empty();
+        let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
+        let has_rivals =
+            !related.is_empty() || is_new_file && space.entries(Some(path)).next().is_some();
         related.extend(self.affected(path, &facts, &step)?);
         let path = path.clone();
-        Ok(Finding::Case(Box::new(Case { path, facts, step, trusted, has_copies, related })))
+        Ok(Finding::Case(Box::new(Case { path, facts, step, trusted, has_rivals, related })))
     }
 
     /// A device that holds one side of a conflict wants the others too.

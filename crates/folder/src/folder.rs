@@ -4,6 +4,7 @@ use std::{
     path::{Path, PathBuf},
     pin::pin,
     sync::{Arc, atomic::AtomicU64},
+    time::SystemTime,
 };
 
 use cranny_engine::{Runtime, Space};
@@ -50,6 +51,8 @@ pub(crate) struct Shared {
     pub wake: Notify,
     pub meter: Meter,
     pub next_intent: AtomicU64,
+    /// Tells this opening of the folder from earlier ones.
+    run: u128,
 }
 
 impl Folder {
@@ -59,7 +62,7 @@ impl Folder {
     /// the rest are saved. Files that are not there are fetched, never taken for deleted.
     pub fn attach(space: Space, root: &Path, selection: Selection) -> Result<Self> {
         let index = Index(space.db());
-        if Tree::open(root, Some(&owner(&space))).is_err() || index.selection()?.is_none() {
+        if Tree::open(root, Some(&owner(&space)), 0).is_err() || index.selection()?.is_none() {
             index.clear()?;
             disk::mark(root, &owner(&space))?;
         }
@@ -82,6 +85,7 @@ impl Folder {
             next_intent: stranded.iter().max().map_or(0, |last| last + 1).into(),
             state: Mutex::new(State::new(selection, stranded)),
             wake: Notify::new(),
+            run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             meter: Meter::counting(),
             index,
             space,
@@ -228,7 +232,7 @@ impl Folder {
 impl Shared {
     /// Opens the directory, if it is still the one that was attached.
     pub fn open_tree(&self) -> Result<Tree> {
-        Tree::open(&self.root, Some(&owner(&self.space)))
+        Tree::open(&self.root, Some(&owner(&self.space)), self.run)
     }
 
     pub fn touch(&self, path: DocPath) {

@@ -115,17 +115,17 @@ impl Index {
     }
 
     /// Makes edits, and ends the intent that announced them.
-    pub fn commit(&self, edits: &[Edit], intent: Option<u64>, durable: bool) -> Result<()> {
+    pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let mut batch = Self::batch(edits);
         batch.extend(intent.map(|intent| (key(INTENTS, intent.to_be_bytes()), None)));
-        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, durable)?) }
+        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
     }
 
     /// Notes edits before the files are touched, so that a crash between the two is not taken for
     /// the user's work.
-    pub fn intend(&self, intent: u64, edits: &[Edit], durable: bool) -> Result<()> {
+    pub fn intend(&self, intent: u64, edits: &[Edit]) -> Result<()> {
         let batch = [(key(INTENTS, intent.to_be_bytes()), Some(encode(edits)))];
-        Ok(self.0.write(batch.into(), durable)?)
+        Ok(self.0.write(batch.into(), true)?)
     }
 
     /// The edits noted under an intent.
@@ -155,7 +155,7 @@ impl Index {
 
     pub fn set_revived(&self, path: &DocPath, version: Option<VersionRef>) -> Result<()> {
         let batch = [(key(REVIVED, path.as_str()), version.as_ref().map(encode))];
-        Ok(self.0.write(batch.into(), false)?)
+        Ok(self.0.write(batch.into(), true)?)
     }
 
     pub fn selection(&self) -> Result<Option<Selection>> {

@@ -120,7 +120,7 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
         edit.new.as_ref().map_or_else(|| !edit.old.as_ref().is_some_and(holds), holds)
     });
     tree.flush_parents(edits.iter().map(|edit| &edit.path)).map_err(|t| shared.disk_error(t))?;
-    shared.index.commit(&edits, Some(intent), true)?;
+    shared.index.commit(&edits, Some(intent))?;
     Ok(edits)
 }
 
@@ -143,10 +143,7 @@ impl Placing<'_> {
             tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
         }
         let intent = shared.next_intent.fetch_add(1, Relaxed);
-        // Without this note, a live file that was taken away would look deleted by the user.
-        let takes_live =
-            items.iter().any(|(one, _)| one.removal().is_some_and(|c| !c.facts.outdated));
-        shared.index.intend(intent, &self.intentions(&items), takes_live)?;
+        shared.index.intend(intent, &self.intentions(&items))?;
         self.report.stranded = Some(intent);
 
         // Removals come first, since a file may take the place of a folder or of another spelling.
@@ -162,7 +159,7 @@ impl Placing<'_> {
         let paths = self.report.edits.iter().map(|edit| &edit.path);
         let flushed = if self.flush_singly { tree.flush_parents(paths) } else { tree.flush_disk() };
         flushed.map_err(|trouble| shared.disk_error(trouble))?;
-        shared.index.commit(&self.report.edits, Some(intent), false)?;
+        shared.index.commit(&self.report.edits, Some(intent))?;
         self.report.stranded = None;
         Ok(())
     }

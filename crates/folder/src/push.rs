@@ -95,7 +95,7 @@ impl Outgoing {
             };
             let replaced =
                 case.step == Step::Vanish && case.facts.local != crate::disk::Local::Absent;
-            agreed && !replaced && !case.has_copies
+            agreed && !replaced && !case.has_rivals
         })
     }
 }

@@ -167,7 +167,7 @@ impl Round<'_> {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             self.hand_over(Work::Pull(changes), paths, bytes);
         }
-        self.shared.index.commit(&self.report.edits, None, false)
+        self.shared.index.commit(&self.report.edits, None)
     }
 
     fn forget(&mut self, case: &Case) {
@@ -298,8 +298,11 @@ impl Round<'_> {
             }
             let live =
                 merge::contenders(&history, self.shared.device).filter(|_| self.examiner.writable);
-            let live = live.map(|live| live.iter().map(|one| one.version.id).collect::<Vec<_>>());
             let mut state = self.shared.state.lock();
+            // Once the user has seen a conflict, it is theirs to settle.
+            let is_shown = |path: &DocPath| !state.holdings.copies_of(path).is_empty();
+            let live = live.filter(|live| !live.iter().flat_map(|one| &one.path).any(is_shown));
+            let live = live.map(|live| live.iter().map(|one| one.version.id).collect::<Vec<_>>());
             match live {
                 Some(live) if state.tried.insert(doc, live.clone()).as_ref() != Some(&live) => {
                     waiting.insert(doc, Vec::new());

@@ -31,7 +31,7 @@ pub type Fingerprint = [u8; 8];
 /// A changed file shows both as a new fingerprint and as a missing one, so the larger of the two
 /// counts is taken. The result is zero only if nothing changed.
 pub fn count_unsaved(root: &Path) -> Result<u64> {
-    let tree = Tree::open(root, None)?;
+    let tree = Tree::open(root, None, 0)?;
     let mut saved = HashSet::new();
     for fingerprint in read(root) {
         if !saved.remove(&fingerprint) {

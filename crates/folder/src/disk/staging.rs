@@ -11,7 +11,7 @@ use std::{
         unix::fs::{FileExt, PermissionsExt},
     },
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, SystemTime},
@@ -32,12 +32,6 @@ use super::{
     tree::{expect, is_dot},
 };
 use crate::{SkipReason, job::Meter};
-
-/// Starts the names of this process's staged files, which tells them from a crashed one's.
-static RUN: LazyLock<String> = LazyLock::new(|| {
-    let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    format!("{:x}.", started.as_nanos())
-});
 
 /// How many names are tried for a file that is set aside.
 const ASIDE_NAMES_MAX: u32 = 1000;
@@ -68,8 +62,8 @@ impl Staged {
     /// Prepares a download that will replace the file stamped `replaces`, if any.
     pub fn new(tree: Arc<Tree>, attributes: Attributes, replaces: Option<&Stamp>) -> Self {
         Self {
+            name: Mutex::new(Some(tree.staging_name(replaces))),
             tree,
-            name: Mutex::new(Some(staging_name(replaces))),
             file: Mutex::default(),
             attributes,
             flush: false,
@@ -223,7 +217,7 @@ impl Drop for Staged {
 impl Tree {
     /// Moves a file out of the folder if it is still as stamped.
     pub fn displace(&self, path: &DocPath, stamp: &Stamp) -> Result<Displaced, Trouble> {
-        let (parent, name) = (self.parent(path)?, staging_name(Some(stamp)));
+        let (parent, name) = (self.parent(path)?, self.staging_name(Some(stamp)));
         let (ours, theirs) = ((self.staging.as_fd(), &*name), (parent.as_fd(), path.file_name()));
         expect(theirs.0, theirs.1, stamp)?;
         self.spelling.forget();
@@ -254,7 +248,7 @@ impl Tree {
         for entry in Dir::read_from(&self.staging)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy();
-            if is_dot(&entry) || name.contains(&*RUN) {
+            if is_dot(&entry) || name.contains(&format!("{:x}.", self.run)) {
                 continue;
             }
             let stamp = stat(&self.staging, &name)?.stamp;
@@ -299,14 +293,13 @@ impl Tree {
         let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         Ok(fs::openat(&self.staging, name, flags, Mode::empty())?.into())
     }
-}
-
-/// A fresh name. It describes the user's file that may come to lie there, so that a later run can
-/// tell whether that was written to.
-fn staging_name(displaces: Option<&Stamp>) -> String {
-    static COUNT: AtomicU64 = AtomicU64::new(0);
-    let count = COUNT.fetch_add(1, Ordering::Relaxed);
-    format!("{}{count:x}{}", *RUN, displaces.map(describe_displaced).unwrap_or_default())
+    /// A fresh name. It describes the user's file that may come to lie there, so that a later run
+    /// can tell whether that was written to.
+    fn staging_name(&self, displaces: Option<&Stamp>) -> String {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let count = COUNT.fetch_add(1, Ordering::Relaxed);
+        format!("{:x}.{count:x}{}", self.run, displaces.map(describe_displaced).unwrap_or_default())
+    }
 }
 
 fn describe_displaced(stamp: &Stamp) -> String {

@@ -29,6 +29,8 @@ pub struct Tree {
     root: OwnedFd,
     device: u64,
     pub(super) staging: OwnedFd,
+    /// Starts the names of staged files, which tells them from those that a crash left.
+    pub(super) run: u128,
     pub(super) spelling: Spelling,
 }
 
@@ -49,7 +51,7 @@ impl AsFd for Parent<'_> {
 
 impl Tree {
     /// Opens a folder if its marker names `owner` (`None`: anyone).
-    pub fn open(root: &Path, owner: Option<&str>) -> crate::Result<Self> {
+    pub fn open(root: &Path, owner: Option<&str>, run: u128) -> crate::Result<Self> {
         let (top, client) = marker::open(root, owner)?;
         let open = || -> rustix::io::Result<Self> {
             let staging = open_directory(&client, STAGING_DIRECTORY).or_else(|_| {
@@ -57,7 +59,7 @@ impl Tree {
                 open_directory(&client, STAGING_DIRECTORY)
             })?;
             let spelling = Spelling::probe(client.as_fd())?;
-            Ok(Self { device: stat(&top, "")?.device, root: top, staging, spelling })
+            Ok(Self { device: stat(&top, "")?.device, root: top, staging, run, spelling })
         };
         open().map_err(|errno| Error::Paused(format!("the folder cannot be used: {errno}")))
     }

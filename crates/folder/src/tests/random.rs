@@ -37,11 +37,15 @@ async fn work(world: &World, seed: u64) {
             9..12 => make_parent(other).and_then(|()| fs::rename(desk.at(name), desk.at(other))),
             12..15 => fs::remove_file(desk.at(name)).or_else(|_| fs::remove_dir_all(desk.at(name))),
             15 => fs::create_dir_all(desk.at(name)),
-            16..19 => Ok(desk.machine.set_online(rng.random_bool(0.6))),
+            16..19 => {
+                desk.machine.set_online(rng.random_bool(0.6));
+                Ok(())
+            }
             _ => {
                 desk.machine.set_online(true);
                 desk.restart().await;
-                Ok(desk.start(Watch::Nudges))
+                desk.start(Watch::Nudges);
+                Ok(())
             }
         };
         let after = desk.contents();
@@ -60,7 +64,12 @@ async fn work(world: &World, seed: u64) {
         }
     }
     for desk in &desks {
-        assert!(desk.status().is_in_sync(), "seed {seed}: {:?}", desk.status());
+        assert!(
+            desk.status().is_in_sync(),
+            "seed {seed}: {:?} in {:?}",
+            desk.status(),
+            desk.tree()
+        );
         assert_eq!(desk.tree(), desks[0].tree(), "seed {seed}");
     }
     let kept = desks[0].contents();
