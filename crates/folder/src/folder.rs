@@ -76,7 +76,7 @@ impl Folder {
         let selection = index.selection()?.ok_or(Error::NotAttached)?;
         let stranded = index.intents()?;
         let (path, owner) = (root.to_owned(), owner(&space));
-        space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner)).ok()?)));
+        space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner), 0).ok()?)));
         let shared = Arc::new(Shared {
             runtime: space.runtime(),
             device: space.device(),
