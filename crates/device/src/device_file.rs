@@ -9,14 +9,15 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
+use cranny_folder::Selection;
 use cranny_format::{
-    DocPath, FORMAT_VERSION, FormatError, decode, encode, enrolment::Profile, envelope::Place,
-    keys::Secret, pickup::Anchor,
+    FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
+    envelope::Place, keys::Secret, pickup::Anchor,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{Error, Result};
+use crate::{Error, Request, Result};
 
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
@@ -28,6 +29,8 @@ pub struct DeviceFile {
     pub profile: Profile,
     /// Its spaces.
     pub slots: BTreeMap<SlotId, Slot>,
+    /// Revocations that were asked for, and that some space has not taken over yet.
+    pub requests: Vec<Request>,
 }
 
 /// Names one stay of this device in one space. It means nothing to other devices.
@@ -41,10 +44,12 @@ pub struct Slot {
     pub id: SlotId,
     /// Whether the device is still in it.
     pub state: SlotState,
-    /// What a joiner asked to follow, until its database exists to hold that.
-    pub(crate) first_follow: Option<Vec<DocPath>>,
+    /// What to follow, until the space's database exists to hold that.
+    pub(crate) first_selection: Option<Selection>,
+    /// Which invite it came by, so that repeating a join resumes it.
+    pub(crate) invite: Option<Hash>,
     /// Paths need not be UTF-8, which serializing a `PathBuf` demands.
-    folder: Option<OsString>,
+    folder: OsString,
 }
 
 /// Whether a device is still in a space.
@@ -76,7 +81,7 @@ impl DeviceFile {
 
 impl SlotId {
     /// Draws an id. Ids are never reused, so no slot can meet another's database.
-    pub fn random() -> Self {
+    fn random() -> Self {
         Self(rand::random())
     }
 }
@@ -89,14 +94,29 @@ impl fmt::Display for SlotId {
 
 impl Slot {
     /// A slot that has no anchor yet. It reaches the disk with its first anchor.
-    pub fn new(folder: Option<PathBuf>, first_follow: Option<Vec<DocPath>>) -> Self {
-        let folder = folder.map(Into::into);
-        Self { id: SlotId::random(), state: SlotState::Revoked, first_follow, folder }
+    pub(crate) fn new(folder: PathBuf, selection: Selection) -> Self {
+        Self {
+            id: SlotId::random(),
+            state: SlotState::Revoked,
+            first_selection: Some(selection),
+            invite: None,
+            folder: folder.into(),
+        }
     }
 
-    /// The synced folder. The space that links one person's devices has none.
-    pub fn folder(&self) -> Option<&Path> {
-        self.folder.as_deref().map(Path::new)
+    /// The synced folder, with no symbolic link in its path.
+    pub fn folder(&self) -> &Path {
+        Path::new(&self.folder)
+    }
+
+    /// The space, unless the device is revoked.
+    pub fn space(&self) -> Option<SpaceId> {
+        self.anchor().map(|anchor| anchor.space)
+    }
+
+    /// Whether the device still waits for its sponsor.
+    pub fn is_joining(&self) -> bool {
+        self.anchor().is_some_and(|anchor| anchor.joining.is_some())
     }
 
     /// The anchor, unless the device is revoked.

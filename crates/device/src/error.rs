@@ -17,6 +17,9 @@ pub enum Error {
     /// A space refused, or could not be reached.
     #[error(transparent)]
     Engine(#[from] cranny_engine::Error),
+    /// A folder could not be synced.
+    #[error(transparent)]
+    Folder(cranny_folder::Error),
     /// Another process holds the home directory.
     #[error("another process is using this home directory")]
     Busy,
@@ -51,7 +54,11 @@ pub enum Error {
 impl Error {
     /// Whether trying again later can succeed with no action from the user.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Engine(error) if error.is_transient())
+        match self {
+            Self::Engine(error) => error.is_transient(),
+            Self::Folder(error) => error.is_transient(),
+            _ => false,
+        }
     }
 
     /// Whether this device is revoked from the space.
@@ -62,6 +69,15 @@ impl Error {
     /// For `map_err`: names the path on which an operation failed.
     pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+}
+
+impl From<cranny_folder::Error> for Error {
+    fn from(error: cranny_folder::Error) -> Self {
+        match error {
+            cranny_folder::Error::Engine(error) => Self::Engine(error),
+            other => Self::Folder(other),
+        }
     }
 }
 

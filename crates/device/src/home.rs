@@ -74,7 +74,7 @@ impl Home {
         let profile = Profile { device: device.to_owned(), member: member.to_owned(), tag };
         let mut contents = self.contents.lock();
         if let Contents::Unnamed = *contents {
-            let file = DeviceFile { profile, slots: Default::default() };
+            let file = DeviceFile { profile, slots: Default::default(), requests: Vec::new() };
             self.write(&file, None)?;
             *contents = Contents::Open(file, None);
             return Ok(());

@@ -1,14 +1,29 @@
 //! One Cranny device: its home directory, encrypted databases and running spaces.
+//!
+//! A [`Device`] holds a home directory and opens a [`Session`] for each space that it is in. The
+//! `cranny` program is a thin layer over it, and one process can host many devices.
 
 mod database;
+mod device;
 mod device_file;
+mod entry;
 mod error;
 mod home;
+pub mod pairing;
+mod paths;
 pub mod platform;
+mod revoke;
+mod run;
 mod runtime;
+mod session;
 
 pub use database::Database;
+pub use device::{Device, OnOpen, Options};
 pub use device_file::{DeviceFile, Slot, SlotId, SlotState};
 pub use error::{Error, Result};
 pub use home::{Home, SlotDisk, database_path};
+pub use paths::resolve;
+pub use revoke::{Request, Target};
+pub use run::Event;
 pub use runtime::SystemRuntime;
+pub use session::Session;

@@ -1,0 +1,56 @@
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::{context::Context, failure::Failure, words};
+
+/// Read and verify every copy of everything that a space stores
+#[derive(clap::Args)]
+pub struct Args {
+    /// The space
+    folder: PathBuf,
+    /// Replace missing and corrupt copies from good ones
+    #[arg(long)]
+    repair: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let session = cx.session(&args.folder).await?;
+    cx.catch_up(&session).await?;
+    let checked = cx.retry(|| session.space.check(args.repair));
+    let found = cx.showing(|| "Reading every copy".to_owned(), checked).await?;
+    let damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path).collect();
+    cx.say(
+        json!({
+            "objects": found.objects,
+            "bad_copies": found.bad_copies,
+            "repaired": found.repaired,
+            "unchecked": found.unchecked,
+            "damaged": damaged,
+        }),
+        format!(
+            "Checked {}. Copies missing or corrupt: {}. Repaired: {}.",
+            words::count(found.objects, "object"),
+            found.bad_copies,
+            found.repaired
+        ),
+    );
+    damaged.iter().for_each(|path| cx.explain(format!("Damaged: {}", words::safe(path))));
+    let failure = if !damaged.is_empty() {
+        Failure::error(format!(
+            "no store has a good copy of {}",
+            words::count(damaged.len(), "document")
+        ))
+        .hint("Run `cranny check --repair` on a device that holds those files.")
+    } else if found.bad_copies > found.repaired && !args.repair {
+        Failure::error("some copies are bad, though every document is whole")
+            .hint("Run this again with --repair.")
+    } else if found.bad_copies > found.repaired || found.unchecked > 0 {
+        Failure::unfinished("some copies are on stores that did not answer")
+            .hint("`cranny status` names the stores. Run this again when they are back.")
+    } else {
+        return Ok(());
+    };
+    Err(failure.into())
+}

@@ -1,0 +1,60 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_folder::Selection;
+use cranny_format::{DocPath, code::Invite};
+use serde_json::json;
+
+use crate::{context::Context, failure::Failure, words};
+
+/// Enter a space with an invite
+///
+/// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. Files already
+/// in the folder are kept, so it is also the way back for a device that was cloned or lost its keys.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The code that `cranny invite` printed, or - to read it from standard input
+    invite: String,
+    /// Where the space's files go
+    folder: PathBuf,
+    /// Keep only this subfolder or file of the space here. It can be repeated
+    #[arg(long, value_name = "PATH", value_parser = doc_path)]
+    only: Vec<DocPath>,
+    /// Keep no files here until `cranny get` asks for one
+    #[arg(long, conflicts_with = "only")]
+    names_only: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let invite: Invite = cx.read_code(args.invite, "invite").await?;
+    let selection = match args.only.is_empty() {
+        true if args.names_only => Selection::names_only(),
+        true => Selection::all(),
+        false => Selection::only(args.only),
+    };
+    let (device, folder) = (cx.device(), cx.path(&args.folder));
+    let slot =
+        cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
+    let admitted = cx.within(device.admitted(&slot));
+    let waiting = || "Waiting for the inviter's `cranny run` or `cranny sync`".to_owned();
+    let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
+        Failure::unfinished("the inviter has not let this device in yet")
+            .hint("The request stands. After `cranny sync` there, run `cranny sync` here.")
+    })??;
+    cx.catch_up(&session).await?;
+    let role = words::role(session.space.status().role);
+    cx.say(
+        json!({"folder": session.root().to_string_lossy(), "role": role}),
+        format!("{} has joined the space ({role}).", words::path(session.root())),
+    );
+    if !cx.is_running() {
+        cx.explain(
+            "Next, run `cranny sync` to fetch its files, or `cranny run` to keep it in step.",
+        );
+    }
+    Ok(())
+}
+
+fn doc_path(text: &str) -> Result<DocPath, cranny_format::FormatError> {
+    DocPath::new(text.trim_start_matches("./").trim_matches('/'))
+}

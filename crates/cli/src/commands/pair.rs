@@ -1,0 +1,164 @@
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use cranny_device::{
+    Session,
+    pairing::{Caller, Greeting, Landing, Meeting, PairCode},
+};
+use cranny_folder::Selection;
+use futures::future::{select_all, try_join_all};
+use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::{context::Context, failure::Failure, words};
+
+/// Someone is watching both screens.
+const POLL: Duration = Duration::from_millis(400);
+
+/// With no `--timeout`, a code that nobody answers stops working after this long.
+const PATIENCE: Duration = Duration::from_secs(15 * 60);
+
+/// Bring all your spaces to another of your devices, later ones too
+///
+/// Run it with no code on a device that has the spaces, and with that code on the new one. Both
+/// then show six words, and nothing is shared until you confirm that they match.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The code that the other device shows, or - to read it from standard input
+    code: Option<String>,
+    /// Where spaces from the other device go, each in its own folder [default: ~/Cranny]
+    #[arg(long, value_name = "DIR")]
+    into: Option<PathBuf>,
+    /// Keep none of those spaces' files here until `cranny get` asks for one
+    #[arg(long)]
+    names_only: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let dir = args.into.or_else(|| Some(PathBuf::from(cx.env("HOME")?).join("Cranny")));
+    let dir = dir.ok_or_else(|| Failure::error("HOME is not set").hint("Give --into DIR."))?;
+    let selection = if args.names_only { Selection::names_only() } else { Selection::all() };
+    let landing = Landing::new(cx.path(&dir), selection);
+    let paired = async {
+        match args.code {
+            None => host(landing, cx).await,
+            Some(code) => call(cx.read_code(code, "pair").await?, landing, cx).await,
+        }
+    };
+    let too_late = || {
+        Failure::unfinished("the pairing was not completed in time")
+            .hint("Start again on both devices.")
+    };
+    match cx.has_timeout() {
+        true => cx.within(paired).await.ok_or_else(too_late)?,
+        false => tokio::time::timeout(PATIENCE, paired).await.map_err(|_| too_late())?,
+    }
+}
+
+async fn host(landing: Landing, cx: &Context) -> Result<()> {
+    let mut slots = cx.slots(None)?;
+    slots.retain(|slot| slot.anchor().is_some() && !slot.is_joining());
+    let sessions = try_join_all(slots.iter().map(|slot| cx.session(slot.folder()))).await?;
+    let first = sessions.first().ok_or_else(|| {
+        Failure::error("this device has no space to bring")
+            .hint("Run `cranny pair` on the device that has them.")
+    })?;
+    let meeting = Meeting::new(cx.device(), first)?;
+    let code = meeting.code().to_string();
+    cx.explain(
+        "On the new device, run `cranny init DEVICE`, and then this. The QR code holds the same.\n",
+    );
+    cx.say(json!({"code": code}), format!("cranny pair {code}\n"));
+    if let Some(picture) = qr(&code).filter(|_| cx.is_on_screen()) {
+        cx.explain(picture);
+    }
+    let caught_up = try_join_all(sessions.iter().map(|session| cx.catch_up(session)));
+    let (caller, _) =
+        futures::try_join!(poll(cx, "the new device", || meeting.caller()), caught_up)?;
+    let name = words::safe(&caller.profile.device);
+    show_words(&meeting.code().words(&caller), cx);
+    let question = format!("Does {name} show exactly these words?");
+    let welcomed = async {
+        cx.confirm(&question).await?;
+        Ok(cx.retry(|| meeting.welcome(&caller, &sessions, landing.clone())).await?)
+    };
+    let offered = match welcomed.await {
+        Ok(offered) => offered,
+        Err(error) => {
+            // The caller would give up by itself in the end, so a failure to tell it can pass.
+            let _ = meeting.turn_away().await;
+            return Err(error);
+        }
+    };
+    if !offered.is_empty() {
+        cx.showing(|| format!("Letting {name} in"), admit(&caller, &offered)).await?;
+        // What is left is sealed, and its invites are spent.
+        let _ = meeting.clean_up().await;
+    }
+    let spaces = words::count(offered.len(), "space");
+    cx.say(
+        json!({"paired": name, "spaces": offered.len()}),
+        format!("Paired with {name}, which joined {spaces}."),
+    );
+    Ok(())
+}
+
+/// Runs the spaces until each has let the caller in.
+async fn admit(caller: &Caller, offered: &[Session]) -> Result<()> {
+    let admitted = async {
+        for session in offered {
+            while session.space.awaits(caller.profile.tag)? {
+                sleep(POLL / 4).await;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        admitted = admitted => admitted,
+        (error, ..) = select_all(offered.iter().map(|session| Box::pin(session.space.run()))) => Err(error.into()),
+    }
+}
+
+async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<()> {
+    let greeting = cx.retry(|| Greeting::send(cx.device(), code.clone())).await?;
+    show_words(&greeting.words(), cx);
+    cx.explain("Confirm on the other device, only if it shows exactly the same.");
+    let sessions = poll(cx, "the other device", || greeting.enter(&landing)).await?;
+    try_join_all(sessions.iter().map(|session| cx.catch_up(session))).await?;
+    for session in &sessions {
+        cx.say(
+            json!({"folder": session.root().to_string_lossy()}),
+            format!("Joined {}.", words::path(session.root())),
+        );
+    }
+    cx.explain("Paired. Run `cranny sync` or `cranny run` to fetch files. Later spaces arrive the same way.");
+    Ok(())
+}
+
+fn show_words(words: &str, cx: &Context) {
+    cx.say(json!({"words": words}), format!("The words are:\n\n    {words}\n"));
+}
+
+/// Looks until there is something to see.
+async fn poll<T, F: Future<Output = cranny_device::Result<Option<T>>>>(
+    cx: &Context,
+    whom: &str,
+    look: impl Fn() -> F,
+) -> Result<T> {
+    loop {
+        if let Some(found) = cx.showing(|| format!("Waiting for {whom}"), cx.retry(&look)).await? {
+            return Ok(found);
+        }
+        cx.progress(format!("Waiting for {whom}"));
+        sleep(POLL).await;
+    }
+}
+
+/// The code as text for a terminal, in black on white whatever the terminal's own colours.
+fn qr(code: &str) -> Option<String> {
+    // Capitals fit QR's alphanumeric mode, which is a third smaller. Parsing ignores case.
+    let qr = QrCode::with_error_correction_level(code.to_ascii_uppercase(), EcLevel::L).ok()?;
+    let picture = qr.render::<Dense1x2>().build();
+    Some(picture.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m\n")).collect())
+}

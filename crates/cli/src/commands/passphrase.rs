@@ -1,0 +1,45 @@
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use crate::{context::Context, failure::Failure};
+
+/// Set, change or remove the passphrase on this device's keys
+///
+/// With one, whoever takes this device while it is off or locked cannot reach its spaces. Files
+/// already fetched are not covered: encrypt the disk for those. Scripts give the new passphrase in
+/// CRANNY_NEW_PASSPHRASE, and the present one in CRANNY_PASSPHRASE.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Go back to having none
+    #[arg(long)]
+    remove: bool,
+}
+
+const NEW: &str = "CRANNY_NEW_PASSPHRASE";
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let home = cx.device().home();
+    // An unlocked daemon must not let a passer-by replace the passphrase.
+    if home.has_passphrase()? && cx.is_running() {
+        let present = cx.secret("CRANNY_PASSPHRASE", "Present passphrase:").await?;
+        let present = present.as_deref().map_or("", String::as_str);
+        cranny_device::DeviceFile::read(home.dir(), Some(present))?;
+    }
+    if args.remove {
+        home.set_passphrase(None)?;
+        cx.say(json!({"passphrase": false}), "This device has no passphrase now.");
+        return Ok(());
+    }
+    let new = cx.secret(NEW, "New passphrase (five or more random words):").await?;
+    let new = new.filter(|new| !new.is_empty()).ok_or_else(|| {
+        Failure::error("no new passphrase was given").hint(format!("Type one, or set {NEW}."))
+    })?;
+    let again = cx.secret(NEW, "The same again:").await?;
+    ensure!(again.as_ref() == Some(&new), "the two differ, so nothing was changed");
+    home.set_passphrase(Some(&new))?;
+    cx.say(
+        json!({"passphrase": true}),
+        "The passphrase is set. If you forget it, join your spaces again.",
+    );
+    Ok(())
+}

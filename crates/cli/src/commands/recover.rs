@@ -1,0 +1,38 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_format::code::Kit;
+use serde_json::json;
+
+use crate::{context::Context, failure::Failure, words};
+
+/// Restore a space from its recovery kit, with this device as an admin
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the space's files go. Files already there are kept
+    folder: PathBuf,
+    /// A text file that holds the kit, or - to read it from standard input
+    #[arg(long, value_name = "FILE")]
+    kit_file: PathBuf,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let kit: Kit = cx.read_text(&args.kit_file).await?.parse().map_err(|error| {
+        Failure::error(format!("{:?} holds no whole recovery kit: {error}", args.kit_file)).hint(
+            "Check it letter by letter, from \"cranny-kit-\" on. Case and spaces do not matter.",
+        )
+    })?;
+    let folder = cx.path(&args.folder);
+    let recovered = cx.retry(|| cx.device().recover(kit.clone(), &folder));
+    let session = cx.showing(|| "Recovering the space".to_owned(), recovered).await?;
+    let synced = super::sync::pass(cx, &session).await;
+    cx.say(
+        json!({"folder": session.root().to_string_lossy(), "role": "admin"}),
+        format!("{} is restored, and this device is an admin.", words::path(session.root())),
+    );
+    cx.explain(
+        "The old devices are still in it: see `cranny devices`, and revoke those that are lost.",
+    );
+    synced.map_err(|failure| failure.hint("Run `cranny sync` to fetch the rest."))?;
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! `revoke` settles whom it means and remembers that ([`plan`]), then sees it through ([`watch`]).
+
+mod plan;
+mod watch;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_engine::Stage;
+
+use crate::{
+    context::Context,
+    when::{self, When},
+};
+
+/// Take a lost device, or a member, out of every space
+///
+/// It prints each state as it becomes true. Pending: nothing holds yet. Cut off: the device, and any
+/// copy of its disk, can fetch nothing more. Done: nor can someone who took its keys while it was
+/// running. If this command is stopped, `cranny run` or `cranny sync` carries on.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A device's name, MEMBER/DEVICE, or an id from `cranny devices`
+    #[arg(value_name = "DEVICE", required_unless_present = "members")]
+    devices: Vec<String>,
+    /// Remove a member with all their devices. It can be repeated
+    #[arg(long = "member", value_name = "NAME")]
+    members: Vec<String>,
+    /// When it went missing: now, 3h, yesterday or 2027-01-31. Devices that it let in since then are
+    /// revoked with it
+    #[arg(long, value_name = "WHEN", value_parser = when::moment)]
+    since: Option<When>,
+    /// The state to wait for
+    #[arg(long, value_name = "STATE", default_value = "done")]
+    until: Until,
+    /// Revoke in this space only. It can be repeated
+    #[arg(long = "space", value_name = "FOLDER")]
+    spaces: Vec<PathBuf>,
+    /// Go ahead even if that leaves a space with no admin. Its recovery kit must then finish the job
+    #[arg(long)]
+    last_admin: bool,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Until {
+    CutOff,
+    Done,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let goal = match args.until {
+        Until::CutOff => Stage::CutOff,
+        Until::Done => Stage::Done,
+    };
+    let plan = plan::make(&args, cx).await?;
+    for request in &plan.requests {
+        cx.device().remember(request)?;
+    }
+    let outcome = watch::until(goal, &plan, cx).await;
+    // Whatever was refused has just been said.
+    cx.device().dismiss_refusals()?;
+    outcome
+}

@@ -1,0 +1,65 @@
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use cranny_device::Target;
+use cranny_format::enrolment::Role;
+use serde_json::json;
+
+use crate::{context::Context, failure::Failure, words};
+
+/// Change what a device, or all of a member's devices, may do in a space
+#[derive(clap::Args)]
+pub struct Args {
+    /// The space
+    folder: PathBuf,
+    /// The device, as `cranny devices` shows it
+    who: String,
+    /// The new role
+    role: RoleName,
+    /// WHO is a member: change all their devices
+    #[arg(long)]
+    member: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RoleName {
+    Admin,
+    Writer,
+    ReadOnly,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let role = match args.role {
+        RoleName::Admin => Role::Admin,
+        RoleName::Writer => Role::Writer,
+        RoleName::ReadOnly => Role::ReadOnly,
+    };
+    let session = cx.session(&args.folder).await?;
+    cx.retry(|| session.space.refresh()).await?;
+    let roster = session.space.devices();
+    let target = if args.member { Target::Member } else { Target::Typed }(args.who.clone());
+    let mut devices = target.select(&roster, cx.device().profile()?.tag)?;
+    devices.retain(|device| !device.revoked);
+    if devices.is_empty() {
+        let unknown = format!("nobody in this space is called {:?}", args.who);
+        return Err(Failure::error(unknown).hint("`cranny devices` lists them.").into());
+    }
+    if role < Role::Admin && Target::leaves_no_admin(&roster, &devices) {
+        let failure = Failure::error("that would leave the space with no admin");
+        return Err(failure.hint("Make another device an admin first.").into());
+    }
+    for device in devices.iter().filter(|device| device.role != role) {
+        session.space.set_role(device.id, role)?;
+    }
+    cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend())).await?;
+    for device in
+        session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))
+    {
+        let (name, role_now) = (words::device(device), words::role(device.role));
+        if device.role != role {
+            return Err(anyhow!(Failure::unfinished(format!("{name} is still {role_now}"))));
+        }
+        cx.say(json!({"device": name, "role": role_now}), format!("{name} is now {role_now}."));
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_device::{Error, Slot};
+use futures::future::join_all;
+
+use crate::{
+    context::Context,
+    failure::{Failure, Kind},
+    report::{self, Report},
+};
+
+/// Say whether your work is safe, and what needs attention
+#[derive(clap::Args)]
+pub struct Args {
+    /// The space [default: all of them]
+    folder: Option<PathBuf>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let slots = cx.slots(args.folder.as_deref())?;
+    if slots.is_empty() {
+        cx.explain(report::NO_SPACES);
+    }
+    let (reports, failures): (Vec<_>, Vec<_>) =
+        join_all(slots.iter().map(|slot| look(cx, slot))).await.into_iter().unzip();
+    for report in &reports {
+        cx.say(report.json(), report.in_full());
+    }
+    report::warn_of_requests(cx)?;
+    if !cx.is_running() && !slots.is_empty() {
+        cx.explain(
+            "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",
+        );
+    }
+    if cx.may_swap() {
+        cx.explain("Keys in memory may be swapped to this computer's disk. Encrypt its swap.");
+    }
+    // An outage is an answer, not a failure to give one.
+    let revoked = failures.into_iter().flatten().find(|failure| failure.kind == Kind::Revoked);
+    Ok(revoked.map_or(Ok(()), Err)?)
+}
+
+async fn look(cx: &Context, slot: &Slot) -> (Report, Option<Failure>) {
+    let looked = async {
+        // It takes this long to tell a lost pickup from a stale store.
+        let homes =
+            slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
+        let session = cx.glance(slot, homes.unwrap_or_default()).await?;
+        let files = match cx.is_running() {
+            true => session.folder.status(),
+            false => {
+                session.folder.scan().await.map_err(|error| Failure::from(&Error::from(error)))?
+            }
+        };
+        let held = session.held_garbage().map_err(|error| Failure::from(&error))?;
+        Ok(Report::of_open(&session, files, Some(held)))
+    };
+    match looked.await {
+        Ok(report) => (report, None),
+        Err(failure) => {
+            let session = cx.device().open_session(slot.id);
+            (Report::of_troubled(slot, session.as_ref(), &failure).await, Some(failure))
+        }
+    }
+}

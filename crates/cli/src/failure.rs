@@ -1,0 +1,137 @@
+//! How a command ends when it has not finished: an exit status, a cause and a next step.
+
+use std::{fmt, process::ExitCode};
+
+use cranny_device::Error as DeviceError;
+use cranny_engine::{Error as EngineError, StoreErrorKind};
+use serde::{Deserialize, Serialize};
+
+use crate::{terminal, words};
+
+/// Why a command did not finish, for its user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    /// Decides the exit status.
+    pub kind: Kind,
+    /// The cause.
+    pub message: String,
+    hint: Option<String>,
+}
+
+/// The exit statuses that scripts rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Anything else.
+    Error = 1,
+    /// The command line is wrong.
+    Usage = 2,
+    /// Not finished yet, and nothing is lost.
+    Unfinished = 75,
+    /// This device is revoked.
+    Revoked = 77,
+}
+
+impl Failure {
+    /// A failure of any kind.
+    pub fn new(kind: Kind, message: impl fmt::Display) -> Self {
+        Self { kind, message: message.to_string(), hint: None }
+    }
+
+    /// A failure that needs the user.
+    pub fn error(message: impl fmt::Display) -> Self {
+        Self::new(Kind::Error, message)
+    }
+
+    /// Work that can still finish.
+    pub fn unfinished(message: impl fmt::Display) -> Self {
+        Self::new(Kind::Unfinished, message)
+    }
+
+    /// Adds the next step.
+    pub fn hint(self, hint: impl Into<String>) -> Self {
+        Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// The cause and the next step, on one line.
+    pub fn in_full(&self) -> String {
+        let hint = self.hint.as_ref().map(|hint| format!(" {hint}")).unwrap_or_default();
+        format!("{}{hint}", words::sentence(&self.message))
+    }
+
+    /// Prints it and gives the exit status.
+    pub fn report(&self) -> ExitCode {
+        let lead = if self.kind == Kind::Unfinished { "Not finished" } else { "Error" };
+        terminal::tell(&format!("{lead}: {}", words::sentence(&words::safe(&self.message))));
+        if let Some(hint) = &self.hint {
+            terminal::tell(&format!("Hint: {hint}"));
+        }
+        ExitCode::from(self.kind as u8)
+    }
+
+    /// The one of several failures that should decide the exit status, if there is any.
+    pub fn worst(failures: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let urgency = [Kind::Usage, Kind::Error, Kind::Revoked, Kind::Unfinished];
+        failures.into_iter().min_by_key(|failure| urgency.iter().position(|k| *k == failure.kind))
+    }
+}
+
+const JOIN_AGAIN: &str = "Your files are untouched. Get a new invite from another device, and run \
+                          `cranny join INVITE FOLDER` on the same folder.";
+
+impl From<&EngineError> for Failure {
+    fn from(error: &EngineError) -> Self {
+        let kind = if error.is_transient() { Kind::Unfinished } else { Kind::Error };
+        let failure = Self::new(kind, error);
+        match error {
+            EngineError::Unavailable { cause, .. } => failure.hint(match cause.kind {
+                StoreErrorKind::Full => "Nothing is lost. Make room on that store, or add another.",
+                StoreErrorKind::Refused => "Nothing is lost. Check that store's credential.",
+                _ => "Nothing is lost. Check the connection and try again.",
+            }),
+            EngineError::Revoked => Self::new(Kind::Revoked, error)
+                .hint("Your files stay where they are, and no longer sync. Ask for a new invite."),
+            EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
+            EngineError::Missing => {
+                failure.hint("Run `cranny check --repair` where a copy exists.")
+            }
+            EngineError::Closed => Self::unfinished("the space was closed while this ran"),
+            _ => failure,
+        }
+    }
+}
+
+impl From<&DeviceError> for Failure {
+    fn from(error: &DeviceError) -> Self {
+        let kind = if error.is_transient() { Kind::Unfinished } else { Kind::Error };
+        let failure = Self::new(kind, error);
+        match error {
+            DeviceError::Engine(error) => error.into(),
+            DeviceError::Unnamed => failure.hint("Run `cranny init DEVICE` first."),
+            DeviceError::Locked => failure.hint("Run `cranny unlock`."),
+            DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),
+            _ => failure,
+        }
+    }
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        let known = Err(error)
+            .or_else(|error: anyhow::Error| error.downcast::<Self>())
+            .or_else(|error| error.downcast::<DeviceError>().map(|error| (&error).into()))
+            .or_else(|error| error.downcast::<EngineError>().map(|error| (&error).into()))
+            .or_else(|error| {
+                let error = error.downcast::<cranny_folder::Error>();
+                error.map(|error| (&DeviceError::from(error)).into())
+            });
+        known.unwrap_or_else(|error| Self::error(format!("{error:#}")))
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Failure {}

@@ -1,0 +1,69 @@
+//! The `cranny` program.
+//!
+//! Each command is a file in [`commands`]. Most need the device's home directory, which one process
+//! holds at a time, so they run in that process and reach their user through the [`relay`].
+
+mod commands;
+mod context;
+mod failure;
+mod platform;
+#[cfg(test)]
+mod reference;
+mod relay;
+mod report;
+mod terminal;
+mod when;
+mod words;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use clap::Parser;
+
+use crate::{commands::Command, failure::Failure};
+
+/// Encrypted folder sync over plain stores. A lost device is cut off in seconds.
+#[derive(Parser)]
+#[command(name = "cranny", version, after_help = AFTER_HELP, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    globals: Globals,
+}
+
+const AFTER_HELP: &str = "\
+Exit status: 0 finished; 75 not finished yet, and nothing lost; 77 this device is revoked;
+2 wrong usage; 1 anything else.";
+
+/// The options that every command takes.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Options for every command")]
+struct Globals {
+    /// The directory that holds this device's state [default: $XDG_STATE_HOME/cranny]
+    #[arg(long, global = true, env = "CRANNY_HOME", hide_env_values = true, value_name = "DIR")]
+    home: Option<PathBuf>,
+    /// Print JSON Lines, and never prompt
+    #[arg(long, global = true)]
+    json: bool,
+    /// Stop waiting after this long (500ms, 3s, 2h) and exit 75
+    #[arg(long, global = true, value_name = "T", value_parser = when::duration)]
+    timeout: Option<Duration>,
+}
+
+impl Globals {
+    fn home(&self) -> Result<PathBuf, Failure> {
+        let home = self.home.clone().or_else(cranny_device::platform::default_home);
+        home.ok_or_else(|| {
+            Failure::error("this user has no home directory").hint("Give --home DIR.")
+        })
+    }
+}
+
+fn main() -> ExitCode {
+    let Cli { command, globals } = Cli::parse();
+    let outcome = match command {
+        Command::Standalone(command) => command.run(&globals).map_err(Failure::from),
+        Command::Hosted(command) => relay::attend(&globals, command.manner()),
+    };
+    outcome.map_or_else(|failure| failure.report(), |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,57 @@
+//! What the program needs from one particular operating system, beyond [`cranny_device::platform`].
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+pub use tokio::net::{UnixListener as Listener, UnixStream as Stream};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Only its owner can enter a home directory, so only they can reach the socket in it.
+const SOCKET: &str = "socket";
+
+/// The shortest limit on a socket's path among Unix systems.
+const SOCKET_PATH_BYTES_MAX: usize = 103;
+
+/// Listens for other commands. The caller holds the home, so any socket there is a dead process's.
+pub fn listen(home: &Path) -> io::Result<Listener> {
+    stop_listening(home);
+    let (path, _dir) = socket_path(home)?;
+    Listener::bind(path)
+}
+
+/// Turns later commands away.
+pub fn stop_listening(home: &Path) {
+    // If it is there and cannot be removed, binding says so.
+    let _ = fs::remove_file(home.join(SOCKET));
+}
+
+/// Reaches the process that holds a home.
+pub async fn connect(home: &Path) -> io::Result<Stream> {
+    let (path, _dir) = socket_path(home)?;
+    Stream::connect(path).await
+}
+
+/// A short enough path to the socket, valid while the directory returned with it is open.
+fn socket_path(home: &Path) -> io::Result<(PathBuf, File)> {
+    let (path, dir) = (home.join(SOCKET), File::open(home)?);
+    if path.as_os_str().len() <= SOCKET_PATH_BYTES_MAX || !cfg!(target_os = "linux") {
+        return Ok((path, dir));
+    }
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&dir);
+    Ok((format!("/proc/self/fd/{descriptor}/{SOCKET}").into(), dir))
+}
+
+/// Finishes when the user or the system asks the program to stop.
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,92 @@
+//! Runs a command in whichever process holds the home directory.
+//!
+//! The first process to lock a home becomes its [host](host::Host), and serves later commands over
+//! a private socket. Its own command is a [client](client::Client) like any other, so there is one
+//! code path with or without `cranny run`. When a host's own command ends, the long commands that
+//! it was serving start over, and one of them becomes the host.
+
+mod client;
+mod host;
+mod protocol;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use cranny_device::{Device, Error, Options, SystemRuntime};
+
+use self::{client::Client, host::Host};
+pub use self::{
+    host::Shared,
+    protocol::{Answer, Frame, Invocation, Question},
+};
+use crate::{Globals, commands::Manner, failure::Failure, platform};
+
+/// The wait while a host is starting or leaving.
+const HANDOVER_POLL: Duration = Duration::from_millis(20);
+
+/// Enough threads to hash and encrypt at a fast link's speed come from the blocking pool. These only
+/// shuffle requests, and each costs an idle device memory.
+const WORKER_THREADS_MAX: usize = 8;
+
+/// Sees this process's command through to its end.
+pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
+    let home = globals.home()?;
+    let swap = cranny_device::platform::guard_memory().map_err(Failure::error)?;
+    cranny_store::raise_file_limit();
+    let threads = std::thread::available_parallelism().map_or(2, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.clamp(2, WORKER_THREADS_MAX))
+        .enable_all()
+        .build()
+        .map_err(Failure::error)?;
+    let outcome = runtime.block_on(async {
+        let stop = platform::stop_requested().map_err(Failure::error)?;
+        let mut client = Client::new(globals, manner);
+        let (limit, mut host) = (client.time_limit(), None);
+        let outcome = tokio::select! {
+            outcome = converse(&mut client, &home, &mut host, swap) => outcome,
+            () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
+            () = stop => match manner {
+                Manner::Daemon => Ok(()),
+                _ => Err(Failure::unfinished("interrupted").hint("Nothing is lost. Run it again to go on.")),
+            },
+        };
+        drop(client);
+        if let Some(host) = host {
+            host.stop().await;
+        }
+        outcome
+    });
+    // A prompt that nobody answered still blocks its thread.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Finds or becomes the host, as often as it takes.
+async fn converse(
+    client: &mut Client,
+    home: &Path,
+    own_host: &mut Option<Host>,
+    swap: cranny_device::platform::Swap,
+) -> Result<(), Failure> {
+    let connector = Arc::new(cranny_store::Connector::new());
+    let options = Options::new(Arc::new(SystemRuntime::new()), connector);
+    loop {
+        match Device::open(home, options.clone()) {
+            Ok(device) => {
+                let host = own_host.insert(Host::start(device, swap));
+                let crashed =
+                    || Err(Failure::error("the command stopped on a bug in this program"));
+                return client.converse(host.connect()).await.unwrap_or_else(crashed);
+            }
+            Err(Error::Busy) => {
+                if let Ok(stream) = platform::connect(home).await
+                    && let Some(outcome) = client.converse(stream).await
+                {
+                    return outcome;
+                }
+                tokio::time::sleep(HANDOVER_POLL).await;
+            }
+            Err(error) => return Err((&error).into()),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a client and a host say to each other: one JSON value a line.
+
+use std::{ffi::OsString, io, time::Duration};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+use zeroize::Zeroizing;
+
+use crate::failure::Failure;
+
+/// The client's first line. Each later one is an [`Answer`].
+#[derive(Serialize, Deserialize)]
+pub struct Invocation {
+    /// The client's release. The host parses the arguments, so it must be the same one.
+    pub release: String,
+    /// The command line.
+    pub args: Vec<OsString>,
+    /// The working directory, if it still exists.
+    pub dir: Option<OsString>,
+    /// The variables that a command may read.
+    pub env: Vec<(String, String)>,
+    /// What is left of `--timeout`.
+    pub timeout: Option<Duration>,
+    /// Whether someone can answer a prompt.
+    pub interactive: bool,
+    /// Whether results go to a terminal, as opposed to a file or a log.
+    pub on_screen: bool,
+}
+
+/// A line from the host.
+#[derive(Serialize, Deserialize)]
+pub enum Frame {
+    /// The command has begun, so running it again might repeat something.
+    Started,
+    /// A result.
+    Line(String),
+    /// A result that a resumed command must not print twice.
+    Milestone { key: String, line: String },
+    /// A remark for standard error.
+    Note(String),
+    /// What the command is doing.
+    Progress(String),
+    /// The client owes an [`Answer`].
+    Ask(Question),
+    /// The command is over.
+    End(Result<(), Failure>),
+}
+
+/// What only the client can find out.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Question {
+    /// A typed line.
+    Line(String),
+    /// A typed line that is not shown.
+    Secret(String),
+    /// The bytes of a small file, which may be a pipe that only the client has. `-` is its input.
+    File(OsString),
+    /// Nothing, once everything so far is printed.
+    CaughtUp,
+}
+
+/// The bytes asked for, or why there are none.
+pub type Answer = Result<Vec<u8>, String>;
+
+/// Writes one value. The caller flushes.
+pub async fn send(to: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+    let mut line = Zeroizing::new(serde_json::to_vec(value)?);
+    line.push(b'\n');
+    to.write_all(&line).await
+}
+
+/// Reads one value. Fails if the other side has gone.
+pub async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<T> {
+    let mut line = Zeroizing::new(Vec::new());
+    from.read_until(b'\n', &mut line).await?;
+    Ok(serde_json::from_slice(&line)?)
+}

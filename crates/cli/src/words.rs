@@ -1,0 +1,118 @@
+//! Sizes, times and names as people read them.
+
+use std::{fmt::Display, path::Path, time::Duration};
+
+use cranny_engine::{DeviceInfo, MoveProgress, Stage};
+use cranny_format::{DeviceId, enrolment::Role};
+
+/// Text from another person, with nothing in it that could steer a terminal or forge a line.
+pub fn safe(text: impl Display) -> String {
+    let reorders = |c| matches!(c, '\u{61c}' | '\u{200e}'..='\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let mut safe = String::new();
+    for c in text.to_string().chars() {
+        if c.is_control() || reorders(c) { safe.extend(c.escape_default()) } else { safe.push(c) }
+    }
+    safe
+}
+
+/// A local path, made [`safe`].
+pub fn path(path: &Path) -> String {
+    safe(path.display())
+}
+
+/// A clause as a sentence.
+pub fn sentence(clause: &str) -> String {
+    let mut letters = clause.trim_end_matches('.').chars();
+    let first = letters.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(letters).chain(['.']).collect()
+}
+
+/// `1 file`, `2 files`.
+pub fn count(count: impl TryInto<u64>, noun: &str) -> String {
+    match count.try_into().unwrap_or(u64::MAX) {
+        1 => format!("1 {noun}"),
+        count => format!("{count} {noun}s"),
+    }
+}
+
+/// `980 B`, `1.2 MB`.
+pub fn size(bytes: u64) -> String {
+    let mut size = bytes as f64;
+    for unit in ["kB", "MB", "GB", "TB", "PB", "EB"].into_iter().filter(|_| bytes >= 1000) {
+        size /= 1000.0;
+        if size < 999.95 {
+            return format!("{size:.1} {unit}");
+        }
+    }
+    format!("{bytes} B")
+}
+
+/// A length of time in its largest unit: `40 seconds`, `3 days`.
+pub fn span(duration: Duration) -> String {
+    let seconds = duration.as_secs();
+    let units = [(86_400, "day"), (3600, "hour"), (60, "minute")];
+    let (unit, name) =
+        units.into_iter().find(|(unit, _)| seconds >= 2 * unit).unwrap_or((1, "second"));
+    count(seconds / unit, name)
+}
+
+/// A past moment, given in seconds from 1970: `3 days ago`.
+pub fn ago(moment: u64) -> String {
+    match crate::when::now().saturating_sub(moment) {
+        0..5 => "just now".to_owned(),
+        seconds => format!("{} ago", span(Duration::from_secs(seconds))),
+    }
+}
+
+/// `ana/laptop`, which is also how to name it on the command line.
+pub fn device(device: &DeviceInfo) -> String {
+    safe(format_args!("{}/{}", device.profile.member, device.profile.device))
+}
+
+/// The name of a device in `roster`, or else its id.
+pub fn device_in(roster: &[DeviceInfo], id: DeviceId) -> String {
+    roster.iter().find(|info| info.id == id).map_or_else(|| format!("{id:.8}"), device)
+}
+
+/// A role, as the command line spells it.
+pub fn role(role: Role) -> &'static str {
+    match role {
+        Role::ReadOnly => "read-only",
+        Role::Writer => "writer",
+        Role::Admin => "admin",
+    }
+}
+
+/// A revocation's state, as JSON spells it.
+pub fn stage(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Pending => "pending",
+        Stage::CutOff => "cut-off",
+        Stage::Done => "done",
+    }
+}
+
+/// `1.2 GB left to re-encrypt, about 3 minutes, 4 devices helping`.
+pub fn moving(moving: &MoveProgress) -> String {
+    let time = moving.time_left.map(|left| format!(", about {}", span(left))).unwrap_or_default();
+    let (left, helpers) = (size(moving.bytes_left), count(moving.helpers, "device"));
+    format!("{left} left to re-encrypt{time}, {helpers} helping")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_cannot_steer_a_terminal() {
+        assert_eq!(safe("a\x1b[2J\nb\u{202e}é"), r"a\u{1b}[2J\nb\u{202e}é");
+    }
+
+    #[test]
+    fn sizes_round_into_the_next_unit() {
+        assert_eq!(
+            [999, 1000, 999_999, u64::MAX].map(size),
+            ["999 B", "1.0 kB", "1.0 MB", "18.4 EB"]
+        );
+    }
+}

@@ -1,0 +1,68 @@
+//! The passphrase, the lock, and devices whose keys are gone.
+
+use std::fs;
+
+use crate::harness::{World, field, holds_text};
+
+#[test]
+fn a_passphrase_seals_the_device_file() {
+    let world = World::new();
+    let mut desk = world.founder();
+    assert!(holds_text(&desk.home(), "127.0.0.1"));
+    desk.env = vec![("CRANNY_NEW_PASSPHRASE", "five words are quite enough")];
+    desk.ok("passphrase");
+    assert!(!holds_text(&desk.home(), "127.0.0.1"));
+    assert!(desk.exits(1, "sync").err.contains("needs its passphrase"));
+    desk.env = vec![("CRANNY_PASSPHRASE", "a guess")];
+    assert!(desk.exits(1, "sync").err.contains("does not open"));
+    desk.env = vec![("CRANNY_PASSPHRASE", "five words are quite enough")];
+    desk.ok("passphrase --remove");
+    desk.env.clear();
+    desk.ok("sync");
+}
+
+#[test]
+fn a_locked_daemon_does_nothing_until_it_is_unlocked() {
+    let world = World::new();
+    let (mut desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    desk.env = vec![("CRANNY_NEW_PASSPHRASE", "open sesame")];
+    desk.ok("passphrase");
+    let daemon = desk.daemon();
+    assert_eq!(daemon.wait_for("event"), "locked");
+    for round in ["one", "two"] {
+        desk.exits(1, "ls news");
+        laptop.write("news/reply.txt", round);
+        laptop.ok("sync");
+        assert_ne!(desk.read("news/reply.txt").as_deref(), Some(round));
+        desk.env = vec![("CRANNY_PASSPHRASE", "open sesame")];
+        desk.ok("unlock");
+        desk.sees("news/reply.txt", round);
+        desk.env.clear();
+        desk.ok("lock");
+    }
+}
+
+#[test]
+fn a_device_whose_pickup_is_lost_joins_again_and_adopts_its_folder() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    let file = cranny_device::DeviceFile::read(&laptop.home(), None).unwrap();
+    let ticket = &file.slots.values().next().unwrap().anchor().unwrap().ticket;
+    let shares: Vec<_> = (0..3).map(|index| ticket.share_name(index).to_string()).collect();
+    for object in world.objects() {
+        if shares.iter().any(|share| object.ends_with(share)) {
+            fs::remove_file(object).unwrap();
+        }
+    }
+    laptop.write("news/unsaved.txt", "not lost");
+    assert!(laptop.exits(1, "sync").err.contains("new invite"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    desk.ok("sync");
+    assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt", "unsaved.txt"]);
+    desk.ok("revoke laptop");
+    assert_eq!(desk.state_of("news", "laptop"), ["revoked"; 2]);
+}

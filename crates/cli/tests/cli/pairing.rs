@@ -1,0 +1,50 @@
+//! One pairing for all of a person's spaces.
+
+use crate::harness::{Device, World, until};
+
+fn pair(old: &Device, new: &Device) {
+    let showing = old.start("--json pair");
+    let answering = new.start(&format!("--json pair {}", showing.wait_for("code")));
+    assert_eq!(showing.wait_for("words"), answering.wait_for("words"));
+    showing.finish(0);
+    answering.finish(0);
+}
+
+#[test]
+fn pairing_brings_every_space_and_later_ones_both_ways() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    world.create(&desk, "photos");
+    laptop.write("Cranny/photos/private.jpg", "not for sharing");
+    pair(&desk, &laptop);
+    laptop.ok("sync");
+    assert_eq!(laptop.read("Cranny/news/draft.txt").unwrap(), "first words");
+    assert!(laptop.json("ls Cranny/photos-2").is_empty());
+
+    world.create(&desk, "later");
+    desk.write("later/a.txt", "from the desk");
+    world.create(&laptop, "field");
+    laptop.write("field/b.txt", "from the field");
+    until("later spaces to arrive", || {
+        desk.run("sync --timeout 3s");
+        laptop.run("sync --timeout 3s");
+        laptop.read("Cranny/later/a.txt").is_some() && desk.read("Cranny/field/b.txt").is_some()
+    });
+    let done = desk.json("revoke laptop").pop().unwrap();
+    assert_eq!(done["spaces"].as_array().unwrap().len(), 4);
+}
+
+#[test]
+fn a_revoked_device_cannot_take_up_an_offer_made_before() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    pair(&desk, &laptop);
+    world.create(&desk, "later");
+    desk.ok("sync");
+    assert!(laptop.ok("sync").contains("NEW"));
+    desk.ok("revoke laptop");
+    desk.ok("sync");
+    // It may have been let in before the revocation began. Then it is revoked there too.
+    assert!(desk.state_of("later", "laptop").iter().all(|state| state == "revoked"));
+    assert_ne!(laptop.run("sync Cranny/later --timeout 3s").status, Some(0));
+}

@@ -1,0 +1,94 @@
+//! Revoking devices and members, and changing roles.
+
+use crate::harness::{World, field, files, lines, until};
+
+#[test]
+fn one_revoke_covers_every_space_and_the_device_keeps_its_files() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    world.create(&desk, "photos");
+    world.create(&desk, "private");
+    desk.admit(&laptop, "news", "--mine", "");
+    desk.admit(&laptop, "photos", "--mine", "");
+    let daemon = laptop.daemon();
+    laptop.sees("news/draft.txt", "first words");
+    let states = desk.json("revoke laptop");
+    assert_eq!(field(&states, "state"), ["pending", "cut-off", "done"]);
+    assert_eq!(field(states[2]["spaces"].as_array().unwrap(), "stage"), ["done", "done"]);
+    daemon.finish(77);
+    for line in ["sync", "status", "ls news", "get news/draft.txt", "run", "revoke desk"] {
+        laptop.exits(77, line);
+    }
+    assert_eq!(laptop.read("news/draft.txt").unwrap(), "first words");
+    assert!(files(&laptop.home().join("spaces")).is_empty());
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+
+    // It turns up again, and is let back in.
+    laptop.write("news/found.txt", "written while it was out");
+    desk.admit(&laptop, "news", "--mine", "");
+    laptop.ok("sync news");
+    desk.ok("sync");
+    assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt", "found.txt"]);
+}
+
+#[test]
+fn a_revocation_asked_for_offline_is_remembered() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    world.set_outage(true);
+    let ended = desk.exits(75, "--json revoke laptop nobody --timeout 2s");
+    assert_eq!(field(&lines(&ended.out), "state"), ["pending"]);
+    assert!(ended.err.contains("may still fetch"), "{ended:?}");
+    assert!(desk.ok("status").contains("Revoking laptop: pending"));
+    world.set_outage(false);
+    assert!(desk.ok("sync").contains("nobody was NOT REVOKED"));
+    assert_eq!(desk.state_of("news", "laptop"), ["revoked"]);
+    laptop.exits(77, "sync");
+}
+
+#[test]
+fn revoke_refuses_a_doubtful_target() {
+    let world = World::new();
+    let desk = world.founder();
+    let (bens, cys) = (world.device("ben/laptop"), world.device("cy/laptop"));
+    desk.admit(&bens, "news", "", "");
+    desk.admit(&cys, "news", "", "");
+    assert!(desk.exits(1, "revoke laptop").err.contains("ben/laptop"));
+    assert!(desk.exits(1, "revoke labtop").err.contains("Nothing was revoked"));
+    assert!(desk.exits(1, "revoke desk").err.contains("itself"));
+    assert!(bens.exits(1, "revoke desk").err.contains("no admin"));
+    assert!(bens.exits(1, "revoke cy/laptop").err.contains("only an admin"));
+    assert!(desk.exits(1, "role news desk writer").err.contains("no admin"));
+    desk.ok("revoke Ben/laptop --until cut-off");
+    bens.exits(77, "sync");
+    cys.ok("sync");
+}
+
+#[test]
+fn done_waits_to_hear_about_devices_that_the_lost_one_let_in() {
+    let world = World::new();
+    let (desk, laptop, thief) =
+        (world.founder(), world.device("ben/laptop"), world.device("ben/spare"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.admit(&thief, "news", "--mine", "");
+    let ended = desk.exits(75, "--json revoke laptop");
+    assert_eq!(field(&lines(&ended.out), "state"), ["pending", "cut-off"]);
+    assert!(ended.err.contains("--since"), "{ended:?}");
+    desk.ok("revoke laptop --since 1h");
+    thief.exits(77, "sync");
+}
+
+#[test]
+fn a_member_is_demoted_and_removed_with_all_their_devices() {
+    let world = World::new();
+    let (desk, laptop, phone) =
+        (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.admit(&phone, "news", "--mine", "");
+    assert_eq!(field(&desk.json("role news ben read-only --member"), "role"), ["read-only"; 2]);
+    until("the phone to learn its role", || phone.json("sync")[0]["role"] == "read-only");
+    desk.ok("revoke --member ben");
+    laptop.exits(77, "sync");
+    phone.exits(77, "sync");
+}

@@ -1,0 +1,242 @@
+//! A device, and the opening and closing of its spaces.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use cranny_engine::{Connector, Env, Runtime, Space};
+use cranny_folder::Folder;
+use cranny_format::enrolment::Profile;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{Error, Home, Result, Session, Slot, SlotDisk, SlotId, resolve};
+
+/// Sees each space right after it opens, before anything runs on it.
+pub type OnOpen = Arc<dyn Fn(&Session) + Send + Sync>;
+
+/// What a device is handed.
+#[derive(Clone)]
+pub struct Options {
+    /// Time and concurrency.
+    pub runtime: Arc<dyn Runtime>,
+    /// Reaches stores.
+    pub connector: Arc<dyn Connector>,
+    /// Whether [`Device::run`] asks the system to report changed files. Otherwise the caller
+    /// reports them through [`Folder::touch`].
+    pub watch: bool,
+    /// Lets a caller subscribe to a space without missing an event.
+    pub on_open: Option<OnOpen>,
+}
+
+impl Options {
+    /// The options of an ordinary device.
+    pub fn new(runtime: Arc<dyn Runtime>, connector: Arc<dyn Connector>) -> Self {
+        Self { runtime, connector, watch: true, on_open: None }
+    }
+}
+
+/// A home directory and the spaces open in it. Clones refer to the same device.
+#[derive(Clone)]
+pub struct Device(Arc<Shared>);
+
+struct Shared {
+    home: Arc<Home>,
+    options: Options,
+    berths: Mutex<BTreeMap<SlotId, Arc<Berth>>>,
+    /// Rung when a slot comes or goes, and on lock and unlock.
+    changed: Notify,
+    /// Held while links to paired devices are read and changed.
+    links_turn: tokio::sync::Mutex<()>,
+}
+
+/// Where a slot's session is kept.
+#[derive(Default)]
+struct Berth {
+    /// Held while the space opens or closes, so that its database is never open twice.
+    turn: tokio::sync::Mutex<()>,
+    session: Mutex<Option<Session>>,
+}
+
+impl Device {
+    /// Takes hold of a home directory. Fails with [`Error::Busy`] if another process has it.
+    pub fn open(home: &Path, options: Options) -> Result<Self> {
+        let home = Arc::new(Home::open(home)?);
+        let (berths, changed, links_turn) = Default::default();
+        Ok(Self(Arc::new(Shared { home, options, berths, changed, links_turn })))
+    }
+
+    /// Names the device and its owner.
+    pub fn init(&self, device: &str, member: &str) -> Result<()> {
+        self.0.home.init(device, member)
+    }
+
+    /// The home directory.
+    pub fn home(&self) -> &Home {
+        &self.0.home
+    }
+
+    /// What the device was handed.
+    pub fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    /// What the device calls itself.
+    pub fn profile(&self) -> Result<Profile> {
+        self.home().read(|file| file.profile.clone())
+    }
+
+    /// Its spaces, in the order of their folders.
+    pub fn slots(&self) -> Result<Vec<Slot>> {
+        let mut slots: Vec<_> = self.home().read(|file| file.slots.values().cloned().collect())?;
+        slots.sort_by(|a, b| a.folder().cmp(b.folder()));
+        Ok(slots)
+    }
+
+    /// The space whose folder is, or holds, `path`.
+    pub fn slot_of(&self, path: &Path) -> Result<Slot> {
+        let path = resolve(path)?;
+        let slot = self.slots()?.into_iter().find(|slot| path.starts_with(slot.folder()));
+        slot.ok_or(Error::NoSpace(path))
+    }
+
+    /// A space's session, if it is open.
+    pub fn open_session(&self, id: SlotId) -> Option<Session> {
+        self.berth(id).session.lock().clone()
+    }
+
+    /// A space's session. If it is not open, this makes one attempt, which needs the home stores.
+    pub async fn session(&self, id: SlotId) -> Result<Session> {
+        let berth = self.berth(id);
+        let _turn = berth.turn.lock().await;
+        let slot = self.slot(id)?;
+        let anchor = slot.anchor().ok_or(cranny_engine::Error::Revoked)?.clone();
+        if let Some(session) = self.open_session(id) {
+            return Ok(session);
+        }
+        let (env, disk) = self.env(&slot);
+        self.attach(slot, Space::open(env, anchor).await?, disk).await
+    }
+
+    /// Closes every space and drops every key, until [`Self::unlock`].
+    pub async fn lock(&self) {
+        // Closing may write an anchor, so the device file goes second. Whatever opened meanwhile is
+        // closed by the last step.
+        self.close().await;
+        self.home().lock();
+        self.close().await;
+    }
+
+    /// Reads the device file again, so that spaces can open.
+    pub fn unlock(&self, passphrase: Option<&str>) -> Result<()> {
+        self.home().unlock(passphrase)?;
+        self.0.changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Closes every space. They open again on demand.
+    pub async fn close(&self) {
+        let open: Vec<_> = self.0.berths.lock().keys().copied().collect();
+        join_all(open.into_iter().map(|id| self.close_slot(id))).await;
+    }
+
+    /// Closes a space and removes its anchor and database. Its folder stays.
+    pub async fn forget(&self, id: SlotId) -> Result<()> {
+        let berth = self.berth(id);
+        let _turn = berth.turn.lock().await;
+        berth.close().await;
+        self.home().remove(id)?;
+        self.0.changed.notify_waiters();
+        Ok(())
+    }
+
+    pub(crate) async fn close_slot(&self, id: SlotId) {
+        let berth = self.berth(id);
+        let _turn = berth.turn.lock().await;
+        berth.close().await;
+    }
+
+    pub(crate) fn open_sessions(&self) -> Vec<Session> {
+        self.0.berths.lock().values().filter_map(|berth| berth.session.lock().clone()).collect()
+    }
+
+    pub(crate) fn links_turn(&self) -> &tokio::sync::Mutex<()> {
+        &self.0.links_turn
+    }
+
+    pub(crate) fn changed(&self) -> &Notify {
+        &self.0.changed
+    }
+
+    pub(crate) fn slot(&self, id: SlotId) -> Result<Slot> {
+        let slot = self.home().read(|file| file.slots.get(&id).cloned())?;
+        Ok(slot.ok_or(cranny_engine::Error::Closed)?)
+    }
+
+    pub(crate) fn env(&self, slot: &Slot) -> (Env, Arc<SlotDisk>) {
+        let Options { runtime, connector, .. } = self.options().clone();
+        let disk = Arc::new(SlotDisk::new(self.0.home.clone(), slot.clone()));
+        (Env::new(runtime, connector, disk.clone()), disk)
+    }
+
+    /// Waits until nobody else is opening or closing a slot, then runs `work`.
+    pub(crate) async fn in_turn<T>(&self, id: SlotId, work: impl Future<Output = T>) -> T {
+        let berth = self.berth(id);
+        let _turn = berth.turn.lock().await;
+        work.await
+    }
+
+    /// Makes a session of a space that has just opened. The caller holds the slot's turn.
+    pub(crate) async fn attach(
+        &self,
+        slot: Slot,
+        space: Space,
+        disk: Arc<SlotDisk>,
+    ) -> Result<Session> {
+        let folder = match self.open_folder(&slot, &space) {
+            Ok(folder) => folder,
+            Err(error) => {
+                space.close().await;
+                disk.close();
+                return Err(error);
+            }
+        };
+        let session = Session::new(slot, space, folder, disk);
+        if let Some(on_open) = &self.options().on_open {
+            on_open(&session);
+        }
+        *self.berth(session.slot).session.lock() = Some(session.clone());
+        self.0.changed.notify_waiters();
+        Ok(session)
+    }
+
+    fn open_folder(&self, slot: &Slot, space: &Space) -> Result<Folder> {
+        let folder = match Folder::open(space.clone(), slot.folder()) {
+            Err(cranny_folder::Error::NotAttached) => {
+                // With no selection left, the database was lost. Fetching nothing unasked is safe.
+                let selection = slot.first_selection.clone();
+                let selection = selection.unwrap_or_else(cranny_folder::Selection::names_only);
+                Folder::attach(space.clone(), slot.folder(), selection)?
+            }
+            opened => opened?,
+        };
+        self.home().update(|file| {
+            file.slots.entry(slot.id).and_modify(|slot| slot.first_selection = None);
+        })?;
+        Ok(folder)
+    }
+
+    fn berth(&self, id: SlotId) -> Arc<Berth> {
+        self.0.berths.lock().entry(id).or_default().clone()
+    }
+}
+
+impl Berth {
+    async fn close(&self) {
+        // The session leaves last, so that a close that is dropped halfway is finished by the next.
+        let session = self.session.lock().clone();
+        if let Some(session) = session {
+            session.close().await;
+            *self.session.lock() = None;
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The three ways into a space: creating it, being invited, and the recovery kit.
+
+use std::{path::Path, time::Duration};
+
+use cranny_engine::{NewSpace, Space};
+use cranny_folder::Selection;
+use cranny_format::{
+    DeviceTag, SpaceId,
+    code::{Invite, Kit},
+};
+
+use crate::{Device, Error, Result, Session, Slot, resolve};
+
+/// How often a joiner looks for its sponsor's answer. Someone is waiting at the terminal.
+const ANSWER_POLL: Duration = Duration::from_millis(500);
+
+impl Device {
+    /// Makes a folder a new space. The kit is never shown again.
+    pub async fn create(&self, folder: &Path, new: NewSpace) -> Result<(Session, Kit)> {
+        let slot = self.make_room(folder, None, Selection::all()).await?;
+        let (env, disk) = self.env(&slot);
+        let created = self.in_turn(slot.id, async {
+            let (space, kit) = Space::create(env, self.profile()?, new).await?;
+            Ok((self.attach(slot.clone(), space, disk).await?, kit))
+        });
+        self.keep_if_entered(&slot, created.await).await
+    }
+
+    /// Enters a space with its recovery kit, adopting whatever the folder already holds.
+    pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
+        let slot = self.make_room(folder, Some(kit.space), Selection::all()).await?;
+        let (env, disk) = self.env(&slot);
+        let recovered = self.in_turn(slot.id, async {
+            let space = Space::recover(env, self.profile()?, kit).await?;
+            self.attach(slot.clone(), space, disk).await
+        });
+        self.keep_if_entered(&slot, recovered.await).await
+    }
+
+    /// Asks to enter a space, and waits until the sponsor has answered.
+    ///
+    /// If this is dropped, the request stands: [`Self::run`] or another call finishes the job.
+    pub async fn join(
+        &self,
+        invite: Invite,
+        folder: &Path,
+        selection: Selection,
+    ) -> Result<Session> {
+        let slot = self.request_entry(invite, folder, selection).await?;
+        self.admitted(&slot).await
+    }
+
+    /// The second half of [`Self::join`].
+    pub async fn admitted(&self, slot: &Slot) -> Result<Session> {
+        loop {
+            match self.session(slot.id).await {
+                Err(error) if error.is_transient() => {
+                    self.options().runtime.sleep(ANSWER_POLL).await
+                }
+                Err(error @ Error::Engine(cranny_engine::Error::Invalid(_))) => {
+                    return self.keep_if_entered(slot, Err(error)).await;
+                }
+                settled => return settled,
+            }
+        }
+    }
+
+    /// The first half of [`Self::join`]. Repeating it is harmless.
+    ///
+    /// If the folder already belongs to that space, the device starts afresh there and adopts the
+    /// files. That is the way back for a device that was cloned or lost its pickup.
+    pub async fn request_entry(
+        &self,
+        invite: Invite,
+        folder: &Path,
+        selection: Selection,
+    ) -> Result<Slot> {
+        if let Ok(slot) = self.slot_of(folder)
+            && slot.invite == Some(fingerprint(&invite))
+            && slot.anchor().is_some()
+        {
+            return Ok(slot);
+        }
+        let mut slot = self.make_room(folder, Some(invite.space), selection).await?;
+        slot.invite = Some(fingerprint(&invite));
+        let (env, _) = self.env(&slot);
+        let requested = Space::request_entry(&env, self.profile()?, invite);
+        let requested = self.in_turn(slot.id, requested).await;
+        self.keep_if_entered(&slot, requested.map_err(Into::into)).await?;
+        self.changed().notify_waiters();
+        self.slot(slot.id)
+    }
+
+    /// Checks that a folder can hold a new space, as [`Self::create`] will.
+    pub fn check_unused(&self, folder: &Path) -> Result<()> {
+        self.slot_to_replace(&resolve(folder)?, None).map(drop)
+    }
+
+    async fn make_room(
+        &self,
+        folder: &Path,
+        space: Option<SpaceId>,
+        selection: Selection,
+    ) -> Result<Slot> {
+        let folder = resolve(folder)?;
+        if let Some(old) = self.slot_to_replace(&folder, space)? {
+            self.check_stranded(&old).await?;
+            self.renew_tag_if_out()?;
+            self.forget(old.id).await?;
+        }
+        std::fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
+        Ok(Slot::new(folder, selection))
+    }
+
+    /// A device that is revoked from all its spaces comes back as a new one.
+    pub(crate) fn renew_tag_if_out(&self) -> Result<()> {
+        self.home().update(|file| {
+            if !file.slots.is_empty() && file.slots.values().all(|slot| slot.anchor().is_none()) {
+                file.profile.tag = DeviceTag::random(&mut rand::rng());
+            }
+        })
+    }
+
+    fn slot_to_replace(&self, folder: &Path, space: Option<SpaceId>) -> Result<Option<Slot>> {
+        let overlaps = |other: &Path| folder.starts_with(other) || other.starts_with(folder);
+        let refuse = |why: String| Err(Error::Invalid(why));
+        if overlaps(self.home().dir()) {
+            let home = self.home().dir();
+            return refuse(format!("{folder:?} overlaps Cranny's own state in {home:?}"));
+        }
+        let mut old = None;
+        for slot in self.slots()? {
+            let (other, anchor) = (slot.folder(), slot.anchor());
+            let same_space = anchor.is_some_and(|anchor| Some(anchor.space) == space);
+            if other == folder && (same_space || anchor.is_none() || slot.is_joining()) {
+                old = Some(slot);
+            } else if other == folder {
+                return refuse(format!("{folder:?} is already a space"));
+            } else if overlaps(other) {
+                return refuse(format!("{folder:?} overlaps the space {other:?}"));
+            } else if same_space {
+                return refuse(format!("this device already has that space, at {other:?}"));
+            }
+        }
+        Ok(old)
+    }
+
+    /// Refuses to give up keys that still work, or might.
+    async fn check_stranded(&self, slot: &Slot) -> Result<()> {
+        if slot.is_joining() {
+            return Ok(());
+        }
+        let checked = async { Ok(self.session(slot.id).await?.space.refresh().await?) };
+        match checked.await {
+            Ok(()) => Err(Error::Invalid(format!("{:?} is already in that space", slot.folder()))),
+            Err(error) if Error::is_transient(&error) => Err(error),
+            Err(_) => Ok(()),
+        }
+    }
+
+    async fn keep_if_entered<T>(&self, slot: &Slot, entered: Result<T>) -> Result<T> {
+        if entered.is_err() {
+            self.forget(slot.id).await?;
+        }
+        entered
+    }
+}
+
+/// Recognises an invite after its secret has left the disk.
+pub(crate) fn fingerprint(invite: &Invite) -> cranny_format::Hash {
+    cranny_format::Hash::from_digest(invite.secret.derive("invite fingerprint", &()).expose())
+}

@@ -1,0 +1,196 @@
+//! The lasting tie between two paired devices, which carries invites to later spaces.
+//!
+//! A link is a secret, so it lives in the encrypted database of a space that both devices are in,
+//! and is used only under that space's read lease.
+
+use std::time::Duration;
+
+use cranny_format::{DeviceTag, Hash, envelope::Place, epoch::StoreSpec, keys::Secret};
+use serde::{Deserialize, Serialize};
+
+use super::{Landing, Offer, Offers, mailbox::Mailbox};
+use crate::{Device, Result, Session, entry::fingerprint, session::Note};
+
+/// The other device may be off for a holiday. An offer that expires is made again.
+const OFFER_VALID_FOR: Duration = Duration::from_secs(30 * 86_400);
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Link {
+    secret: Secret,
+    side: Side,
+    peer: DeviceTag,
+    landing: Landing,
+    /// What this device offers.
+    offers: Offers,
+    /// How many letters it has begun to post, and whether the last one got through.
+    letters: u64,
+    posted: bool,
+    /// The peer's invites that it has taken up. A stale letter must not bring one back.
+    taken: Vec<Hash>,
+}
+
+/// Which of the two devices showed the code. Each writes to its own place.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Side {
+    Old,
+    New,
+}
+
+/// A device's offers. The one with the highest number is the latest.
+type Letter = (u64, Offers);
+
+impl Link {
+    pub(super) fn new(
+        secret: Secret,
+        side: Side,
+        peer: DeviceTag,
+        landing: Landing,
+        offers: Offers,
+    ) -> Self {
+        Self { secret, side, peer, landing, offers, letters: 0, posted: true, taken: Vec::new() }
+    }
+
+    fn outbox(&self) -> Place {
+        Place::derive(&self.secret, "pairing letter", &(self.side == Side::Old))
+    }
+
+    fn inbox(&self) -> Place {
+        Place::derive(&self.secret, "pairing letter", &(self.side != Side::Old))
+    }
+}
+
+/// Whether a device has been in a space, and has no way left into it.
+pub(super) fn is_revoked(session: &Session, tag: DeviceTag) -> bool {
+    let roster = session.space.devices();
+    let mut enrolments = roster.iter().filter(|device| device.profile.tag == tag).peekable();
+    enrolments.peek().is_some() && enrolments.all(|device| device.revoked)
+}
+
+impl Device {
+    /// Offers paired devices the spaces that they lack, and ends links to revoked ones. With
+    /// `collect`, it also asks to enter the spaces that they offer.
+    ///
+    /// Only spaces that are open take part. With nothing new to offer, only `collect` costs requests.
+    pub async fn tend_links(&self, collect: bool) -> Result<()> {
+        let _turn = self.links_turn().lock().await;
+        let sessions = self.open_sessions();
+        for carrier in &sessions {
+            for link in links(carrier)? {
+                let mailbox = Mailbox::new(&*self.options().connector, &self.homes(carrier)?);
+                if sessions.iter().any(|session| is_revoked(session, link.peer)) {
+                    self.end_link(carrier, &link, &mailbox).await?;
+                    continue;
+                }
+                let link = self.post_offers(carrier, link, &mailbox).await?;
+                if collect {
+                    self.collect_offers(carrier, link, &mailbox).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps a link, in place of any earlier one to the same device.
+    pub(super) async fn add_link(&self, carrier: &Session, link: Link) -> Result<()> {
+        let _turn = self.links_turn().lock().await;
+        for session in self.open_sessions() {
+            replace(&session, link.peer, None)?;
+        }
+        replace(carrier, link.peer, Some(&link))
+    }
+
+    pub(super) fn homes(&self, session: &Session) -> Result<Vec<StoreSpec>> {
+        let slot = self.slot(session.slot)?;
+        Ok(slot.anchor().ok_or(cranny_engine::Error::Revoked)?.homes.clone())
+    }
+
+    async fn post_offers(
+        &self,
+        carrier: &Session,
+        mut link: Link,
+        mailbox: &Mailbox,
+    ) -> Result<Link> {
+        let now = self.options().runtime.wall().as_secs();
+        let mut offers = link.offers.clone();
+        offers.retain(|_, offer| offer.invite.expires > now);
+        // A space that has not caught up might not know yet that the peer is revoked.
+        let may_offer = carrier.space.is_caught_up();
+        for session in self.open_sessions().iter().filter(|session| session.space.is_caught_up()) {
+            let id = session.space.id();
+            let is_in =
+                session.space.devices().iter().any(|device| device.profile.tag == link.peer);
+            if is_in {
+                offers.remove(&id);
+            } else if may_offer && !offers.contains_key(&id) {
+                offers.insert(id, Offer::new(session, link.peer, OFFER_VALID_FOR)?);
+            }
+        }
+        if offers != link.offers {
+            link = Link { offers, letters: link.letters + 1, posted: false, ..link };
+            replace(carrier, link.peer, Some(&link))?;
+        }
+        if !link.posted {
+            carrier.space.hold_lease().await?;
+            mailbox.put(&link.outbox(), &(link.letters, &link.offers)).await?;
+            link.posted = true;
+            replace(carrier, link.peer, Some(&link))?;
+        }
+        Ok(link)
+    }
+
+    async fn collect_offers(
+        &self,
+        carrier: &Session,
+        mut link: Link,
+        mailbox: &Mailbox,
+    ) -> Result<()> {
+        carrier.space.hold_lease().await?;
+        let letters = mailbox.get::<Letter>(&link.inbox()).await?;
+        let (_, offers) = letters.into_iter().max_by_key(|(number, _)| *number).unwrap_or_default();
+        let now = self.options().runtime.wall().as_secs();
+        for (space, offer) in offers {
+            let slots = self.slots()?;
+            let mut anchors = slots.iter().filter_map(|slot| slot.anchor());
+            let has_it = anchors.any(|anchor| {
+                anchor.space == space
+                    && anchor.joining.as_ref().is_none_or(|asked| asked.expires > now)
+            });
+            if !has_it
+                && offer.invite.expires > now
+                && !link.taken.contains(&fingerprint(&offer.invite))
+            {
+                self.accept(&offer, &link.landing).await?;
+                link.taken.push(fingerprint(&offer.invite));
+                replace(carrier, link.peer, Some(&link))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_link(&self, carrier: &Session, link: &Link, mailbox: &Mailbox) -> Result<()> {
+        for session in self.open_sessions() {
+            session.space.withdraw_invites(link.peer).await?;
+        }
+        carrier.space.hold_lease().await?;
+        mailbox.delete(&link.outbox()).await?;
+        mailbox.delete(&link.inbox()).await?;
+        // A space that is not open may still hold an invite, so the link waits to withdraw that too.
+        let unopened =
+            self.slots()?.into_iter().filter(|slot| self.open_session(slot.id).is_none());
+        if unopened.filter_map(|slot| slot.space()).any(|space| link.offers.contains_key(&space)) {
+            return Ok(());
+        }
+        replace(carrier, link.peer, None)
+    }
+}
+
+fn links(session: &Session) -> Result<Vec<Link>> {
+    Ok(session.note(Note::Links)?.unwrap_or_default())
+}
+
+fn replace(session: &Session, peer: DeviceTag, link: Option<&Link>) -> Result<()> {
+    let before = links(session)?;
+    let after: Vec<_> =
+        before.iter().filter(|kept| kept.peer != peer).chain(link).cloned().collect();
+    if after == before { Ok(()) } else { session.set_note(Note::Links, &after, true) }
+}

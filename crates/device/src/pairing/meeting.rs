@@ -1,0 +1,247 @@
+//! The first contact between two devices.
+//!
+//! The old device shows a code. The new one leaves a hello with a fresh public key at the place
+//! that the code names, and both show words that cover it. Only once the owner has compared them
+//! does the old device leave its reply, wrapped to that key. So someone who sees the code gains a
+//! store's credential and no way into any space.
+
+use std::{collections::BTreeSet, fmt, str::FromStr, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{
+    DeviceId, FormatError, Signable, Signed, SpaceId,
+    code::{read_code, write_code},
+    enrolment::Profile,
+    envelope::{Place, unwrap, wrap},
+    epoch::StoreSpec,
+    keys::{DeviceKeys, Identity, Secret, WrapKey},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Landing, Offer, Offers,
+    link::{Link, Side, is_revoked},
+    mailbox::Mailbox,
+};
+use crate::{Device, Error, Result, Session, Slot};
+
+/// Six words hold 66 bits, too many to match by trying keys while someone waits at a prompt.
+const WORDS: usize = 6;
+
+/// Both devices are on the desk, so the first invites are used within moments.
+const INVITES_VALID_FOR: Duration = Duration::from_secs(3600);
+
+/// What the old device shows. It names one store, which keeps its QR code small.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PairCode {
+    secret: Secret,
+    /// The one-time key that must sign the reply.
+    signer: DeviceId,
+    store: StoreSpec,
+}
+
+/// A device that has answered a code.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    /// What it calls itself.
+    pub profile: Profile,
+    key: WrapKey,
+    spaces: BTreeSet<SpaceId>,
+}
+
+/// What the old device hands over.
+#[derive(Serialize, Deserialize)]
+struct Reply {
+    profile: Profile,
+    link: Secret,
+    /// The space in whose database both devices keep the link.
+    carrier: SpaceId,
+    offers: Offers,
+}
+
+impl Signable for Reply {
+    const KIND: &'static str = "pairing reply";
+}
+
+/// The old device's side.
+pub struct Meeting {
+    device: Device,
+    code: PairCode,
+    keys: DeviceKeys,
+    mailbox: Mailbox,
+}
+
+/// The new device's side.
+pub struct Greeting {
+    device: Device,
+    code: PairCode,
+    keys: DeviceKeys,
+    me: Caller,
+    mailbox: Mailbox,
+}
+
+impl Meeting {
+    /// Makes a code that names a working home store of `session`.
+    pub fn new(device: &Device, session: &Session) -> Result<Self> {
+        let homes = device.homes(session)?;
+        let stores = session.space.status().stores;
+        let works =
+            |home: &&StoreSpec| stores.iter().any(|s| s.url == home.url && s.trouble.is_none());
+        let store = homes.iter().find(works).unwrap_or(&homes[0]).clone();
+        let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
+        let code = PairCode { secret: Secret::random(&mut rand::rng()), signer: keys.id(), store };
+        Ok(Self { device: device.clone(), mailbox: code.mailbox(device), code, keys })
+    }
+
+    /// The code to show.
+    pub fn code(&self) -> &PairCode {
+        &self.code
+    }
+
+    /// The device that has answered, if one has.
+    pub async fn caller(&self) -> Result<Option<Caller>> {
+        Ok(self.mailbox.get(&self.code.hello()).await?.pop())
+    }
+
+    /// Links the two devices, and invites the caller to those of `sessions` that it lacks. Returns
+    /// those. Call it only once the owner has compared the [words](PairCode::words).
+    pub async fn welcome(
+        &self,
+        caller: &Caller,
+        sessions: &[Session],
+        landing: Landing,
+    ) -> Result<Vec<Session>> {
+        let tag = caller.profile.tag;
+        if tag == self.device.profile()?.tag {
+            return Err(Error::Invalid("that is this device, or a copy of its disk".to_owned()));
+        }
+        if let Some(session) = sessions.iter().find(|session| is_revoked(session, tag)) {
+            return Err(Error::Invalid(format!(
+                "that device was revoked from {:?}",
+                session.root()
+            )));
+        }
+        let (shared, lacking): (Vec<_>, Vec<_>) = sessions
+            .iter()
+            .cloned()
+            .partition(|session| caller.spaces.contains(&session.space.id()));
+        let carrier = shared.iter().chain(&lacking).next().ok_or(cranny_engine::Error::Closed)?;
+        let offer = |session: &Session| {
+            Ok((session.space.id(), Offer::new(session, tag, INVITES_VALID_FOR)?))
+        };
+        let reply = Reply {
+            profile: self.device.profile()?,
+            link: Secret::random(&mut rand::rng()),
+            carrier: carrier.space.id(),
+            offers: lacking.iter().map(offer).collect::<Result<_>>()?,
+        };
+        let place = self.code.reply();
+        let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
+        let wrapped = wrap(&caller.key, place.name, &signed, &mut rand::rng()).map_err(garbled)?;
+        self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
+        let link = Link::new(reply.link, Side::Old, tag, landing, reply.offers);
+        self.device.add_link(carrier, link).await?;
+        Ok(lacking)
+    }
+
+    /// Tells the caller that it is not welcome.
+    pub async fn turn_away(&self) -> Result<()> {
+        Ok(self.mailbox.put(&self.code.reply(), &(self.keys.identity(), Bytes::new())).await?)
+    }
+
+    /// Removes what the meeting left in the store.
+    pub async fn clean_up(&self) -> Result<()> {
+        self.mailbox.delete(&self.code.hello()).await?;
+        Ok(self.mailbox.delete(&self.code.reply()).await?)
+    }
+}
+
+impl Greeting {
+    /// Answers a code.
+    pub async fn send(device: &Device, code: PairCode) -> Result<Self> {
+        device.renew_tag_if_out()?;
+        let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
+        let slots = device.slots()?;
+        let spaces =
+            slots.iter().filter(|slot| !slot.is_joining()).filter_map(Slot::space).collect();
+        let me = Caller { profile: device.profile()?, key: keys.wrap_key(), spaces };
+        let mailbox = code.mailbox(device);
+        mailbox.put(&code.hello(), &me).await?;
+        Ok(Self { device: device.clone(), code, keys, me, mailbox })
+    }
+
+    /// The words that the old device must show too.
+    pub fn words(&self) -> String {
+        self.code.words(&self.me)
+    }
+
+    /// If the old device has replied, enters every space that it offered, and returns those.
+    pub async fn enter(&self, landing: &Landing) -> Result<Option<Vec<Session>>> {
+        let place = self.code.reply();
+        let Some((signer, wrapped)) = self.mailbox.get::<(Identity, Bytes)>(&place).await?.pop()
+        else {
+            return Ok(None);
+        };
+        if signer.id() != self.code.signer || wrapped.is_empty() {
+            return Err(Error::Invalid("the other device did not accept the words".to_owned()));
+        }
+        let signed: Signed<Reply> = unwrap(&self.keys, place.name, &wrapped).map_err(garbled)?;
+        let reply = signed.open(SpaceId::default(), &signer).map_err(garbled)?;
+        let mut slots = Vec::new();
+        for offer in reply.offers.values() {
+            slots.push(self.device.accept(offer, landing).await?);
+        }
+        let admitted =
+            futures::future::try_join_all(slots.iter().map(|slot| self.device.admitted(slot)))
+                .await?;
+        let slots = self.device.slots()?;
+        let carrier = slots.iter().find(|slot| slot.space() == Some(reply.carrier));
+        let carrier =
+            self.device.session(carrier.ok_or(garbled(FormatError::Malformed))?.id).await?;
+        let link =
+            Link::new(reply.link, Side::New, reply.profile.tag, landing.clone(), Offers::new());
+        self.device.add_link(&carrier, link).await?;
+        Ok(Some(admitted))
+    }
+}
+
+fn garbled(_: FormatError) -> Error {
+    Error::Invalid("another device used this code too: start again with a new one".to_owned())
+}
+
+impl PairCode {
+    /// The words for a caller. They cover its key and its names.
+    pub fn words(&self, caller: &Caller) -> String {
+        let digest = self.secret.derive("pairing words", caller);
+        let list = bip39::Language::English.word_list();
+        let word =
+            |pair: &[u8]| list[usize::from(u16::from_le_bytes([pair[0], pair[1]])) % list.len()];
+        digest.expose().chunks(2).take(WORDS).map(word).collect::<Vec<_>>().join(" ")
+    }
+
+    fn hello(&self) -> Place {
+        Place::derive(&self.secret, "pairing hello", &())
+    }
+
+    fn reply(&self) -> Place {
+        Place::derive(&self.secret, "pairing reply", &())
+    }
+
+    fn mailbox(&self, device: &Device) -> Mailbox {
+        Mailbox::new(&*device.options().connector, std::slice::from_ref(&self.store))
+    }
+}
+
+impl fmt::Display for PairCode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&write_code("pair", self))
+    }
+}
+
+impl FromStr for PairCode {
+    type Err = FormatError;
+
+    fn from_str(text: &str) -> Result<Self, FormatError> {
+        read_code("pair", text)
+    }
+}

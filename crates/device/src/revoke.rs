@@ -1,0 +1,233 @@
+//! One revocation across all of a device's spaces.
+//!
+//! A space that cannot open cannot record anything, so the request waits in the device file until
+//! each space has taken it over.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_engine::DeviceInfo;
+use cranny_format::{DeviceId, DeviceTag, enrolment::Role};
+use serde::{Deserialize, Serialize};
+
+use crate::{Device, Error, Result, Session, SlotId};
+
+/// Fewer leading digits of an id would too easily match the wrong device.
+const ID_DIGITS_MIN: usize = 6;
+
+/// Whom to revoke, or whose role to change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// What the user typed, before any roster could be read: `DEVICE`, `MEMBER/DEVICE` or an id.
+    Typed(String),
+    /// A device, in every space and however often it has joined.
+    Device(DeviceTag),
+    /// One enrolment in one space.
+    Enrolment(DeviceId),
+    /// Every device of the member with this name.
+    Member(String),
+}
+
+/// A revocation that some spaces have not taken over yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// What the user called the target.
+    pub label: String,
+    /// Whom to revoke.
+    pub target: Target,
+    /// Since when it is lost, in seconds from 1970, if the user said.
+    pub since: Option<u64>,
+    /// Whether the user accepts leaving a space with no admin.
+    pub last_admin: bool,
+    /// The spaces still to do.
+    pub slots: BTreeSet<SlotId>,
+    /// Whether any space knew the target.
+    pub found: bool,
+    /// Why it could not be carried out. It stays until the user asks again.
+    pub refused: Option<String>,
+}
+
+impl Target {
+    /// Finds the one device that `typed` names among the rosters of several spaces, as `me` sees
+    /// them. Fails if it could be more than one.
+    pub fn find(typed: &str, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Self>> {
+        let has_id = |device: &&DeviceInfo| {
+            typed.len() >= ID_DIGITS_MIN && device.id.to_string().starts_with(typed)
+        };
+        // Ids come first, so that no device can hide behind a name that looks like its id.
+        let mut found: Vec<_> = rosters.iter().filter(has_id).collect();
+        let by_id = !found.is_empty();
+        if !by_id {
+            found.extend(rosters.iter().filter(|device| {
+                let names = &device.profile;
+                same_name(typed, &names.device)
+                    || same_name(typed, &format!("{}/{}", names.member, names.device))
+            }));
+        }
+        prefer(&mut found, |device| device.profile.tag != me);
+        prefer(&mut found, |device| !device.revoked);
+        let target = |device: &DeviceInfo| match by_id {
+            true => Self::Enrolment(device.id),
+            false => Self::Device(device.profile.tag),
+        };
+        if found.iter().all(|device| target(device) == target(found[0])) {
+            return Ok(found.first().map(|device| target(device)));
+        }
+        let describe = |device: &&DeviceInfo| {
+            let name = format!("{}/{}", device.profile.member, device.profile.device);
+            (device.profile.tag, format!("{name:?} (id {:.8})", device.id))
+        };
+        let choices: BTreeMap<_, _> = found.iter().map(describe).collect();
+        let choices = choices.into_values().collect::<Vec<_>>().join(" or ");
+        Err(Error::Invalid(format!("{typed:?} could be {choices}: name one of those")))
+    }
+
+    /// The enrolments that this stands for in one space.
+    pub fn select(&self, roster: &[DeviceInfo], me: DeviceTag) -> Result<Vec<DeviceInfo>> {
+        let those = |test: &dyn Fn(&DeviceInfo) -> bool| {
+            roster.iter().filter(|device| test(device)).cloned().collect::<Vec<_>>()
+        };
+        Ok(match self {
+            Self::Typed(typed) => match Self::find(typed, roster, me)? {
+                Some(target) => target.select(roster, me)?,
+                None => Vec::new(),
+            },
+            Self::Device(tag) => those(&|device| device.profile.tag == *tag),
+            Self::Enrolment(id) => those(&|device| device.id == *id),
+            Self::Member(name) => {
+                // A device chooses the name that it shows, but not whose key it shares.
+                let named = those(&|device| same_name(name, &device.profile.member));
+                those(&|device| named.iter().any(|named| named.member == device.member))
+            }
+        })
+    }
+
+    /// Whether `roster` has no admin left once these enrolments are out.
+    pub fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
+        let is_admin = |device: &&DeviceInfo| device.role == Role::Admin && !device.revoked;
+        let mut admins = roster.iter().filter(is_admin).peekable();
+        admins.peek().is_some() && admins.all(|admin| leaving.iter().any(|out| out.id == admin.id))
+    }
+}
+
+fn same_name(a: &str, b: &str) -> bool {
+    a.to_lowercase() == b.to_lowercase()
+}
+
+/// Keeps only those that pass `test`, unless none does.
+fn prefer(devices: &mut Vec<&DeviceInfo>, test: impl Fn(&DeviceInfo) -> bool) {
+    if devices.iter().any(|device| test(device)) {
+        devices.retain(|device| test(device));
+    }
+}
+
+impl Request {
+    /// Has a space revoke the enrolments that its roster shows now, and returns them.
+    ///
+    /// Those in `already` are left alone, so that a second look does not repeat the first.
+    pub fn apply(
+        &self,
+        session: &Session,
+        me: DeviceTag,
+        already: &[DeviceId],
+    ) -> Result<Vec<DeviceId>> {
+        let roster = session.space.devices();
+        let mut targets = self.target.select(&roster, me)?;
+        targets.retain(|device| !already.contains(&device.id));
+        if !self.last_admin && Target::leaves_no_admin(&roster, &targets) {
+            let why = "that would leave the space with no admin (see --last-admin)";
+            return Err(Error::Invalid(why.to_owned()));
+        }
+        let ids: Vec<_> = targets.iter().map(|device| device.id).collect();
+        if !ids.is_empty() {
+            session.space.revoke(&ids, self.since)?;
+        }
+        Ok(ids)
+    }
+}
+
+impl Device {
+    /// The revocations that some space has not taken over, and those that were refused.
+    pub fn requests(&self) -> Result<Vec<Request>> {
+        self.home().read(|file| file.requests.clone())
+    }
+
+    /// Durably remembers a revocation, in place of any earlier request under the same label.
+    pub fn remember(&self, request: &Request) -> Result<()> {
+        let mut request = request.clone();
+        // "Now" must not drift while the request waits.
+        request.since =
+            request.since.map(|since| since.min(self.options().runtime.wall().as_secs() + 1));
+        self.home().update(|file| {
+            if let Some(at) = file.requests.iter().position(|old| old.label == request.label) {
+                request.slots.extend(file.requests.remove(at).slots);
+            }
+            file.requests.push(request);
+        })
+    }
+
+    /// Forgets the requests that were refused, once the user has seen them.
+    pub fn dismiss_refusals(&self) -> Result<()> {
+        self.home().update(|file| {
+            file.requests.retain(|request| !request.slots.is_empty());
+        })
+    }
+
+    /// Has a space take over the remembered revocations that concern it.
+    pub async fn hand_over_requests(&self, session: &Session) -> Result<()> {
+        let mut requests = self.requests()?;
+        requests.retain(|request| request.slots.contains(&session.slot));
+        for request in requests {
+            self.hand_over(&request, session, |_| {}).await.or_else(|error| match error {
+                error if is_refusal(&error) => Ok(()),
+                error => Err(error),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Has a space take over one request. `taken` hears of the enrolments as they are recorded.
+    ///
+    /// Those already in the roster go first, since catching up takes time and the cut-off must not
+    /// wait for it.
+    pub async fn hand_over(
+        &self,
+        request: &Request,
+        session: &Session,
+        mut taken: impl FnMut(&[DeviceId]),
+    ) -> Result<()> {
+        let me = self.profile()?.tag;
+        let applied = async {
+            let known = request.apply(session, me, &[])?;
+            taken(&known);
+            session.space.refresh().await?;
+            let new = request.apply(session, me, &known)?;
+            taken(&new);
+            Ok(!known.is_empty() || !new.is_empty())
+        };
+        let applied: Result<bool> = applied.await;
+        let refused = match &applied {
+            Err(error) if !is_refusal(error) => return applied.map(drop),
+            Err(error) => Some(format!("in {:?}, {error}", session.root())),
+            Ok(_) => None,
+        };
+        self.home().update(|file| {
+            for kept in file.requests.iter_mut().filter(|kept| kept.label == request.label) {
+                kept.slots.remove(&session.slot);
+                kept.slots.retain(|id| file.slots.get(id).is_some_and(|s| s.anchor().is_some()));
+                kept.found |= matches!(applied, Ok(true));
+                kept.refused = refused.clone().or(kept.refused.take());
+                if kept.slots.is_empty() && !kept.found {
+                    kept.refused.get_or_insert_with(|| "no space has such a device".to_owned());
+                }
+            }
+            file.requests.retain(|kept| !kept.slots.is_empty() || kept.refused.is_some());
+        })?;
+        applied.map(drop)
+    }
+}
+
+/// Whether asking again could never help.
+fn is_refusal(error: &Error) -> bool {
+    use cranny_engine::Error::{Forbidden, Invalid};
+    matches!(error, Error::Invalid(_) | Error::Engine(Forbidden(_) | Invalid(_)))
+}

@@ -1,0 +1,143 @@
+//! Keeping every space of a device in step, for as long as it runs.
+
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+
+use cranny_folder::Watch;
+use futures::{FutureExt, StreamExt, future::RemoteHandle, stream::FuturesUnordered};
+
+use crate::{Device, Error, Session, Slot, SlotId};
+
+/// The first and the longest wait before opening a space again. A laptop that finds a network
+/// should be syncing well within the 30 s that a write may take to arrive.
+const REOPEN_WAIT: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+
+/// The wait after a failure that probably needs the user.
+const STUCK_WAIT: Duration = Duration::from_secs(30);
+
+/// How often an open space gets its upkeep.
+const TIDY_EVERY: Duration = Duration::from_secs(20);
+
+/// How often to look for paired devices' offers. Each look costs a request to every home store.
+const COLLECT_EVERY: Duration = Duration::from_secs(300);
+
+/// What happens to the spaces of a running device.
+pub enum Event<'a> {
+    /// A space is open, and is about to run.
+    Running(&'a Session),
+    /// A space could not open, or has stopped. Unless it is revoked, it will be tried again.
+    Stopped(&'a Slot, &'a Error),
+}
+
+type Observer = Arc<dyn Fn(Event<'_>) + Send + Sync>;
+
+impl Device {
+    /// Syncs every space, later ones too, through outages and locks. It returns only if the device
+    /// is revoked from all of them, or has no device file. Dropping it stops the work.
+    pub async fn run(&self, observe: impl Fn(Event<'_>) + Send + Sync + 'static) -> Error {
+        let observe: Observer = Arc::new(observe);
+        let mut running = BTreeSet::new();
+        let mut tasks = FuturesUnordered::new();
+        let _links = self.spawn(self.clone().keep_links());
+        loop {
+            let mut changed = pin!(self.changed().notified());
+            changed.as_mut().enable();
+            let slots = match self.slots() {
+                Err(Error::Locked) => Vec::new(),
+                Err(error) => return error,
+                Ok(slots) => slots,
+            };
+            let live: Vec<_> = slots.iter().filter(|slot| slot.anchor().is_some()).collect();
+            if live.is_empty() && !slots.is_empty() && running.is_empty() {
+                return cranny_engine::Error::Revoked.into();
+            }
+            for slot in live.into_iter().filter(|slot| running.insert(slot.id)) {
+                tasks.push(self.spawn(self.clone().keep_running(slot.clone(), observe.clone())));
+            }
+            tokio::select! {
+                Some(id) = tasks.next() => drop(running.remove(&id)),
+                () = changed => {}
+            }
+        }
+    }
+
+    /// Runs one space until the device is locked, or is out of that space.
+    async fn keep_running(self, slot: Slot, observe: Observer) -> SlotId {
+        let mut wait = REOPEN_WAIT.0;
+        let mut last_told = None;
+        loop {
+            let error = match self.session(slot.id).await {
+                Err(error) => error,
+                Ok(session) => {
+                    (wait, last_told) = (REOPEN_WAIT.0, None);
+                    observe(Event::Running(&session));
+                    let error = self.run_session(&session).await;
+                    self.close_slot(slot.id).await;
+                    error
+                }
+            };
+            let told = Some(error.to_string());
+            let asked_for = matches!(error, Error::Engine(cranny_engine::Error::Closed));
+            if told != last_told && !asked_for {
+                observe(Event::Stopped(&slot, &error));
+                last_told = told;
+            }
+            if !self.slot(slot.id).is_ok_and(|slot| slot.anchor().is_some()) {
+                return slot.id;
+            }
+            let stuck = !error.is_transient() && !asked_for;
+            tokio::select! {
+                () = self.options().runtime.sleep(if stuck { STUCK_WAIT } else { wait }) => {}
+                () = self.changed().notified(), if stuck => {}
+            }
+            wait = REOPEN_WAIT.1.min(wait * 5 / 4);
+        }
+    }
+
+    /// The space and the folder get a task each, so that a slow disk cannot cost a lease.
+    async fn run_session(&self, session: &Session) -> Error {
+        let watch = if self.options().watch { Watch::Notify } else { Watch::Nudges };
+        let (space, folder) = (session.space.clone(), session.folder.clone());
+        tokio::select! {
+            biased;
+            error = self.spawn(async move { space.run().await }) => error.into(),
+            error = self.spawn(async move { folder.run(watch).await }) => error.into(),
+            never = self.do_upkeep(session) => never,
+        }
+    }
+
+    /// A step that fails here is taken again in the next round, and `status` shows what is left.
+    async fn do_upkeep(&self, session: &Session) -> Error {
+        let runtime = &self.options().runtime;
+        loop {
+            while self.hand_over_requests(session).await.is_err() {
+                runtime.sleep(REOPEN_WAIT.0 * 2).await;
+            }
+            runtime.sleep(TIDY_EVERY).await;
+            let (tidied, (done, wait)) = (session.clone(), tokio::sync::oneshot::channel());
+            runtime.offload(Box::new(move || drop(done.send(tidied.tidy()))));
+            let _ = wait.await;
+        }
+    }
+
+    async fn keep_links(self) {
+        let runtime = &self.options().runtime;
+        let mut collect_at = Duration::ZERO;
+        loop {
+            runtime.sleep(TIDY_EVERY / 4).await;
+            let collect = runtime.now() >= collect_at && !self.open_sessions().is_empty();
+            if self.tend_links(collect).await.is_ok() && collect {
+                collect_at = runtime.now() + COLLECT_EVERY;
+            }
+        }
+    }
+
+    /// Runs `task` on its own, until the handle is dropped.
+    fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = task.remote_handle();
+        self.options().runtime.spawn(task.boxed());
+        handle
+    }
+}

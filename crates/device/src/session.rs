@@ -1,0 +1,137 @@
+//! One open space with its folder.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_engine::{Batch, DeviceInfo, Space};
+use cranny_folder::{Folder, FolderStatus};
+use cranny_format::{DeviceId, DocPath, decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result, Slot, SlotDisk, SlotId, resolve};
+
+/// Up to this many versions, counting held garbage takes a few milliseconds and needs no cache.
+const SMALL_SPACE_VERSIONS: usize = 2000;
+
+/// How old a larger space's count of held garbage may get. It changes over days.
+const HELD_GARBAGE_AGE_MAX: Duration = Duration::from_secs(3600);
+
+/// The rows that the device itself keeps in a space's database.
+#[derive(Clone, Copy)]
+pub(crate) enum Note {
+    /// When held garbage was last counted, and the count.
+    HeldGarbage = 0xF0,
+    /// The links to paired devices that this space carries.
+    Links = 0xF1,
+}
+
+/// An open space. Clones refer to the same one.
+#[derive(Clone)]
+pub struct Session {
+    /// Its slot on this device.
+    pub slot: SlotId,
+    /// The space.
+    pub space: Space,
+    /// Its folder.
+    pub folder: Folder,
+    root: PathBuf,
+    disk: Arc<SlotDisk>,
+}
+
+impl Session {
+    pub(crate) fn new(slot: Slot, space: Space, folder: Folder, disk: Arc<SlotDisk>) -> Self {
+        let root = slot.folder().to_owned();
+        Self { slot: slot.id, space, folder, root, disk }
+    }
+
+    /// Where the folder is.
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// The document that a local path stands for, or `None` for the folder itself.
+    pub fn doc_path(&self, path: &Path) -> Result<Option<DocPath>> {
+        let path = resolve(path)?;
+        let inner = path.strip_prefix(&self.root).map_err(|_| Error::NoSpace(path.clone()))?;
+        match inner.to_str().map(|text| (text, DocPath::new(text))) {
+            Some(("", _)) => Ok(None),
+            Some((_, Ok(doc))) => Ok(Some(doc)),
+            Some((_, Err(error))) => {
+                Err(Error::Invalid(format!("{path:?} is not synced: {error}")))
+            }
+            None => Err(Error::Invalid(format!("{path:?} is not synced: its name is not UTF-8"))),
+        }
+    }
+
+    /// This device's entry in the roster, once it has read it.
+    pub fn me(&self) -> Option<DeviceInfo> {
+        self.space.devices().into_iter().find(|device| device.id == self.space.device())
+    }
+
+    /// One full pass both ways, and whatever else this device owes the space.
+    pub async fn sync(&self) -> Result<FolderStatus> {
+        // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
+        let (status, tended) = futures::join!(self.folder.sync(), self.space.tend());
+        let status = status?;
+        tended?;
+        self.space.publish_view().await?;
+        self.recount_held_garbage_if_old()?;
+        Ok(status)
+    }
+
+    /// The bytes of garbage that each absent device holds back. A large space's figures may be an
+    /// hour older than its last sync, which keeps this quick at any size.
+    pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
+        if self.is_small() {
+            return Ok(self.space.held_garbage()?);
+        }
+        let (_, mut held): (Duration, Vec<_>) = self.note(Note::HeldGarbage)?.unwrap_or_default();
+        let devices = self.space.devices();
+        held.retain(|(id, _)| devices.iter().any(|device| device.id == *id && !device.revoked));
+        Ok(held)
+    }
+
+    /// Keeps a fresh count for [`Self::held_garbage`], such as a compaction's.
+    pub fn remember_held_garbage(&self, held: &[(DeviceId, u64)]) -> Result<()> {
+        self.set_note(Note::HeldGarbage, &(self.space.runtime().wall(), held), false)
+    }
+
+    /// Upkeep for a space that stays open. It may block for seconds.
+    pub(crate) fn tidy(&self) -> Result<()> {
+        self.disk.database().map(|database| database.settle()).transpose()?;
+        self.recount_held_garbage_if_old()
+    }
+
+    pub(crate) async fn close(&self) {
+        self.space.close().await;
+        self.disk.close();
+    }
+
+    pub(crate) fn note<T: DeserializeOwned>(&self, note: Note) -> Result<Option<T>> {
+        let bytes = self.space.db().get(&[note as u8])?.map(zeroize::Zeroizing::new);
+        Ok(bytes.map(|bytes| decode(&bytes)).transpose().map_err(cranny_engine::Error::from)?)
+    }
+
+    pub(crate) fn set_note(&self, note: Note, value: &impl Serialize, durable: bool) -> Result<()> {
+        let batch = Batch::from([(vec![note as u8], Some(encode(value)))]);
+        Ok(self.space.db().write(batch, durable)?)
+    }
+
+    fn is_small(&self) -> bool {
+        self.space.revisions().nth(SMALL_SPACE_VERSIONS).is_none()
+    }
+
+    fn recount_held_garbage_if_old(&self) -> Result<()> {
+        let counted: Option<(Duration, Vec<(DeviceId, u64)>)> = self.note(Note::HeldGarbage)?;
+        let now = self.space.runtime().wall();
+        match counted {
+            // A device that has just entered was handed everyone's view, and has enough to do.
+            None => self.remember_held_garbage(&[]),
+            Some((at, _)) if now.abs_diff(at) < HELD_GARBAGE_AGE_MAX => Ok(()),
+            Some(_) => self.remember_held_garbage(&self.space.held_garbage()?),
+        }
+    }
+}
