@@ -1,11 +1,14 @@
 //! Cranny's test bench. Each subcommand of `cranny-lab` is one module.
 
 pub mod bench;
+pub mod catalogue;
 pub mod check;
 pub mod crack;
+pub mod host;
 pub mod load;
 pub mod plot;
 pub mod record;
+pub mod replay;
 pub mod served;
 pub mod store;
 pub mod trace;

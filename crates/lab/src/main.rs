@@ -17,10 +17,14 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(cranny_lab::bench::Args),
+    Catalogue(cranny_lab::catalogue::Args),
     Crack(cranny_lab::crack::Args),
     Check(cranny_lab::check::Args),
     Load(Box<cranny_lab::load::Args>),
+    #[command(hide = true)]
+    Host(cranny_lab::host::Args),
     Plot(cranny_lab::plot::Args),
+    Replay(cranny_lab::replay::Args),
     Served(cranny_lab::served::Args),
     Store(Box<cranny_lab::store::Args>),
     Trace(cranny_lab::trace::Args),
@@ -30,10 +34,13 @@ enum Command {
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
+        Command::Catalogue(args) => cranny_lab::catalogue::run(args),
         Command::Crack(args) => cranny_lab::crack::run(args),
         Command::Check(args) => cranny_lab::check::run(args),
         Command::Load(args) => cranny_lab::load::run(*args),
+        Command::Host(args) => cranny_lab::host::run(args),
         Command::Plot(args) => cranny_lab::plot::run(args),
+        Command::Replay(args) => cranny_lab::replay::run(args),
         Command::Served(args) => cranny_lab::served::run(args),
         Command::Store(args) => cranny_lab::store::run(*args),
         Command::Trace(args) => cranny_lab::trace::run(args),

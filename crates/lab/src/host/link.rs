@@ -1,0 +1,107 @@
+//! A device's network, which a trace can cut.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cranny_engine::{Connector, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_format::{Name, epoch::StoreSpec};
+use tokio::sync::watch;
+
+use super::Host;
+use crate::{
+    record::{self, Fact, Micros, Who},
+    trace::DeviceNo,
+};
+
+/// The product's own connector, behind a switch.
+pub(super) struct Link {
+    connector: cranny_store::Connector,
+    line: Arc<Line>,
+}
+
+struct Line {
+    host: Arc<Host>,
+    device: DeviceNo,
+    online: watch::Sender<bool>,
+}
+
+struct LinkedStore {
+    store: Arc<dyn Store>,
+    line: Arc<Line>,
+}
+
+/// Records a get when it ends, however it ends.
+struct Asking<'a> {
+    line: &'a Line,
+    name: Name,
+    began: Micros,
+}
+
+impl Link {
+    pub fn new(host: Arc<Host>, device: DeviceNo, online: bool) -> Self {
+        let connector = cranny_store::Connector::new().labelled(Who::Device(device).label());
+        Self {
+            connector,
+            line: Arc::new(Line { host, device, online: watch::Sender::new(online) }),
+        }
+    }
+
+    /// Going offline also breaks the requests in flight.
+    pub fn set_online(&self, online: bool) {
+        self.line.online.send_replace(online);
+    }
+}
+
+impl Connector for Link {
+    fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        Arc::new(LinkedStore { store: self.connector.connect(spec), line: self.line.clone() })
+    }
+}
+
+#[async_trait]
+impl Store for LinkedStore {
+    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
+        self.line.carry(self.store.put(name, bytes, traffic)).await
+    }
+
+    async fn get(
+        &self,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let line = &*self.line;
+        let is_target = line.host.config.targets.contains(&line.device);
+        let _asking = is_target.then(|| Asking { line, name, began: record::now() });
+        line.carry(self.store.get(name, limit, traffic)).await
+    }
+
+    async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
+        self.line.carry(self.store.delete(name, traffic)).await
+    }
+}
+
+impl Line {
+    async fn carry<T>(
+        &self,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let mut online = self.online.subscribe();
+        tokio::select! {
+            biased;
+            _ = online.wait_for(|online| !online) => Err(StoreError {
+                kind: StoreErrorKind::Unreachable,
+                message: "the network is down".into(),
+            }),
+            result = request => result,
+        }
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        let (device, name) = (self.line.device, record::id(&self.name.0));
+        self.line.host.record.add(Fact::Asked { device, name, began: self.began });
+    }
+}

@@ -1,0 +1,204 @@
+//! One device in a host: the product's own [`Device`], driven as its user would drive it.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use cranny_device::{Device, Options, Session, SystemRuntime};
+use cranny_engine::{InviteTerms, NewSpace};
+use cranny_folder::{Event, Item, Selection};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::task::{AbortHandle, block_in_place};
+
+use super::{
+    Host, inspect,
+    link::Link,
+    observer::Observer,
+    protocol::{self, Disk, Goal, Request},
+};
+use crate::{
+    record::{self, Fact},
+    trace::{DeviceNo, Setup},
+};
+
+/// The read lease of a trace that sets none.
+const LEASE: Duration = Duration::from_secs(2);
+
+/// Long enough for the largest space to be set up.
+const INVITE_LIFE: Duration = Duration::from_secs(3600);
+
+/// The session that is open now, with its observer.
+type Current = Arc<Mutex<Option<(Session, AbortHandle)>>>;
+
+pub(super) struct Tenant {
+    host: Arc<Host>,
+    number: DeviceNo,
+    device: Device,
+    link: Arc<Link>,
+    current: Current,
+    /// How many devices it has been found to know. Counting them is slow in a large space.
+    roster: AtomicU32,
+}
+
+impl Tenant {
+    pub fn start(host: &Arc<Host>, number: DeviceNo, online: bool) -> Result<Arc<Self>> {
+        let disk = Disk::of(&host.config.disks, number);
+        fs::create_dir_all(disk.folder())?;
+        let link = Arc::new(Link::new(host.clone(), number, online));
+        let current = Current::default();
+        let mut options = Options::new(Arc::new(SystemRuntime::new()), link.clone());
+        options.watch = host.config.watch;
+        options.on_open = Some(Arc::new({
+            let (host, current) = (host.clone(), current.clone());
+            move |session: &Session| observe(&host, number, session, &current)
+        }));
+        let is_restart = disk.home().exists();
+        let device = Device::open(&disk.home(), options)?;
+        let roster = AtomicU32::new(0);
+        let tenant = Arc::new(Self { host: host.clone(), number, device, link, current, roster });
+        if is_restart {
+            tenant.run();
+        }
+        Ok(tenant)
+    }
+
+    pub async fn serve(&self, request: Request) -> Result<Value> {
+        let (host, number) = (&*self.host, self.number);
+        let folder = Disk::of(&host.config.disks, number).folder();
+        match request {
+            Request::Create { stores, setup } => {
+                self.init(number)?;
+                self.device.create(&folder, new_space(&stores, &setup)?).await?;
+                self.run();
+            }
+            Request::Join { invite, owner, follow } => {
+                self.init(owner)?;
+                let selection = follow.map_or_else(Selection::all, Selection::only);
+                self.device.join(invite.parse()?, &folder, selection).await?;
+                self.run();
+            }
+            Request::SetOnline(online) => self.link.set_online(online),
+            request => return self.serve_open(request, &self.session()?).await,
+        }
+        Ok(Value::Null)
+    }
+
+    /// Why the device has not settled, if it has not.
+    pub fn unsettled(&self, goal: &Goal) -> Option<String> {
+        let Ok(Session { space, folder, .. }) = self.session() else {
+            return Some("its space is not open".into());
+        };
+        let (status, files) = (space.status(), folder.status());
+        if status.saved < status.written || !files.is_in_sync() {
+            let (queued, fetching, skipped) = (files.queued, files.fetching, files.skipped.first());
+            return Some(format!(
+                "saved {} of {}, {queued} queued, {fetching} to fetch, skipped {skipped:?}, {:?} {:?}",
+                status.saved, status.written, status.warnings, files.warnings
+            ));
+        }
+        if self.roster.load(Ordering::Relaxed) < goal.devices {
+            let names = space.devices().into_iter().map(|one| one.profile.device);
+            let known = names.filter_map(|name| protocol::device_number(&name)).count() as u32;
+            self.roster.store(known, Ordering::Relaxed);
+            if known < goal.devices {
+                return Some(format!("it knows {known} devices, {:?}", status.warnings));
+            }
+        }
+        let heads = self.host.numbered(&space, space.heads());
+        let reached =
+            |(author, head): &&(_, _)| goal.heads.get(author).is_some_and(|at| head >= at);
+        let behind = goal.heads.len() - heads.iter().filter(reached).count();
+        (behind > 0).then(|| format!("it is behind {behind} devices, {:?}", status.warnings))
+    }
+
+    async fn serve_open(&self, request: Request, session: &Session) -> Result<Value> {
+        let (host, number, space) = (&*self.host, self.number, &session.space);
+        match request {
+            Request::Invite { role, mine } => {
+                let invite = space.invite(InviteTerms { role, mine, valid_for: INVITE_LIFE })?;
+                return Ok(json!(invite.to_string()));
+            }
+            Request::ContentKey => return Ok(json!(space.content_key())),
+            Request::IsRelaying => return Ok(json!(space.status().relaying)),
+            Request::Touch(paths) => paths.iter().for_each(|path| session.folder.touch(path)),
+            Request::Get(path) => _ = session.folder.get(&path).await?,
+            Request::Revoke(device) => {
+                let id = host.id(space, device).context("the revoker has not heard of it")?;
+                let asked = record::now();
+                space.revoke(&[id], Some(u64::MAX))?;
+                host.record.add_at(asked, Fact::Revoking { by: number, device });
+            }
+            Request::Compact => {
+                let done = space.compact().await?;
+                let (versions, bytes) = (done.versions_dropped, done.bytes_freed);
+                host.record.add(Fact::Compacted { by: number, versions, bytes });
+            }
+            Request::Show => while !block_in_place(|| inspect::show(host, number, space, true))? {},
+            Request::List => block_in_place(|| inspect::list(host, number, space))?,
+            Request::Audit => inspect::audit(host, number, space).await?,
+            request => bail!("{request:?} is not for an open space"),
+        }
+        Ok(Value::Null)
+    }
+
+    fn init(&self, owner: DeviceNo) -> Result<()> {
+        Ok(self.device.init(&protocol::device_name(self.number), &format!("member-{owner}"))?)
+    }
+
+    fn session(&self) -> Result<Session> {
+        let session = self.current.lock().as_ref().map(|(session, _)| session.clone());
+        session.context("the space is not open")
+    }
+
+    fn run(&self) {
+        let (host, number, device) = (self.host.clone(), self.number, self.device.clone());
+        tokio::spawn(async move {
+            let error = device.run(|_| {}).await;
+            if !(error.is_revoked() && host.config.targets.contains(&number)) {
+                host.record.add(Fact::Failed { device: number, error: error.to_string() });
+            }
+        });
+    }
+}
+
+fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Current) {
+    if let Some((_, observer)) = current.lock().take() {
+        observer.abort();
+    }
+    match Observer::start(host.clone(), device, session.clone()) {
+        Ok(observer) => *current.lock() = Some((session.clone(), observer)),
+        Err(error) => host.record.add(Fact::Failed { device, error: error.to_string() }),
+    }
+    let (host, folder, mut events) =
+        (host.clone(), session.folder.clone(), session.folder.subscribe());
+    tokio::spawn(async move {
+        while let Some(event) = events.recv().await {
+            match event {
+                Event::Fetched(Item { file: Some(file), .. }) => {
+                    host.record.add(Fact::Placed { device, content: record::id(&file.hash.0) });
+                }
+                // The trace's user means every deletion, however many.
+                Event::DeletionsHeld(_) => _ = folder.confirm_deletions().await,
+                _ => {}
+            }
+        }
+    });
+}
+
+fn new_space(urls: &[String], setup: &Setup) -> Result<NewSpace> {
+    let mut stores = Vec::new();
+    for url in urls {
+        let mut spec = cranny_store::spec_from_env(url)?;
+        spec.staleness = Duration::from_secs_f64(setup.stale_s);
+        stores.push(spec);
+    }
+    let lease = setup.lease_s.map_or(LEASE, Duration::from_secs_f64);
+    Ok(NewSpace { stores, lease, history: Duration::from_secs_f64(setup.history_s) })
+}

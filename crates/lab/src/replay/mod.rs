@@ -1,0 +1,268 @@
+//! Runs a trace on real store and device processes, records what happens and checks the record.
+
+mod enrol;
+mod hosts;
+mod play;
+mod process;
+mod rig;
+mod settle;
+mod share;
+mod stores;
+mod thief;
+mod user;
+
+use std::{
+    env, fs, mem,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use cranny_format::keys::ContentKey;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+pub use share::Share;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep_until},
+};
+pub use user::bytes;
+
+use self::{play::Player, rig::Rig};
+use crate::{
+    check,
+    host::protocol::Request,
+    record::{self, Entry, Fact, SECOND},
+    served,
+    trace::{Event, Op, Trace},
+};
+
+/// How long devices may take to catch up before the clock starts.
+const SET_UP_MAX: Duration = Duration::from_secs(1500);
+
+/// How many devices are inspected at once at the end.
+const INSPECTED_MAX: usize = 64;
+
+/// Runs a trace on real processes, checks the record, and exits 0 if every promise held
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// The trace, or `-` for standard input.
+    pub trace: PathBuf,
+    /// Keeps the record in this file, compressed if its name ends in `.zst`.
+    #[arg(long)]
+    pub record: Option<PathBuf>,
+    /// Writes the waits over time to this file, as CSV.
+    #[arg(long)]
+    pub waits: Option<PathBuf>,
+    /// How to run it.
+    #[command(flatten)]
+    pub options: Options,
+}
+
+/// How to run a trace.
+#[derive(clap::Parser, Clone, Debug)]
+pub struct Options {
+    /// Where the disks of stores and devices go. The default is the temporary directory.
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Leaves the disks and logs there afterwards.
+    #[arg(long)]
+    pub keep: bool,
+    /// How long devices may take to settle after the last event.
+    #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
+    pub settle: Duration,
+    /// The most devices in one process. By default, each of up to 64 devices gets its own.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub devices_per_process: Option<u16>,
+    /// Tells devices of each change, where a machine has too few folder watchers for them all.
+    #[arg(long)]
+    pub no_watch: bool,
+    /// Uses running stores, in this order, and starts none. `served` reads their logs.
+    #[arg(long = "store", value_name = "URL", value_delimiter = ',')]
+    pub stores: Vec<String>,
+    /// Runs one machine's share of the devices. `check` merges the shares' records.
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub share: Share,
+    /// An empty plain store at which the shares meet.
+    #[arg(long, value_name = "URL")]
+    pub meet: Option<String>,
+}
+
+/// Replays a trace and prints the report.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let is_whole = args.options.share.is_whole();
+    ensure!(is_whole || args.record.is_some(), "a share needs a --record to leave");
+    let entries = replay(Trace::open(&args.trace)?, args.options, &env::current_exe()?)?;
+    if let Some(path) = &args.record {
+        record::write(path, &entries)?;
+    }
+    if is_whole { check::judge(&entries, args.waits.as_deref()) } else { Ok(ExitCode::SUCCESS) }
+}
+
+/// Replays a trace and gives its record. `program` is `cranny-lab`, which the processes run.
+pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entry>> {
+    cranny_store::raise_file_limit();
+    let given = options.stores.len();
+    ensure!(
+        given == 0 || given == trace.setup.stores as usize,
+        "the trace has {} stores",
+        trace.setup.stores
+    );
+    ensure!(given > 0 || options.share.is_whole(), "shares need their stores, with --store");
+    let parent = options.dir.clone().unwrap_or_else(env::temp_dir);
+    fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
+    let root = tempfile::Builder::new()
+        .prefix("cranny-replay-")
+        .disable_cleanup(options.keep)
+        .tempdir_in(parent)?;
+    if options.keep {
+        eprintln!("Keeping {}", root.path().display());
+    }
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _context = runtime.enter();
+    let rig = Arc::new(Rig::new(trace, options, program.to_owned(), root.path().canonicalize()?)?);
+    runtime.block_on(async {
+        let result = tokio::select! {
+            result = conduct(&rig) => result,
+            result = interruption(&rig) => result,
+        };
+        rig.stop().await;
+        result
+    })?;
+    let mut parts: Vec<_> = fs::read_dir(rig.root.join("record"))?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<Result<_>>()?;
+    parts.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
+    let logs: Vec<_> = rig.stores.iter().map(|store| store.log()).collect();
+    let mut entries = record::read(&parts)?;
+    entries.extend(served::reduce(&logs, &rig.trace.targets())?);
+    entries.sort_by_key(|entry| entry.t);
+    Ok(entries)
+}
+
+async fn conduct(rig: &Arc<Rig>) -> Result<()> {
+    let began = Instant::now();
+    let say = |what: &str| eprintln!("{:7.1} s  {what}", began.elapsed().as_secs_f64());
+    let (loaded, timed) =
+        rig.trace.events.split_at(rig.trace.events.partition_point(|event| event.t < 0.0));
+    let player = set_up(rig, loaded, say).await?;
+
+    let proposals = rig.meeting.exchange("start", record::now() + SECOND).await?;
+    let t = proposals.into_iter().max().unwrap_or_default();
+    let start = Instant::now() + Duration::from_micros((t - record::now()).max(0) as u64);
+    sleep_until(start).await;
+    rig.record.add_at(t, Fact::Started(Box::new(rig.trace.setup.clone())));
+    say("The clock starts");
+    let hosts: Vec<_> = rig.hosts().into_iter().map(|host| (host.process.usage(), host)).collect();
+    player.play(timed, Some(start)).await?;
+    rig.record.add(Fact::Stopped);
+    for (before, host) in hosts {
+        if let Some((before, after)) = before.zip(host.process.usage()) {
+            let (cpu_s, memory_mb) = (after.cpu_s - before.cpu_s, after.memory_mb);
+            rig.record.add(Fact::Used { devices: host.devices.clone(), cpu_s, memory_mb });
+        }
+    }
+
+    say("The trace is over; settling");
+    finish(&player.errands).await?;
+    if let Some(obstacle) = rig.settle("end", rig.options.settle).await? {
+        say(&format!("Not settled: {obstacle}"));
+    }
+    rig.record.add(Fact::Ended);
+    rig.notes.send_modify(|notes| notes.ended = true);
+    say("Inspecting devices and stores");
+    inspect(&player).await?;
+    finish(&player.thieves).await?;
+    say("Checking the record");
+    Ok(())
+}
+
+/// Makes the space, enrols the devices and plays the events that come before the clock starts.
+async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<Arc<Player>> {
+    let founder = rig.trace.setup.founder();
+    rig.start().await?;
+    let mut key = None;
+    if rig.options.share.is_first() {
+        rig.create().await?;
+        key = Some(rig.call::<ContentKey>(founder, Request::ContentKey).await?);
+    }
+    let key = rig.meeting.exchange("key", key).await?.swap_remove(0).context("no content key")?;
+    let player = Arc::new(Player {
+        rig: rig.clone(),
+        key,
+        errands: Mutex::default(),
+        thieves: Mutex::default(),
+    });
+
+    // As in life, the founder's documents are there before anybody joins.
+    let by_founder =
+        |event: &&Event| matches!(event.op, Op::Write { device, .. } if device == founder);
+    let (first, rest) = loaded.split_at(loaded.iter().take_while(by_founder).count());
+    if rig.options.share.is_first() && !first.is_empty() {
+        say(&format!("Loading {} documents", first.len()));
+        player.play(first, None).await?;
+        rig.settle_alone(founder).await?;
+    }
+    say(&format!("Enrolling {} devices", rig.devices().count()));
+    rig.enrol().await?;
+    say("Catching up");
+    let settle = async |phase| match rig.settle(phase, SET_UP_MAX).await? {
+        Some(obstacle) => bail!("the devices did not settle before the start: {obstacle}"),
+        None => Ok(()),
+    };
+    settle("joined").await?;
+    if !rest.is_empty() {
+        player.play(rest, None).await?;
+        finish(&player.errands).await?;
+        settle("loaded").await?;
+    }
+    Ok(player)
+}
+
+/// Records every catalogue and folder, and has one device fetch all that the space keeps.
+async fn inspect(player: &Player) -> Result<()> {
+    let rig = &player.rig;
+    let ask = async |device, request| {
+        if let Err(error) = rig.call::<()>(device, request).await {
+            rig.record.add(Fact::Failed { device, error: format!("{error:#}") });
+        }
+    };
+    let look = async |device| {
+        if rig.is_in_service(device) {
+            ask(device, Request::Show).await;
+        }
+        let user = player.user(device);
+        rig.record.add(Fact::Held { device, files: spawn_blocking(move || user.files()).await?? });
+        anyhow::Ok(())
+    };
+    stream::iter(rig.devices())
+        .map(look)
+        .buffer_unordered(INSPECTED_MAX)
+        .try_collect::<()>()
+        .await?;
+    let auditor = rig.devices().find(|device| rig.is_in_service(*device));
+    if let Some(device) = auditor.filter(|_| rig.options.share.is_first()) {
+        join_all([ask(device, Request::List), ask(device, Request::Audit)]).await;
+    }
+    Ok(())
+}
+
+async fn finish(tasks: &Mutex<JoinSet<Result<()>>>) -> Result<()> {
+    let tasks = mem::take(&mut *tasks.lock());
+    tasks.join_all().await.into_iter().collect()
+}
+
+/// Fails when a host crashes or the user interrupts.
+async fn interruption(rig: &Rig) -> Result<()> {
+    let (mut notes, mut terminate) = (rig.notes.subscribe(), signal(SignalKind::terminate())?);
+    tokio::select! {
+        notes = notes.wait_for(|notes| notes.crash.is_some()) => {
+            bail!("{}", notes?.crash.as_deref().unwrap_or_default())
+        }
+        _ = tokio::signal::ctrl_c() => bail!("the replay was interrupted"),
+        _ = terminate.recv() => bail!("the replay was interrupted"),
+    }
+}

@@ -1,0 +1,257 @@
+//! Carries out a trace's events. It is open-loop: a slow device holds up only its own events.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use cranny_crack::StolenHome;
+use cranny_format::{DocPath, keys::ContentKey};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tokio::{
+    process::Command,
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{
+    process::Process,
+    rig::Rig,
+    thief,
+    user::{self, User},
+};
+use crate::{
+    host::protocol::{Disk, Request},
+    record::{self, Fact, Fault},
+    trace::{DeviceNo, Event, Op},
+};
+
+/// How long a user waits for a file to be fetched before giving up on it.
+const FETCH_PATIENCE: Duration = Duration::from_secs(20);
+
+/// How long a user keeps asking a device that cannot take a revocation or finish a compaction.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(90);
+
+/// Plays events on a rig.
+pub(super) struct Player {
+    pub rig: Arc<Rig>,
+    pub key: ContentKey,
+    /// Pauses and commands that outlast their events.
+    pub errands: Mutex<JoinSet<Result<()>>>,
+    /// Crackers, which wait for revocations.
+    pub thieves: Mutex<JoinSet<Result<()>>>,
+}
+
+impl Player {
+    /// Plays this share's events, each at its time after `start`, or at once without one.
+    pub async fn play(self: &Arc<Self>, events: &[Event], start: Option<Instant>) -> Result<()> {
+        let mut lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for event in events {
+            if event.op.device().is_none_or(|device| self.rig.host(device).is_ok()) {
+                lanes.entry((event.op.device(), event.op.store())).or_default().push(event);
+            }
+        }
+        let lane = async |events: Vec<&Event>| {
+            for Event { t, op } in events {
+                if let Some(start) = start {
+                    sleep_until(start + Duration::from_secs_f64(*t)).await;
+                }
+                self.apply(op).await.with_context(|| format!("at t = {t}, {op:?} failed"))?;
+            }
+            anyhow::Ok(())
+        };
+        try_join_all(lanes.into_values().map(lane)).await.map(drop)
+    }
+
+    pub fn user(&self, device: DeviceNo) -> User {
+        User { device, disk: self.rig.disk(device), key: self.key.clone() }
+    }
+
+    async fn apply(self: &Arc<Self>, op: &Op) -> Result<()> {
+        let rig = &self.rig;
+        match *op {
+            Op::Write { device, ref path, .. }
+            | Op::Append { device, ref path, .. }
+            | Op::Edit { device, ref path, .. }
+            | Op::Rename { device, ref path, .. }
+            | Op::Delete { device, ref path }
+            | Op::Read { device, ref path } => self.use_file(device, path, op).await?,
+            Op::Offline { device } => self.set_online(device, false)?,
+            Op::Online { device } => self.set_online(device, true)?,
+            Op::Kill { device } => self.kill(device).await?,
+            Op::Restart { device } => self.restart(device).await?,
+            Op::Pause { device, store, seconds } => self.pause(device, store, seconds).await?,
+            Op::SnapshotDisk { device } => self.snapshot(device).await?,
+            Op::RestoreDisk { device } => {
+                ensure!(rig.has(Fault::Killed(device)), "the device must be killed first");
+                copy(&Disk::of(&rig.root.join("copies"), device).0, &rig.disk(device).0).await?;
+                rig.record.add(Fact::Restored { device });
+            }
+            Op::Revoke { by, device } => self.spawn(self.clone().revoke(by, device)),
+            Op::Compact { by } => self.spawn(self.clone().compact(by)),
+            Op::StoreDown { store } => {
+                rig.begin(Fault::StoreDown(store));
+                rig.store(store)?.kill().await;
+            }
+            Op::StoreUp { store } => {
+                rig.store(store)?.start().await?;
+                rig.end(Fault::StoreDown(store));
+            }
+            Op::StoreWipe { store } => {
+                rig.store(store)?.wipe()?;
+                rig.record.add(Fact::Wiped { store });
+            }
+            Op::KillRelays { seconds } => self.spawn(self.clone().kill_relays(seconds)),
+            Op::Wait => {}
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, errand: impl Future<Output = Result<()>> + Send + 'static) {
+        self.errands.lock().spawn(errand);
+    }
+
+    async fn use_file(&self, device: DeviceNo, path: &DocPath, op: &Op) -> Result<()> {
+        let (rig, user, host) = (&self.rig, self.user(device), self.rig.host(device)?);
+        let can_fetch = !rig.has(Fault::Offline(device)) && !rig.has(Fault::Paused(device));
+        if can_fetch && !user.has(path) {
+            // If this fails, a write makes a new file and anything else is a miss.
+            _ = timeout(FETCH_PATIENCE, host.call::<()>(device, Request::Get(path.clone()))).await;
+        }
+        let (paths, op, path) = (user::paths(op), op.clone(), path.clone());
+        let (t, fact) = spawn_blocking(move || (record::now(), user.act(&op, &path))).await?;
+        rig.record.add_at(t, fact?);
+        if !host.watches {
+            host.tell(device, Request::Touch(paths));
+        }
+        Ok(())
+    }
+
+    fn set_online(&self, device: DeviceNo, online: bool) -> Result<()> {
+        self.rig.host(device)?.tell(device, Request::SetOnline(online));
+        match online {
+            true => self.rig.end(Fault::Offline(device)),
+            false => self.rig.begin(Fault::Offline(device)),
+        }
+        Ok(())
+    }
+
+    async fn kill(&self, device: DeviceNo) -> Result<()> {
+        self.rig.begin(Fault::Killed(device));
+        self.rig.host(device)?.process.kill().await;
+        Ok(())
+    }
+
+    async fn restart(&self, device: DeviceNo) -> Result<()> {
+        if self.rig.has(Fault::Killed(device)) {
+            self.rig.end(Fault::Killed(device));
+            self.rig.start_host(vec![device]).await?;
+        }
+        Ok(())
+    }
+
+    async fn pause(
+        &self,
+        device: Option<DeviceNo>,
+        store: Option<u32>,
+        seconds: f64,
+    ) -> Result<()> {
+        let (fault, process): (_, Arc<Process>) = match (device, store) {
+            (Some(device), _) => (Fault::Paused(device), self.rig.host(device)?.process.clone()),
+            (_, Some(store)) if let Some(process) = self.rig.store(store)?.process() => {
+                (Fault::StorePaused(store), process)
+            }
+            _ => return Ok(()),
+        };
+        let (rig, until) = (self.rig.clone(), Instant::now() + Duration::from_secs_f64(seconds));
+        rig.begin(fault);
+        process.pause().await;
+        self.spawn(async move {
+            sleep_until(until).await;
+            process.resume();
+            rig.end(fault);
+            Ok(())
+        });
+        Ok(())
+    }
+
+    /// Copies the disk as it is at one instant, as pulling the drive would.
+    async fn snapshot(&self, device: DeviceNo) -> Result<()> {
+        let (rig, host) = (&self.rig, self.rig.host(device)?);
+        let backup = Disk::of(&rig.root.join("copies"), device);
+        rig.begin(Fault::Paused(device));
+        host.process.pause().await;
+        copy(&rig.disk(device).0, &backup.0).await?;
+        rig.record.add(Fact::Copied { device });
+        host.process.resume();
+        rig.end(Fault::Paused(device));
+        if rig.trace.targets().contains(&device) {
+            let stolen = spawn_blocking(move || StolenHome::copy(&backup.home(), None)).await??;
+            self.thieves.lock().spawn(thief::attack(rig.clone(), device, stolen));
+        }
+        Ok(())
+    }
+
+    async fn revoke(self: Arc<Self>, by: DeviceNo, device: DeviceNo) -> Result<()> {
+        if self.insist(by, || Request::Revoke(device)).await {
+            self.rig.revoked.lock().entry(device).or_insert(by);
+        }
+        Ok(())
+    }
+
+    async fn compact(self: Arc<Self>, by: DeviceNo) -> Result<()> {
+        if self.insist(by, || Request::Compact).await {
+            // Until then, a store may still serve what was deleted.
+            sleep(Duration::from_secs_f64(self.rig.trace.setup.stale_s)).await;
+            self.insist(by, || Request::Audit).await;
+        }
+        Ok(())
+    }
+
+    /// Repeats a request until the device carries it out, and says whether it did.
+    async fn insist(&self, device: DeviceNo, request: impl Fn() -> Request) -> bool {
+        let deadline = Instant::now() + COMMAND_PATIENCE;
+        loop {
+            match self.rig.call::<()>(device, request()).await {
+                Ok(()) => return true,
+                Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(500)).await,
+                Err(error) => {
+                    let error = format!("{:?} failed: {error:#}", request());
+                    self.rig.record.add(Fact::Failed { device, error });
+                    return false;
+                }
+            }
+        }
+    }
+
+    async fn kill_relays(self: Arc<Self>, seconds: f64) -> Result<()> {
+        let rig = &self.rig;
+        let ask = async |device| {
+            let relays = rig.call(device, Request::IsRelaying).await.unwrap_or(false);
+            (relays && rig.is_in_service(device)).then_some(device)
+        };
+        let relays: Vec<_> = join_all(rig.devices().map(ask)).await.into_iter().flatten().collect();
+        eprintln!("Killing the relays {relays:?}");
+        let silence = async |device| {
+            let alone = rig.host(device)?.devices.len() == 1;
+            if alone {
+                self.kill(device).await?
+            } else {
+                self.set_online(device, false)?
+            }
+            sleep(Duration::from_secs_f64(seconds)).await;
+            if alone { self.restart(device).await } else { self.set_online(device, true) }
+        };
+        try_join_all(relays.into_iter().map(silence)).await.map(drop)
+    }
+}
+
+/// Makes `to` a copy of the directory `from`, with its times and permissions.
+async fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(from.exists(), "no copy of the disk was taken");
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    let status = Command::new("cp").arg("-a").arg(from).arg(to).status().await?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Child processes that a trace can kill and freeze.
+
+use std::{fs, path::Path, process::Stdio, time::Duration};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+
+/// How long SIGSTOP is given to reach every thread.
+const STOP_TAKES: Duration = Duration::from_millis(30);
+
+/// A child that ends with the replay.
+pub(super) struct Process {
+    /// `None` once it is reaped, after which its id may belong to a stranger.
+    child: Mutex<Option<Child>>,
+    /// How many pauses are in force.
+    pauses: Mutex<u32>,
+}
+
+/// What a process has used so far.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Usage {
+    pub cpu_s: f64,
+    pub memory_mb: f64,
+}
+
+impl Process {
+    /// Starts `command`, adding its error output to `log`.
+    pub fn spawn(command: &mut Command, log: &Path) -> Result<(Self, ChildStdin, ChildStdout)> {
+        let log = fs::File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).kill_on_drop(true);
+        let mut child = command.spawn().context("cannot start a process")?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).context("no pipes")?;
+        Ok((Self { child: Mutex::new(Some(child)), pauses: Mutex::new(0) }, input, output))
+    }
+
+    /// Sends SIGKILL, and waits until the process is gone.
+    pub async fn kill(&self) {
+        let child = self.child.lock().take();
+        if let Some(mut child) = child {
+            // It fails only if the process has ended already.
+            _ = child.kill().await;
+        }
+    }
+
+    /// Whether [`Self::kill`] was called.
+    pub fn was_killed(&self) -> bool {
+        self.child.lock().is_none()
+    }
+
+    /// Freezes the process until as many calls of [`Self::resume`].
+    pub async fn pause(&self) {
+        *self.pauses.lock() += 1;
+        self.signal(Signal::STOP);
+        tokio::time::sleep(STOP_TAKES).await;
+    }
+
+    /// Ends one pause.
+    pub fn resume(&self) {
+        let mut pauses = self.pauses.lock();
+        *pauses -= 1;
+        if *pauses == 0 {
+            self.signal(Signal::CONT);
+        }
+    }
+
+    /// Its CPU time and resident memory, where `/proc` tells.
+    pub fn usage(&self) -> Option<Usage> {
+        let id = self.child.lock().as_ref()?.id()?;
+        let stat = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
+        // The fields are counted from the one after the program's name, which may hold spaces.
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let field = |index: usize| fields.get(index)?.parse::<f64>().ok();
+        Some(Usage {
+            cpu_s: (field(11)? + field(12)?) / rustix::param::clock_ticks_per_second() as f64,
+            memory_mb: field(21)? * rustix::param::page_size() as f64 / 1e6,
+        })
+    }
+
+    fn signal(&self, signal: Signal) {
+        let child = self.child.lock();
+        if let Some(id) = child.as_ref().and_then(|child| Pid::from_raw(child.id()? as i32)) {
+            _ = kill_process(id, signal);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The stores and devices of a running replay, and the faults that can be done to them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    thread,
+};
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use super::{
+    Options,
+    hosts::{HostProcess, Notes},
+    share::Meeting,
+    stores::Store,
+};
+use crate::{
+    host::protocol::{Config, Disk, Request},
+    record::{Fact, Fault, Part},
+    trace::{DeviceNo, Op, StoreNo, Trace},
+};
+
+/// Up to this many devices on a machine each get a process.
+const OWN_PROCESSES_MAX: usize = 64;
+
+/// The most devices in one process. Each holds about a hundred files and sockets at its busiest.
+const TENANTS_MAX: usize = 100;
+
+/// Up to this many devices on a machine watch their folders. The rest are told of each change.
+const WATCHERS_MAX: usize = 256;
+
+/// Catalogues are sampled throughout if devices times writes is no more than this.
+const SAMPLED_MAX: usize = 100_000;
+
+pub(super) struct Rig {
+    pub trace: Trace,
+    pub options: Options,
+    pub root: PathBuf,
+    pub record: Part,
+    pub meeting: Meeting,
+    /// The members whose devices run here.
+    pub owners: Vec<Vec<DeviceNo>>,
+    /// Empty if the stores are somebody else's.
+    pub stores: Vec<Store>,
+    pub notes: watch::Sender<Notes>,
+    /// The devices whose revocation has been asked for, each with who asked.
+    pub revoked: Mutex<BTreeMap<DeviceNo, DeviceNo>>,
+    program: PathBuf,
+    hosts: Mutex<BTreeMap<DeviceNo, Arc<HostProcess>>>,
+    hosts_started: AtomicU32,
+    /// The faults in force, each with the number of events that hold it.
+    faults: Mutex<BTreeMap<Fault, u32>>,
+}
+
+impl Rig {
+    pub fn new(trace: Trace, options: Options, program: PathBuf, root: PathBuf) -> Result<Self> {
+        for part in ["record", "stores", "devices", "copies"] {
+            fs::create_dir(root.join(part))?;
+        }
+        let own_stores = if options.stores.is_empty() { trace.setup.stores } else { 0 };
+        let store = |number| Store::new(&program, &root.join("stores"), number, &trace.setup);
+        Ok(Self {
+            record: Part::open(&root.join("record/replay.jsonl"))?,
+            meeting: Meeting::new(options.share, options.meet.as_deref())?,
+            owners: options.share.owners(&trace),
+            stores: (0..own_stores).map(store).collect(),
+            notes: watch::Sender::default(),
+            revoked: Mutex::default(),
+            hosts: Mutex::default(),
+            hosts_started: AtomicU32::new(0),
+            faults: Mutex::default(),
+            trace,
+            options,
+            program,
+            root,
+        })
+    }
+
+    /// Starts the stores, and a host for every device.
+    pub async fn start(&self) -> Result<()> {
+        try_join_all(self.stores.iter().map(Store::start)).await?;
+        let signalled = self.trace.events.iter().filter(|event| event.op.signals_device());
+        let apart = signalled.filter_map(|event| event.op.device());
+        let apart: BTreeSet<_> = apart.chain(self.trace.setup.measure.iter().copied()).collect();
+        let (alone, together): (Vec<_>, Vec<_>) =
+            self.devices().partition(|device| apart.contains(device));
+        let cores = thread::available_parallelism()?.get();
+        let tenants = self.options.devices_per_process.map(usize::from).unwrap_or(
+            if together.len() <= OWN_PROCESSES_MAX {
+                1
+            } else {
+                together.len().div_ceil(cores * 2).min(TENANTS_MAX)
+            },
+        );
+        // Neighbours go to different processes, since the busiest writers are numbered in a row.
+        let processes = together.len().div_ceil(tenants);
+        let spread = |index| together.iter().skip(index).step_by(processes).copied().collect();
+        let groups = alone.into_iter().map(|device| vec![device]).chain((0..processes).map(spread));
+        try_join_all(groups.map(|devices| self.start_host(devices))).await.map(drop)
+    }
+
+    /// Starts a process for these devices.
+    pub async fn start_host(&self, devices: Vec<DeviceNo>) -> Result<()> {
+        let Trace { setup, events } = &self.trace;
+        let writes = events.iter().filter(|event| matches!(event.op, Op::Write { .. })).count();
+        let revokers = self.trace.revocations().map(|(by, _)| by);
+        let number = self.hosts_started.fetch_add(1, Ordering::Relaxed);
+        let config = Config {
+            disks: self.root.join("devices"),
+            record: self.root.join(format!("record/host-{number}.jsonl")),
+            threads: if devices.len() == 1 { 2 } else { 4 },
+            watch: self.devices().count() <= WATCHERS_MAX && !self.options.no_watch
+                || setup.measure.contains(&devices[0]),
+            sample: setup.devices as usize * writes <= SAMPLED_MAX && setup.measure.is_empty(),
+            targets: self.trace.targets(),
+            revokers: revokers.chain(setup.admins.iter().copied()).collect(),
+        };
+        let host = HostProcess::spawn(&self.program, &config, devices, self.notes.clone())?;
+        self.hosts.lock().extend(host.devices.iter().map(|device| (*device, host.clone())));
+        let start = |&device: &DeviceNo| {
+            host.call::<()>(device, Request::Start { online: !self.has(Fault::Offline(device)) })
+        };
+        try_join_all(host.devices.iter().map(start)).await.map(drop)
+    }
+
+    /// Ends every process.
+    pub async fn stop(&self) {
+        let hosts = self.hosts();
+        join_all(hosts.iter().map(|host| host.process.kill())).await;
+        join_all(self.stores.iter().map(Store::kill)).await;
+    }
+
+    /// The devices that run here.
+    pub fn devices(&self) -> impl Iterator<Item = DeviceNo> {
+        self.owners.iter().flatten().copied()
+    }
+
+    /// Each running host once.
+    pub fn hosts(&self) -> Vec<Arc<HostProcess>> {
+        let hosts = self.hosts.lock();
+        let firsts = hosts.iter().filter(|(device, host)| host.devices[0] == **device);
+        firsts.map(|(_, host)| host.clone()).filter(|host| !host.process.was_killed()).collect()
+    }
+
+    /// The process that a device runs in, or last ran in.
+    pub fn host(&self, device: DeviceNo) -> Result<Arc<HostProcess>> {
+        self.hosts.lock().get(&device).cloned().context("the device belongs to another share")
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, device: DeviceNo, request: Request) -> Result<T> {
+        self.host(device)?.call(device, request).await
+    }
+
+    pub fn store(&self, store: StoreNo) -> Result<&Store> {
+        self.stores.get(store as usize).context("stores given with --store take no faults")
+    }
+
+    pub fn disk(&self, device: DeviceNo) -> Disk {
+        Disk::of(&self.root.join("devices"), device)
+    }
+
+    pub fn has(&self, fault: Fault) -> bool {
+        self.faults.lock().contains_key(&fault)
+    }
+
+    /// Notes that a fault begins. Only pauses stack.
+    pub fn begin(&self, fault: Fault) {
+        let mut faults = self.faults.lock();
+        let holds = faults.entry(fault).or_default();
+        if *holds == 0 {
+            self.record.add(Fact::Fault { fault, on: true });
+        }
+        let stacks = matches!(fault, Fault::Paused(_) | Fault::StorePaused(_));
+        *holds = if stacks { *holds + 1 } else { 1 };
+    }
+
+    /// Notes that a fault ends.
+    pub fn end(&self, fault: Fault) {
+        let mut faults = self.faults.lock();
+        let Some(holds) = faults.get_mut(&fault) else { return };
+        *holds -= 1;
+        if *holds == 0 {
+            faults.remove(&fault);
+            self.record.add(Fact::Fault { fault, on: false });
+        }
+    }
+
+    /// Whether a device is running, online and not revoked.
+    pub fn is_in_service(&self, device: DeviceNo) -> bool {
+        !self.has(Fault::Killed(device))
+            && !self.has(Fault::Offline(device))
+            && !self.revoked.lock().contains_key(&device)
+    }
+}

@@ -1,0 +1,112 @@
+//! Splits a replay over several machines.
+//!
+//! Each runs its own devices from the same trace. They swap invites, a start time and their
+//! progress through a plain store.
+
+use std::{collections::BTreeSet, str::FromStr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Error, Result, ensure};
+use cranny_engine::{Connector, Store, Traffic};
+use cranny_format::{Name, limits::RECORD_BYTES_MAX};
+use futures::future::try_join_all;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{sleep, timeout};
+
+use crate::trace::{DeviceNo, Trace};
+
+/// How often to look for the other machines' messages.
+const LOOK_EVERY: Duration = Duration::from_millis(300);
+
+/// How long to wait for the other machines.
+const PATIENCE: Duration = Duration::from_secs(1800);
+
+/// One of several equal parts of a replay, written `INDEX/COUNT`.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    index: usize,
+    count: usize,
+}
+
+/// Where the shares leave messages for each other.
+pub(super) struct Meeting {
+    share: Share,
+    store: Option<Arc<dyn Store>>,
+}
+
+impl Share {
+    /// Whether this is the whole replay.
+    pub(super) fn is_whole(self) -> bool {
+        self.count == 1
+    }
+
+    /// Whether this share holds the founder.
+    pub(super) fn is_first(self) -> bool {
+        self.index == 0
+    }
+
+    /// The members whose devices run here. Those in a revocation stay with the founder, so that
+    /// the cracker can start the moment that a stage is claimed.
+    pub(super) fn owners(self, trace: &Trace) -> Vec<Vec<DeviceNo>> {
+        let involved = trace.revocations().flat_map(<[_; 2]>::from).chain([trace.setup.founder()]);
+        let involved: BTreeSet<_> = involved.collect();
+        let (mut first, mut rest): (Vec<_>, Vec<_>) = (trace.setup.owners().into_iter())
+            .partition(|devices| devices.iter().any(|device| involved.contains(device)));
+        let each = (first.len() + rest.len()) / self.count;
+        first.extend(rest.drain(..each.saturating_sub(first.len()).min(rest.len())));
+        if self.is_first() {
+            return first;
+        }
+        rest.into_iter().skip(self.index - 1).step_by(self.count - 1).collect()
+    }
+}
+
+impl FromStr for Share {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("a share is written like 0/4")?;
+        let share = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(share.index < share.count, "shares are counted from 0");
+        Ok(share)
+    }
+}
+
+impl Meeting {
+    pub fn new(share: Share, url: Option<&str>) -> Result<Self> {
+        ensure!(share.is_whole() || url.is_some(), "shares need a store to --meet at");
+        let spec = url.map(cranny_store::spec_from_env).transpose()?;
+        Ok(Self { share, store: spec.map(|spec| cranny_store::Connector::new().connect(&spec)) })
+    }
+
+    /// Says `mine` on a topic, and gives what every share said on it.
+    pub async fn exchange<T: Serialize + DeserializeOwned>(
+        &self,
+        topic: &str,
+        mine: T,
+    ) -> Result<Vec<T>> {
+        let Some(store) = &self.store else { return Ok(vec![mine]) };
+        let name = |index| {
+            Name::from_digest(blake3::hash(format!("{topic} {index}").as_bytes()).as_bytes())
+        };
+        let message = bytes::Bytes::from(serde_json::to_vec(&mine)?);
+        let hear = async |index| loop {
+            if let Ok(Some(bytes)) =
+                store.get(name(index), RECORD_BYTES_MAX, Traffic::Control).await
+            {
+                return serde_json::from_slice(&bytes);
+            }
+            sleep(LOOK_EVERY).await;
+        };
+        let meet = async {
+            while store
+                .put(name(self.share.index), message.clone(), Traffic::Control)
+                .await
+                .is_err()
+            {
+                sleep(LOOK_EVERY).await;
+            }
+            try_join_all((0..self.share.count).map(hear)).await
+        };
+        Ok(timeout(PATIENCE, meet).await.with_context(|| format!("no meeting on {topic}"))??)
+    }
+}

@@ -1,0 +1,110 @@
+//! The store processes of a replay.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use cranny_store::server::Faults;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{ChildStdin, Command},
+};
+
+use super::process::Process;
+use crate::trace::{Setup, StoreNo};
+
+/// Home stores answer every device, so they get more threads than the rest.
+const HOME_THREADS: u32 = 4;
+
+/// A store process, which keeps its address and disk when it is started again.
+pub(super) struct Store {
+    program: PathBuf,
+    dir: PathBuf,
+    options: Vec<String>,
+    address: Mutex<SocketAddr>,
+    /// The store ends when its input closes.
+    running: Mutex<Option<(Arc<Process>, ChildStdin)>>,
+}
+
+impl Store {
+    /// Describes store `number`, which keeps its objects and its log under `root`.
+    pub fn new(program: &Path, root: &Path, number: StoreNo, setup: &Setup) -> Self {
+        let [median, tail] = setup.latency_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
+        let usual = Faults::default();
+        let faults = Faults {
+            latency: median,
+            latency_p99: Some(tail),
+            stale: Duration::from_secs_f64(setup.stale_s),
+            stale_chance: setup.stale_chance.unwrap_or(usual.stale_chance),
+            late_put_chance: setup.late_put_chance,
+            throttle_chance: setup.throttle_chance,
+            seed: Some(number.into()),
+            ..usual
+        };
+        let mut options = faults.to_args();
+        options.push(format!("--threads={}", if number < 3 { HOME_THREADS } else { 1 }));
+        // Clients connect from 127.0.0.1. On that address, one of them could take the port of a
+        // store that is down.
+        let ip =
+            if cfg!(target_os = "linux") { [127, 0, 0, 2].into() } else { Ipv4Addr::LOCALHOST };
+        Self {
+            program: program.to_owned(),
+            dir: root.join(number.to_string()),
+            options,
+            address: Mutex::new((ip, 0).into()),
+            running: Mutex::new(None),
+        }
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address.lock())
+    }
+
+    /// Where it logs each request.
+    pub fn log(&self) -> PathBuf {
+        self.dir.with_extension("log")
+    }
+
+    pub fn process(&self) -> Option<Arc<Process>> {
+        self.running.lock().as_ref().map(|(process, _)| process.clone())
+    }
+
+    /// Starts the store unless it is running, and waits until it listens.
+    pub async fn start(&self) -> Result<()> {
+        if self.process().is_some() {
+            return Ok(());
+        }
+        fs::create_dir_all(&self.dir)?;
+        let mut command = Command::new(&self.program);
+        command.args(["store", "--exit-with-stdin", "--listen", &self.address.lock().to_string()]);
+        command.arg("--dir").arg(&self.dir).arg("--log").arg(self.log()).args(&self.options);
+        let errors = self.dir.with_extension("err");
+        let (process, input, output) = Process::spawn(&mut command, &errors)?;
+        let url = BufReader::new(output).lines().next_line().await?;
+        let url = url.with_context(|| {
+            format!("a store did not start: {}", fs::read_to_string(errors).unwrap_or_default())
+        })?;
+        *self.address.lock() = url.trim_start_matches("http://").trim_end_matches('/').parse()?;
+        *self.running.lock() = Some((Arc::new(process), input));
+        Ok(())
+    }
+
+    pub async fn kill(&self) {
+        let running = self.running.lock().take();
+        if let Some((process, _input)) = running {
+            process.kill().await;
+        }
+    }
+
+    pub fn wipe(&self) -> Result<()> {
+        ensure!(self.process().is_none(), "a store must be down to be wiped");
+        fs::remove_dir_all(&self.dir)?;
+        Ok(fs::create_dir(&self.dir)?)
+    }
+}

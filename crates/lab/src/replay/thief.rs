@@ -1,0 +1,39 @@
+//! Sets the cracker on a stolen disk at the moments that a revocation's claims are made.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use cranny_crack::{Loot, Reach, Report, StolenHome};
+
+use super::{hosts::Notes, rig::Rig};
+use crate::{
+    record::{self, Fact, Stage, Who},
+    trace::DeviceNo,
+};
+
+/// Takes live keys from the copy at once. Then it tries the bare copy after `cut off`, and the keys
+/// after `done`. It gives up when the replay ends.
+pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) -> Result<()> {
+    let crack = async |who: Who, loot: &mut Vec<Loot>, reach| {
+        let connector = cranny_store::Connector::new().labelled(who.label());
+        let (began, reports) = (record::now(), home.crack(loot, &connector, reach).await);
+        let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>() as u64;
+        let (gains, documents) = (sum(|one| one.gains().count()), sum(|one| one.documents.len()));
+        rig.record.add(Fact::Cracked { who, began, gains, documents });
+    };
+    let mut keys = Vec::new();
+    crack(Who::Keys(device), &mut keys, Reach::Keys).await;
+    if reached(&rig, device, Stage::CutOff).await? {
+        crack(Who::Disk(device), &mut Vec::new(), Reach::Everything).await;
+    }
+    if reached(&rig, device, Stage::Done).await? {
+        crack(Who::Keys(device), &mut keys, Reach::Everything).await;
+    }
+    Ok(())
+}
+
+async fn reached(rig: &Rig, device: DeviceNo, stage: Stage) -> Result<bool> {
+    let mut notes = rig.notes.subscribe();
+    let has_come = |notes: &Notes| notes.stages.get(&device) >= Some(&stage);
+    Ok(has_come(&*notes.wait_for(|notes| has_come(notes) || notes.ended).await?))
+}

@@ -1,0 +1,5 @@
+//! Tests on real processes, sockets and disks.
+
+mod main_job;
+mod newsroom;
+mod replays;

@@ -1,0 +1,36 @@
+//! `replay` through its command line.
+
+use std::{fs, process::Command};
+
+use cranny_lab::{
+    check::Report,
+    record::{self, Fact},
+};
+use tempfile::TempDir;
+
+use crate::newsroom::LAB;
+
+/// Runs the lab, and gives whether it succeeded and its report.
+fn lab(dir: &TempDir, args: &[&str]) -> (bool, Report) {
+    let output = Command::new(LAB).args(args).current_dir(dir).output().unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    let last = output.stdout.trim_ascii().rsplit(|byte| *byte == b'\n').next().unwrap();
+    (output.status.success(), serde_json::from_slice(last).unwrap())
+}
+
+#[test]
+fn every_operation_replays_and_the_doctored_record_fails() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("trace"), include_str!("every-operation.jsonl")).unwrap();
+    let (held, report) = lab(&dir, &["replay", "trace", "--record", "record.zst"]);
+    assert!(held, "{report:?}");
+    assert!(report.saved >= 10 && report.sightings > 0 && report.audited > 0, "{report:?}");
+    assert_eq!((report.cracks, report.pending, report.errors), (2, 0, 0));
+    assert!(report.misses > 0 && report.bytes_moved > 0 && report.requests_per_device_s > 0.0);
+
+    let mut entries = record::read(&[dir.path().join("record.zst")]).unwrap();
+    entries.retain(|entry| !matches!(entry.fact, Fact::Deleted { .. }));
+    record::write(&dir.path().join("doctored"), &entries).unwrap();
+    let (held, report) = lab(&dir, &["check", "doctored"]);
+    assert!(!held && report.false_done > 0, "{report:?}");
+}
