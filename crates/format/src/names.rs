@@ -95,6 +95,11 @@ impl Ticket {
         Place::new(self.share_name(index), unwrap_key.derive("share key", &()))
     }
 
+    /// Where an admin that the device does not know yet leaves proof of its appointment.
+    pub fn introduction(&self) -> Name {
+        Name::from_digest(&self.seed.digest("introduction", &()))
+    }
+
     /// The notice that tells the device that it is revoked.
     pub fn notice(&self) -> Place {
         Place::derive(&self.seed, "notice", &())

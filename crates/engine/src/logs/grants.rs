@@ -123,19 +123,27 @@ async fn follow(
     reach.introduce(&offer.homes);
     let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
     let place = offer.key.commit();
-    let open_commit = |bytes| {
-        let epoch = place.open::<Signed<Epoch>>(bytes).ok()?.open(space, &lead.issuer).ok()?;
-        let sound = epoch.is_valid()
-            && epoch.issuer == issuer
-            && epoch.stratum.key == offer.key
+    let open = |bytes| {
+        let epoch = open_commit(&place.open(bytes).ok()?, space, &lead.issuer)?;
+        (epoch.stratum.key == offer.key).then_some(epoch)
+    };
+    let commit = reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
+    Ok(Some((lead, Some(offer), Some(commit).filter(|commit| !commit.values.is_empty()))))
+}
+
+/// The epoch that a commit holds, if `issuer` signed it and it is sound.
+pub(super) fn open_commit(
+    signed: &Signed<Epoch>,
+    space: SpaceId,
+    issuer: &Identity,
+) -> Option<Epoch> {
+    signed.open(space, issuer).ok().filter(|epoch| {
+        epoch.is_valid()
+            && epoch.issuer == issuer.id()
             && epoch.settings.space == space
             && !epoch.stratum.emptied
-            && !epoch.stratum.excluded.contains(&issuer);
-        sound.then_some(epoch)
-    };
-    let commit =
-        reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open_commit).await?;
-    Ok(Some((lead, Some(offer), Some(commit).filter(|commit| !commit.values.is_empty()))))
+            && !epoch.stratum.excluded.contains(&epoch.issuer)
+    })
 }
 
 impl State {
@@ -151,7 +159,7 @@ impl State {
 
     /// Where the next grant of each admin would be. A revoked admin is heard until the epochs that
     /// it could have written in are closed, so that what others saved in its epoch is drained.
-    fn leads(&self) -> BTreeSet<Lead> {
+    pub(super) fn leads(&self) -> BTreeSet<Lead> {
         let counts = self.rotation_counts();
         let open = self.epochs.records.values().filter(|e| self.standing.open.contains(&e.id()));
         let issuers =
@@ -224,7 +232,9 @@ impl Space {
     async fn walk_grants(&self) -> Result<()> {
         self.reach.hold_lease().await?;
         let sent = self.now();
-        let walk = walk(&self.reach, &self.keys, self.space, self.with(State::leads)).await?;
+        let follow_leads = || walk(&self.reach, &self.keys, self.space, self.with(State::leads));
+        let (walk, introduced) = tokio::join!(biased; follow_leads(), self.read_introduction());
+        let walk = if introduced? { follow_leads().await? } else { walk? };
         self.update(|state, update| {
             for epoch in walk.epochs {
                 state.adopt(update, epoch)?;

@@ -3,6 +3,7 @@
 mod archive;
 mod forward;
 mod grants;
+mod introduction;
 mod publish;
 mod pull;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{DeviceId, epoch::EpochId, manifest::LogEntry};
+use cranny_format::{DeviceId, epoch::EpochId, keys::Identity, manifest::LogEntry};
 use futures::{StreamExt, stream};
 
 use crate::{
@@ -24,7 +24,9 @@ const BYTES_AT_ONCE: usize = 8 << 20;
 impl State {
     /// Every log that may hold news.
     pub fn open_logs(&self) -> BTreeSet<Log> {
-        self.logs_of(self.roster.devices.keys().copied())
+        // A device that has slept may know an admin only from its epoch, and needs its closing.
+        let admins = self.epochs.records.values().flat_map(|epoch| &epoch.admins).map(Identity::id);
+        self.logs_of(self.roster.devices.keys().copied().chain(admins))
     }
 
     /// These devices' logs in the open epochs that they hold keys to.

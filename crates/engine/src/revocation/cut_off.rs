@@ -24,7 +24,8 @@ const REQUESTS_AT_ONCE: usize = 32;
 impl State {
     /// How far this device has taken a cut-off, counting only if no pickup was announced since.
     pub fn cut_reaches(&self, device: DeviceId, reach: impl Fn(&Cut) -> usize) -> bool {
-        let pickups = self.roster.devices.get(&device).map_or(0, |device| device.pickups);
+        // A device has a pickup even before this one has read its enrolment.
+        let pickups = self.roster.devices.get(&device).map_or(1, |device| device.pickups);
         self.local.cuts.get(&device).map_or(0, reach) >= pickups
     }
 
@@ -36,7 +37,7 @@ impl State {
         }
         let mut owed: BTreeSet<_> =
             self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect();
-        if self.role(self.me) == Role::Admin {
+        if self.role(self.me) == Role::Admin && self.knows_roster() {
             let issued = self.local.last_rotation.0 > 0;
             let unfinished = |id: &&DeviceId| {
                 issued || !self.is_locked_out(**id) || self.local.cuts.contains_key(id)
@@ -56,7 +57,7 @@ impl State {
             .devices
             .get(&device)
             .is_some_and(|d| d.member == self.local.member_key.id());
-        is_mine || self.local.warden.is_some()
+        is_mine || self.local.warden.is_some() && self.roster.devices.contains_key(&device)
     }
 }
 
@@ -193,6 +194,7 @@ impl Space {
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
         let names = (1..=count + 1).map(|number| pair.grant(self.space, self.me, number));
+        let names = names.chain(self.introduction_name(device)?);
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)
     }

@@ -90,8 +90,9 @@ impl Space {
     pub(crate) fn owes_rotation(&self) -> bool {
         let (caught_up, unfinished) =
             self.with_session(|s| (s.caught_up, s.own_rotation_unfinished));
+        let is_due = |state: &State| unfinished || state.needs_rotation();
         caught_up
-            && self.with(|state| state.is_acting_admin() && (unfinished || state.needs_rotation()))
+            && self.with(|state| state.is_acting_admin() && state.knows_roster() && is_due(state))
     }
 
     /// The rotation that this device began and did not commit. Devices look for its grants before
@@ -250,13 +251,16 @@ impl Space {
                 grants.push(Grant { to, number: missed, offer: None });
             }
         }
-        let mut rests = Vec::new();
+        let mut objects = Vec::new();
+        if identity != *kit && !self.with(|state| state.is_heard_by(to)) {
+            objects.extend(self.introduction(to, &wrap_key).await?);
+        }
         for grant in grants {
             // A device whose key does not work has only itself to blame, and must not stop the rest.
-            let Some((name, wrapped)) = self.wrap_grant(grant, identity, wrap_key.clone()).await
-            else {
-                continue;
-            };
+            objects.extend(self.wrap_grant(grant, identity, wrap_key.clone()).await);
+        }
+        let mut rests = Vec::new();
+        for (name, wrapped) in objects {
             for homes in places {
                 let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
                 rests.push(self.reach.put_until(homes, name, wrapped.clone(), needed).await?);

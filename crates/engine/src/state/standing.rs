@@ -243,10 +243,21 @@ impl State {
 
     /// Whether `epoch` left out a device that was enrolled before it, or beside it.
     pub fn misses_a_device(&self, epoch: &Epoch) -> bool {
-        let handed_the_key = |device: DeviceId| {
-            let enrolled_in = self.roster.devices[&device].epoch;
-            enrolled_in == epoch.id() || self.epochs.ancestors(enrolled_in).contains(&epoch.id())
-        };
-        self.active().any(|device| !epoch.recipients.contains(&device) && !handed_the_key(device))
+        self.active().any(|device| !self.holds(device, epoch))
+    }
+
+    /// Whether a device was given an epoch's key, in a grant or by its sponsor.
+    pub fn holds(&self, device: DeviceId, epoch: &Epoch) -> bool {
+        let enrolled_in = self.roster.devices.get(&device).map(|device| device.epoch);
+        epoch.recipients.contains(&device)
+            || enrolled_in.is_some_and(|id| {
+                id == epoch.id() || self.epochs.ancestors(id).contains(&epoch.id())
+            })
+    }
+
+    /// Whether the roster can be acted on. Halfway through an archive, a device whose sponsor is
+    /// still unread looks revoked.
+    pub fn knows_roster(&self) -> bool {
+        self.archive.unread.is_empty()
     }
 }
