@@ -10,6 +10,7 @@ pub mod plot;
 pub mod record;
 pub mod replay;
 pub mod served;
+pub mod sim;
 pub mod store;
 pub mod trace;
 pub mod up;

@@ -27,6 +27,9 @@ impl DiskImage {
     /// Loses some of the latest unsynced batches.
     pub(super) fn lose_power(&mut self, rng: &mut SimRng) {
         let mut undo = std::mem::take(&mut self.undo);
+        if undo.is_empty() {
+            return;
+        }
         let kept = if rng.random() { 0 } else { rng.random_range(0..=undo.len()) };
         for batch in undo.drain(kept..).rev() {
             self.apply(batch);

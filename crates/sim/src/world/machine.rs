@@ -2,7 +2,6 @@
 
 use std::{
     future::poll_fn,
-    panic::AssertUnwindSafe,
     pin::pin,
     sync::Arc,
     task::{Poll, Waker},
@@ -55,6 +54,8 @@ struct State {
     wall_offset_s: i64,
     fuse: Option<(u32, Fault)>,
     polls: (Duration, u32),
+    /// When it last started, resumed or came online.
+    steady_since: Duration,
 }
 
 /// One run of a program on a machine. It is the engine's runtime, connector, disk and database.
@@ -70,25 +71,27 @@ impl World {
     pub fn add_machine(&self) -> Machine {
         let mut count = self.0.machines.lock();
         *count += 1;
-        let life = Arc::new(Semaphore::new(0));
-        life.close();
-        Machine(Arc::new(Hardware {
-            world: self.clone(),
-            id: *count - 1,
-            disk: Mutex::default(),
-            state: Mutex::new(State {
-                life,
-                online: true,
-                paused: None,
-                wall_offset_s: 0,
-                fuse: None,
-                polls: (Duration::ZERO, 0),
-            }),
-        }))
+        Machine::new(self, *count - 1)
     }
 }
 
 impl Machine {
+    fn new(world: &World, id: MachineId) -> Self {
+        let life = Arc::new(Semaphore::new(0));
+        life.close();
+        let state = State {
+            life,
+            online: true,
+            paused: None,
+            wall_offset_s: 0,
+            fuse: None,
+            polls: (Duration::ZERO, 0),
+            steady_since: Duration::ZERO,
+        };
+        let world = world.clone();
+        Self(Arc::new(Hardware { world, id, disk: Mutex::default(), state: Mutex::new(state) }))
+    }
+
     /// Its number in the world.
     pub fn id(&self) -> MachineId {
         self.0.id
@@ -98,8 +101,9 @@ impl Machine {
     pub fn boot(&self) -> Process {
         self.crash();
         let life = Arc::new(Semaphore::new(0));
-        self.0.state.lock().life = life.clone();
-        Process { machine: self.clone(), life, began: self.0.world.now() }
+        let (began, mut state) = (self.0.world.now(), self.0.state.lock());
+        (state.life, state.steady_since) = (life.clone(), began);
+        Process { machine: self.clone(), life, began }
     }
 
     /// Cuts the power: the process dies, and unsynced writes may be lost. Requests that have left
@@ -123,7 +127,10 @@ impl Machine {
     pub fn resume(&self) {
         let mut state = self.0.state.lock();
         state.fuse = None;
-        state.paused.take().into_iter().flatten().for_each(Waker::wake);
+        if let Some(parked) = state.paused.take() {
+            state.steady_since = self.0.world.now();
+            parked.into_iter().for_each(Waker::wake);
+        }
     }
 
     /// Lets the process make `steps` more puts, deletes and disk writes, and strikes before the next.
@@ -133,7 +140,10 @@ impl Machine {
 
     /// Plugs the network in or pulls it out. Replies that arrive while it is out are lost.
     pub fn set_online(&self, online: bool) {
-        self.0.state.lock().online = online;
+        let mut state = self.0.state.lock();
+        if std::mem::replace(&mut state.online, online) != online {
+            state.steady_since = self.0.world.now();
+        }
     }
 
     /// Whether the network is plugged in.
@@ -147,6 +157,11 @@ impl Machine {
         !state.life.is_closed() && state.paused.is_none()
     }
 
+    /// Since when it has been running and online, if it is.
+    pub fn steady_since(&self) -> Option<Duration> {
+        (self.is_running() && self.is_online()).then(|| self.0.state.lock().steady_since)
+    }
+
     /// Sets the wall clock this many seconds ahead of true time.
     pub fn set_wall_offset(&self, seconds: i64) {
         self.0.state.lock().wall_offset_s = seconds;
@@ -155,6 +170,14 @@ impl Machine {
     /// Copies the disk, as a backup or a thief would.
     pub fn snapshot(&self) -> DiskImage {
         self.0.disk.lock().clone()
+    }
+
+    /// Mounts a copy of the disk on a machine outside the world.
+    pub fn copy_disk(&self) -> Process {
+        let copy = Self::new(&self.0.world, MachineId::MAX);
+        let process = copy.boot();
+        copy.with_disk(|disk| *disk = self.snapshot());
+        process
     }
 
     /// Crashes the machine and replaces its disk. Another machine's image makes a clone.
@@ -210,11 +233,7 @@ impl Process {
     /// As [`Self::run`], in a task that nothing waits for.
     pub fn start(&self, work: impl Future<Output = ()> + Send + 'static) {
         let process = self.clone();
-        tokio::spawn(async move {
-            if let Err(payload) = AssertUnwindSafe(process.run(work)).catch_unwind().await {
-                process.world().abort(payload);
-            }
-        });
+        self.world().spawn(async move { process.run(work).await.unwrap_or_default() });
     }
 
     pub(super) fn world(&self) -> &World {

@@ -5,17 +5,20 @@ mod machine;
 mod network;
 mod rules;
 mod store;
+mod xray;
 
-use std::{any::Any, sync::Arc, time::Duration};
+use std::{any::Any, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 pub use disk::DiskImage;
+use futures::FutureExt;
 pub use machine::{Fault, Machine, MachineId, Process};
 pub use network::{Exchange, Request, Verb};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 pub use rules::{Action, Rule};
-pub use store::{Backup, SimStore, StoreProfile};
+pub use store::{Backup, Damage, SimStore, StoreProfile};
 use tokio::{sync::Notify, time::Instant};
+pub use xray::Xray;
 
 /// The simulator's random number generator. Its output is the same on every platform.
 pub type SimRng = Xoshiro256PlusPlus;
@@ -33,6 +36,8 @@ pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
         .expect("a runtime without I/O always starts");
     runtime.block_on(async {
         let world = World::new(seed);
+        // A rule's filter may hold the world, which would keep both alive.
+        let _rules = Finally(|| world.release_all());
         tokio::select! {
             biased;
             () = world.0.panicked.notified() => {
@@ -42,6 +47,14 @@ pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
             result = test(world.clone()) => result,
         }
     })
+}
+
+struct Finally<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for Finally<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
 }
 
 /// Everything that a set of engines can observe. Clones share one world.
@@ -106,9 +119,14 @@ impl World {
         look(&self.0.log.lock())
     }
 
-    /// Ends the simulation with a task's panic, which tokio would otherwise swallow.
-    fn abort(&self, payload: Box<dyn Any + Send>) {
-        self.0.panic.lock().get_or_insert(payload);
-        self.0.panicked.notify_one();
+    /// Runs a task that belongs to no machine. A panic in it ends the simulation.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let world = self.clone();
+        tokio::spawn(async move {
+            if let Err(payload) = AssertUnwindSafe(task).catch_unwind().await {
+                world.0.panic.lock().get_or_insert(payload);
+                world.0.panicked.notify_one();
+            }
+        });
     }
 }

@@ -66,6 +66,12 @@ impl World {
         std::mem::take(&mut *self.0.rules.lock()).iter().for_each(Rule::release);
     }
 
+    /// Whether some rule may hold or fail a request.
+    pub fn is_obstructed(&self) -> bool {
+        let obstructs = |rule: &Rule| !matches!(rule.action(), Action::Stale | Action::Watch);
+        self.0.rules.lock().iter().any(|rule| obstructs(rule) && !rule.0.gate.is_closed())
+    }
+
     pub(super) fn catch(&self, request: &Request) -> Option<Rule> {
         self.0.rules.lock().iter().find(|rule| rule.catch(request)).cloned()
     }

@@ -60,11 +60,22 @@ impl StoreProfile {
 /// What a store held at one moment.
 pub type Backup = BTreeMap<Name, Bytes>;
 
+/// When a store last broke its word.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Damage {
+    /// When it last lost or spoiled an object.
+    pub lost_at: Option<Duration>,
+    /// When it last brought objects back from a backup.
+    pub restored_at: Option<Duration>,
+}
+
 pub(super) struct State {
     pub profile: StoreProfile,
     pub outage: Option<StoreErrorKind>,
     pub cancelled: BTreeSet<String>,
     pub objects: Backup,
+    damage: Damage,
+    destroyed: bool,
     /// States that were replaced within the last S, oldest first.
     replaced: VecDeque<(Duration, Name, Option<Bytes>)>,
 }
@@ -76,6 +87,15 @@ impl State {
             None => self.objects.remove(&name),
         };
         self.replaced.push_back((now, name, old));
+    }
+
+    /// The newest object that a get of this name could be served.
+    pub fn servable(&self, now: Duration, name: Name) -> Option<Bytes> {
+        self.objects.get(&name).cloned().or_else(|| {
+            let recent = self.replaced.iter().rev();
+            let recent = recent.take_while(|(at, ..)| *at + self.profile.staleness > now);
+            recent.filter(|(_, replaced, _)| *replaced == name).find_map(|(.., old)| old.clone())
+        })
     }
 
     /// Answers a get with the present state or, if `stale` says so, the replaced one that it picks.
@@ -113,6 +133,8 @@ impl World {
             outage: None,
             cancelled: BTreeSet::new(),
             objects: Backup::new(),
+            damage: Damage::default(),
+            destroyed: false,
             replaced: VecDeque::new(),
         });
         self.store(stores.len() - 1)
@@ -147,7 +169,7 @@ impl SimStore {
             id: StoreId((self.index as u32).to_be_bytes()),
             url: format!("sim://{}", self.index),
             credential: "token".into(),
-            staleness: self.with(|state| state.profile.staleness),
+            staleness: self.profile().staleness,
             can_list: false,
             can_undelete: false,
             state: StoreState::Active,
@@ -169,9 +191,21 @@ impl SimStore {
         self.with(|state| state.outage = Some(kind));
     }
 
-    /// Ends an outage.
+    /// Stops it for good, and erases its disk.
+    pub fn destroy(&self) {
+        self.wipe();
+        self.with(|state| state.destroyed = true);
+        self.stop();
+    }
+
+    /// Whether it was stopped for good.
+    pub fn is_destroyed(&self) -> bool {
+        self.with(|state| state.destroyed)
+    }
+
+    /// Ends an outage, unless it is destroyed.
     pub fn start(&self) {
-        self.with(|state| state.outage = None);
+        self.with(|state| state.outage = state.outage.filter(|_| state.destroyed));
     }
 
     /// Whether it has no outage.
@@ -191,7 +225,12 @@ impl SimStore {
 
     /// Replaces its disk with a backup.
     pub fn restore(&self, backup: Backup) {
+        let now = Some(self.world.now());
         self.with(|state| {
+            state.damage.lost_at = now;
+            if !backup.is_empty() {
+                state.damage.restored_at = now;
+            }
             state.objects = backup;
             state.replaced.clear();
         });
@@ -221,6 +260,17 @@ impl SimStore {
         let at = self.world.0.rng.lock().random_range(0..bytes.len());
         bytes[at] ^= 1;
         self.poke(name, Some(bytes.into()));
+        self.with(|state| state.damage.lost_at = Some(self.world.now()));
+    }
+
+    /// What has happened to its disk.
+    pub fn damage(&self) -> Damage {
+        self.with(|state| state.damage)
+    }
+
+    /// How it behaves.
+    pub fn profile(&self) -> StoreProfile {
+        self.with(|state| state.profile)
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {

@@ -1,0 +1,145 @@
+//! What users did and what they were told. The checkers judge the engine against this.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_crack::Loot;
+use cranny_engine::{Space, VersionRef};
+use cranny_format::{DeviceId, pickup::Anchor};
+
+use crate::MachineId;
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub writes: BTreeMap<VersionRef, Write>,
+    /// Saved writes, in the order in which their authors were told.
+    pub saved: Vec<(Duration, VersionRef)>,
+    pub cases: BTreeMap<DeviceId, Case>,
+    /// Every anchor that a copy of each device's disk may hold.
+    pub anchors: BTreeMap<DeviceId, Vec<Anchor>>,
+    /// The device that invited each machine.
+    pub sponsors: BTreeMap<MachineId, DeviceId>,
+    /// The device that each machine runs.
+    pub devices: BTreeMap<MachineId, DeviceId>,
+    /// The devices whose disks were restored or cloned.
+    pub copied: BTreeSet<DeviceId>,
+    /// The devices that any has listed as revoked.
+    pub listed_revoked: BTreeSet<DeviceId>,
+    pub strikes: Vec<Strike>,
+    /// The furthest that any wall clock has been from true time.
+    pub skew: Duration,
+    pub rare: BTreeMap<&'static str, u64>,
+}
+
+/// One change that entered a device's chain.
+pub(crate) struct Write {
+    pub author: DeviceId,
+    /// The file's bytes, or `None` for a deletion.
+    pub bytes: Option<Arc<Vec<u8>>>,
+    /// The changes that were based on this one.
+    pub children: Vec<VersionRef>,
+    pub written_at: Duration,
+    pub saved_at: Option<Duration>,
+}
+
+/// One device that is lost.
+#[derive(Default)]
+pub(crate) struct Case {
+    /// When a user first asked for its revocation.
+    pub asked_at: Option<Duration>,
+    /// If a thief uses it: the machines that it had enrolled before. All others must go with it.
+    pub stolen: Option<BTreeSet<MachineId>>,
+    pub cut_off_at: Option<Duration>,
+    pub done_at: Option<Duration>,
+    /// What a thief with its live keys knows.
+    pub loot: Option<Loot>,
+}
+
+/// One attack by a vandal with a device's live keys.
+pub(crate) struct Strike {
+    pub from: MachineId,
+    pub keys_of: DeviceId,
+    pub at: Duration,
+    pub blobs: bool,
+    pub pickups: bool,
+}
+
+impl History {
+    pub fn mark_saved(&mut self, version: VersionRef, now: Duration) {
+        if let Some(write) = self.writes.get_mut(&version).filter(|write| write.saved_at.is_none())
+        {
+            write.saved_at = Some(now);
+            self.saved.push((now, version));
+        }
+    }
+
+    pub fn count(&mut self, path: &'static str) {
+        *self.rare.entry(path).or_default() += 1;
+    }
+
+    /// Whether a device shows this version, or one that was based on it.
+    pub fn is_seen(&self, space: &Space, version: VersionRef) -> bool {
+        let children = self.writes.get(&version).map_or(&[][..], |write| &write.children);
+        space.revision(version).is_ok_and(|revision| revision.is_some())
+            || children.iter().any(|child| self.is_seen(space, *child))
+    }
+
+    /// When the oldest version was written whose chunks this one may reuse.
+    pub fn content_born_at(&self, version: VersionRef) -> Duration {
+        let parents = self.writes.iter().filter(|(_, write)| write.children.contains(&version));
+        let earliest = parents.map(|(parent, _)| self.content_born_at(*parent)).min();
+        earliest.unwrap_or(self.writes[&version].written_at)
+    }
+
+    /// Whether users mean to revoke this very device.
+    pub fn is_lost(&self, device: DeviceId) -> bool {
+        self.cases.get(&device).is_some_and(|case| case.stolen.is_some() || case.asked_at.is_some())
+    }
+
+    /// Whether this device is lost, or one that vouched for it is. No other may be revoked.
+    pub fn is_suspect(&self, device: DeviceId) -> bool {
+        self.is_lost(device)
+            || self
+                .enrolments()
+                .any(|(sponsor, joiner)| joiner == device && self.is_suspect(sponsor))
+    }
+
+    /// Whether this device is lost, or is being revoked along with one that is.
+    pub fn is_leaving(&self, device: DeviceId) -> bool {
+        self.is_lost(device) || self.listed_revoked.contains(&device) && self.is_suspect(device)
+    }
+
+    /// The devices that a thief enrolled through this one.
+    pub fn accomplices(&self, device: DeviceId) -> Vec<DeviceId> {
+        let Some(honest) = self.cases.get(&device).and_then(|case| case.stolen.as_ref()) else {
+            return Vec::new();
+        };
+        let enrolled = self.sponsors.iter().filter(|(_, sponsor)| **sponsor == device);
+        let later = enrolled.filter(|(machine, _)| !honest.contains(machine));
+        later.filter_map(|(machine, _)| self.devices.get(machine).copied()).collect()
+    }
+
+    /// The `since` that a user gives for these devices. Simulated clocks jump, so for a stolen one
+    /// the user names the earliest time.
+    pub fn since(&self, devices: &[DeviceId], otherwise: Option<u64>) -> Option<u64> {
+        let stolen = |device| self.cases.get(device).is_some_and(|case| case.stolen.is_some());
+        if devices.iter().any(stolen) { Some(0) } else { otherwise }
+    }
+
+    /// Each sponsor with a device that it admitted.
+    fn enrolments(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
+        let joiner = |machine| self.devices.get(machine).copied();
+        self.sponsors
+            .iter()
+            .filter_map(move |(machine, sponsor)| Some((*sponsor, joiner(machine)?)))
+    }
+
+    /// The attacks that were made before `done`, and so are allowed to do harm.
+    pub fn harmful_strikes(&self) -> impl Iterator<Item = &Strike> {
+        let done_at = |strike: &Strike| self.cases[&strike.keys_of].done_at;
+        self.strikes.iter().filter(move |strike| done_at(strike).is_none_or(|at| strike.at < at))
+    }
+}

@@ -1,0 +1,207 @@
+//! A space of simulated devices, watched by a checker for each promise.
+
+pub(crate) mod history;
+mod node;
+pub(crate) mod thief;
+mod user;
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use cranny_engine::{Env, InviteTerms, NewSpace, Result, Space};
+use cranny_format::{
+    code::{Invite, Kit},
+    enrolment::Role,
+};
+use history::History;
+pub use node::{Node, Snapshot};
+use parking_lot::{Mutex, MutexGuard};
+pub use user::NOW;
+
+use crate::{DiskImage, SimStore, StoreProfile, World, promises};
+
+/// Changes what an engine is handed, as when a test takes a safeguard out.
+pub type Adapt = Arc<dyn Fn(&mut Env) + Send + Sync>;
+
+/// How a cluster begins.
+#[derive(Clone)]
+pub struct Setup {
+    /// The number of stores. The first three are the home stores.
+    pub stores: usize,
+    /// How they behave.
+    pub profile: StoreProfile,
+    /// The space's read lease.
+    pub lease: Duration,
+    /// The space's history period.
+    pub history: Duration,
+    /// Prints what happens to standard error.
+    pub narrate: bool,
+    /// Applies to each engine.
+    pub adapt: Adapt,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            stores: 3,
+            profile: StoreProfile::default(),
+            lease: Duration::from_secs(2),
+            history: Duration::from_secs(30 * 86_400),
+            narrate: false,
+            adapt: Arc::new(|_| {}),
+        }
+    }
+}
+
+impl Setup {
+    fn tell(&self, world: &World, what: fmt::Arguments<'_>) {
+        if self.narrate {
+            eprintln!("{:9.3} {what}", world.now().as_secs_f64());
+        }
+    }
+}
+
+/// One space and its devices. A broken promise ends the simulation with a panic that names it.
+#[derive(Clone)]
+pub struct Cluster {
+    world: World,
+    setup: Setup,
+    history: Arc<Mutex<History>>,
+    nodes: Arc<Mutex<Vec<Node>>>,
+    kit: Arc<Mutex<Option<Kit>>>,
+}
+
+impl Cluster {
+    /// Starts the stores, and a first device that creates the space and runs as its admin.
+    pub async fn create(world: &World, setup: Setup) -> Self {
+        let new = NewSpace {
+            stores: (0..setup.stores).map(|_| world.add_store(setup.profile).spec()).collect(),
+            lease: setup.lease,
+            history: setup.history,
+        };
+        let (history, nodes, kit) = Default::default();
+        let cluster = Self { world: world.clone(), setup, history, nodes, kit };
+        let (founder, kit) = (cluster.add_node(), cluster.kit.clone());
+        founder.launch(true, move |node, env| {
+            let (new, kit) = (new.clone(), kit.clone());
+            async move {
+                let (space, made) = Space::create(env, node.profile(), new).await?;
+                *kit.lock() = Some(made);
+                Ok(space)
+            }
+        });
+        founder.opened().await.expect("a space can be created on healthy stores");
+        world.spawn(promises::watch(cluster.clone()));
+        cluster
+    }
+
+    /// The world that it lives in.
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    /// How it began.
+    pub fn setup(&self) -> &Setup {
+        &self.setup
+    }
+
+    /// A device, counted from the founder at 0.
+    pub fn node(&self, index: usize) -> Node {
+        self.nodes.lock()[index].clone()
+    }
+
+    /// Every device, running or not.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.nodes.lock().clone()
+    }
+
+    /// A store.
+    pub fn store(&self, index: usize) -> SimStore {
+        self.world.store(index)
+    }
+
+    /// Enrols a running device of a new member, and waits until it has caught up.
+    ///
+    /// # Panics
+    ///
+    /// If the device is refused.
+    pub async fn join(&self, sponsor: &Node, role: Role) -> Node {
+        self.join_as(sponsor, role, false).await
+    }
+
+    /// As [`Self::join`], for another device of the sponsor's owner.
+    pub async fn join_mine(&self, sponsor: &Node, role: Role) -> Node {
+        self.join_as(sponsor, role, true).await
+    }
+
+    /// Has `sponsor` make an invite, and starts a device that uses it.
+    pub async fn begin_join(&self, sponsor: &Node, role: Role, mine: bool) -> Result<Node> {
+        let terms = InviteTerms { role, mine, valid_for: Duration::from_secs(3600) };
+        Ok(self.accept(sponsor.call(async |space| space.invite(terms)).await?))
+    }
+
+    /// Starts a device that uses an invite.
+    pub fn accept(&self, invite: Invite) -> Node {
+        let joiner = self.add_node();
+        self.history().sponsors.insert(joiner.machine().id(), invite.sponsor);
+        joiner.launch(true, move |node, env| {
+            let invite = invite.clone();
+            async move {
+                if node.machine().with_disk(|disk| disk.anchor.is_none()) {
+                    Space::request_entry(&env, node.profile(), invite).await?;
+                }
+                node::open(node, env).await
+            }
+        });
+        joiner
+    }
+
+    /// Starts a device that enters with the recovery kit.
+    pub fn recover(&self) -> Node {
+        let (node, kit) = (self.add_node(), self.kit());
+        node.launch(true, move |node, env| {
+            // Each attempt needs an empty disk.
+            node.machine().with_disk(|disk| *disk = DiskImage::default());
+            Space::recover(env, node.profile(), kit.clone())
+        });
+        node
+    }
+
+    /// Starts a second machine from a device's backup.
+    pub fn clone_from(&self, snapshot: Snapshot) -> Node {
+        let node = self.add_node();
+        node.restore(snapshot);
+        node.start();
+        node
+    }
+
+    /// The recovery kit.
+    pub fn kit(&self) -> Kit {
+        self.kit.lock().clone().expect("the space has been created")
+    }
+
+    /// How often the engines took each uncommon path.
+    pub fn rare_paths(&self) -> BTreeMap<&'static str, u64> {
+        self.history().rare.clone()
+    }
+
+    pub(crate) fn tell(&self, what: fmt::Arguments<'_>) {
+        self.setup.tell(&self.world, what);
+    }
+
+    pub(crate) fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    async fn join_as(&self, sponsor: &Node, role: Role, mine: bool) -> Node {
+        let node = self.begin_join(sponsor, role, mine).await.expect("the sponsor may invite");
+        node.opened().await.expect("the sponsor admits the device");
+        node.insist(async |space| space.refresh().await).await.expect("the device catches up");
+        node
+    }
+
+    fn add_node(&self) -> Node {
+        let node = Node::new(&self.world, &self.setup, &self.history);
+        self.nodes.lock().push(node.clone());
+        node
+    }
+}

@@ -1,0 +1,96 @@
+//! A saved write is never lost, and every device that is online sees it within 30 s.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_engine::VersionRef;
+
+use super::{demand, settle::may_have_lost_pickup};
+use crate::{Cluster, MachineId, Node, cluster::history::History};
+
+/// The promise.
+const SEEN_WITHIN: Duration = Duration::from_secs(30);
+
+/// The most that a store may fail at random and still count as up.
+const FAILURE_CHANCE_MAX: f64 = 0.02;
+
+/// Holds each device to the deadline. Its 30 s start when the write is saved, the device is running
+/// and online, and the stores are fit, whichever comes last.
+#[derive(Default)]
+pub(super) struct Watch {
+    unfit_at: Option<Duration>,
+    /// For each device: since when it has been steady, and how many saved writes it was checked for.
+    checked: BTreeMap<MachineId, (Duration, usize)>,
+}
+
+impl Watch {
+    /// Checks the writes that are due, and returns the time until the next is.
+    pub fn check(&mut self, cluster: &Cluster, nodes: &[Node]) -> Option<Duration> {
+        let now = cluster.world().now();
+        if !stores_are_fit(cluster) {
+            self.unfit_at = Some(now);
+        }
+        let is_due = |since: Duration| since + SEEN_WITHIN <= now;
+        let due = cluster.history().saved.partition_point(|(at, _)| is_due(*at));
+        for node in nodes.iter().filter(|_| self.unfit_at.is_none_or(is_due)) {
+            let steady =
+                node.machine().steady_since().map(|since| since.max(node.state().entered_at));
+            let steady = steady.filter(|since| is_due(*since));
+            let (Some(since), Some(space)) = (steady, node.try_space()) else { continue };
+            let checked = self.checked.entry(node.machine().id()).or_default();
+            let from = if checked.0 == since { checked.1 } else { 0 };
+            *checked = (since, due);
+            if from == due
+                || !node.state().tended
+                || node.is_leaving()
+                || may_have_lost_pickup(node)
+            {
+                continue;
+            }
+            let history = node.history();
+            for (at, version) in &history.saved[from..due] {
+                demand!(
+                    Delivery,
+                    history.is_seen(&space, *version) || may_be_lost(&history, *version),
+                    "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}"
+                );
+            }
+        }
+        cluster.history().saved.get(due).map(|(at, _)| *at + SEEN_WITHIN - now)
+    }
+}
+
+/// Checks that a device that has settled holds every saved write.
+pub(super) fn check_none_lost(node: &Node) {
+    let (space, history) = (node.space(), node.history());
+    for (at, version) in &history.saved {
+        demand!(
+            Delivery,
+            history.is_seen(&space, *version) || may_be_lost(&history, *version),
+            "{node} lacks {version:?}, which was saved at {at:?}"
+        );
+    }
+}
+
+/// Whether at most one store of three or more is out or has lost data, and no vandal is at work.
+fn stores_are_fit(cluster: &Cluster) -> bool {
+    let stores = cluster.world().stores();
+    let unfit = stores.iter().filter(|store| {
+        !store.is_up()
+            || store.damage().lost_at.is_some()
+            || store.profile().failure_chance > FAILURE_CHANCE_MAX
+    });
+    let history = cluster.history();
+    unfit.count() <= usize::from(cluster.setup().stores >= 3)
+        && !cluster.world().is_obstructed()
+        && history.strikes.iter().all(|strike| history.cases[&strike.keys_of].done_at.is_some())
+}
+
+/// A vandal can erase a manifest that nobody has read yet. If somebody has, the check of views
+/// demands that all do.
+fn may_be_lost(history: &History, version: VersionRef) -> bool {
+    let write = &history.writes[&version];
+    let done_at = |keys_of| history.cases[keys_of].done_at;
+    history
+        .harmful_strikes()
+        .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
+}

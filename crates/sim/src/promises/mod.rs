@@ -1,0 +1,59 @@
+//! One checker for each promise. They see only the engine's public interface, the history of what
+//! users were told, and the stores.
+
+pub(crate) mod delivery;
+pub(crate) mod retention;
+pub(crate) mod revocation;
+mod settle;
+pub(crate) mod views;
+
+use std::time::Duration;
+
+use crate::Cluster;
+
+/// The longest time between two rounds of checks.
+const ROUND: Duration = Duration::from_secs(1);
+
+/// What Cranny promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// `cut off` and `done` are true when they are reported.
+    Revocation,
+    /// A saved write is never lost, and every device that is online sees it within 30 s.
+    Delivery,
+    /// Views converge, and none moves back.
+    Views,
+    /// Whatever a device can still reach can be opened.
+    Retention,
+    /// Once faults end, all work finishes, and no device stops without a stated cause.
+    Progress,
+}
+
+/// Ends the simulation unless `condition` holds.
+macro_rules! demand {
+    ($promise:ident, $condition:expr, $($why:tt)+) => {
+        if !$condition {
+            panic!("{:?} is broken: {}", $crate::Promise::$promise, format_args!($($why)+));
+        }
+    };
+}
+pub(crate) use demand;
+
+/// Checks every device, round after round.
+pub(crate) async fn watch(cluster: Cluster) {
+    let mut delivery = delivery::Watch::default();
+    loop {
+        let nodes = cluster.nodes();
+        for node in &nodes {
+            node.note_anchor();
+            if let Some(space) = node.try_space() {
+                views::check_heads(node, &space);
+                revocation::check_reports(node, &space);
+                let revoked = space.devices().into_iter().filter(|device| device.revoked);
+                cluster.history().listed_revoked.extend(revoked.map(|device| device.id));
+            }
+        }
+        let next_deadline = delivery.check(&cluster, &nodes);
+        cluster.world().sleep(next_deadline.unwrap_or(ROUND).min(ROUND)).await;
+    }
+}

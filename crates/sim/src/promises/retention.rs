@@ -1,0 +1,72 @@
+//! Whatever a device can still reach can be opened.
+
+use std::time::Duration;
+
+use cranny_engine::{Error, Result, VersionRef};
+
+use super::demand;
+use crate::{Node, cluster::history::History};
+
+/// Judges the answer to one read.
+pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u8>>) {
+    match answer {
+        Ok(bytes) => {
+            let written = node.bytes_of(version);
+            demand!(Retention, written.as_deref() == Some(bytes), "{version:?} has wrong bytes");
+        }
+        Err(Error::Missing | Error::Invalid(_) | Error::Format(_)) => {
+            let excused =
+                may_be_dropped(node, version) || may_be_destroyed(&node.history(), version);
+            demand!(Retention, excused, "{node} cannot read {version:?}: {answer:?}");
+        }
+        Err(_) => {}
+    }
+}
+
+/// Opens every version that a settled device keeps, and checks that it keeps enough.
+pub(super) async fn check_everything_opens(node: &Node, period: Duration) {
+    let reads = kept_files(node, period).into_iter().map(async |version| {
+        let answer = node.read_version(version).await;
+        let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none());
+        demand!(
+            Retention,
+            answer.is_ok() || dropped || may_be_destroyed(&node.history(), version),
+            "{node} keeps {version:?} and cannot read it: {answer:?}"
+        );
+    });
+    futures::future::join_all(reads).await;
+}
+
+fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
+    let (space, now, history) = (node.space(), node.world().now(), node.history());
+    // Wall times are whole seconds, and two clocks may be off in opposite ways.
+    let slack = 2 * history.skew + Duration::from_secs(1);
+    let files = history.writes.iter().filter(|(_, write)| write.bytes.is_some());
+    files
+        .filter(|(version, _)| history.is_seen(&space, **version))
+        .filter_map(|(version, write)| {
+            let kept = space.revision(*version).is_ok_and(|revision| revision.is_some());
+            let children = write.children.iter().map(|child| history.writes[child].written_at);
+            let expired = children.min().is_some_and(|at| at + period <= now + slack);
+            demand!(Retention, kept || expired, "{version:?} was dropped within the period");
+            kept.then_some(*version)
+        })
+        .collect()
+}
+
+/// Until `done`, a vandal can destroy content. Simulated devices hold no copy to repair it from.
+fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
+    let done_at = |keys_of| history.cases[keys_of].done_at;
+    history.harmful_strikes().filter(|strike| strike.blobs).any(|strike| {
+        done_at(&strike.keys_of).is_none_or(|at| history.content_born_at(version) < at)
+    })
+}
+
+/// Compaction may take a version once this device has seen it superseded, or is being revoked.
+fn may_be_dropped(node: &Node, version: VersionRef) -> bool {
+    let Some(space) = node.try_space().filter(|_| !node.is_leaving()) else { return true };
+    let (restored, history) = (node.state().restored, node.history());
+    // The view on a restored disk is older than the one that the device published.
+    let mut children = history.writes[&version].children.iter();
+    children.any(|child| restored || history.is_seen(&space, *child))
+}

@@ -1,0 +1,171 @@
+//! `cut off` and `done` are true when they are reported.
+//!
+//! The thief is given the best of luck: live keys taken before the revocation began, every copy of
+//! the disk that ever existed, and every answer that a stale store could give.
+
+use cranny_crack::{Kind, Loot, Reach, Served};
+use cranny_engine::{Space, Stage, VersionRef};
+use cranny_format::{DeviceId, Name, pickup::read_quorum};
+
+use super::demand;
+use crate::{Exchange, Node, Verb, World, cluster::thief::crack_at_once};
+
+/// Checks each stage that a device reports, the first time that any does.
+pub(crate) fn check_reports(node: &Node, space: &Space) {
+    let open: Vec<_> = (node.history().cases.iter())
+        .filter(|(_, case)| case.asked_at.is_some() && case.done_at.is_none())
+        .map(|(device, _)| *device)
+        .collect();
+    for device in open {
+        match space.revocation(device).map(|report| report.stage) {
+            Some(Stage::CutOff) => note_cut_off(node, device),
+            Some(Stage::Done) => note_done(node, device),
+            Some(Stage::Pending) | None => {}
+        }
+    }
+}
+
+fn note_cut_off(node: &Node, device: DeviceId) {
+    let now = node.world().now();
+    let earlier = node.history().cases.entry(device).or_default().cut_off_at;
+    if earlier.is_none() {
+        node.history().cases.entry(device).or_default().cut_off_at = Some(now);
+        check_disk_opens_nothing(node, device, Excuse::UntilSweep);
+    }
+}
+
+fn note_done(node: &Node, device: DeviceId) {
+    note_cut_off(node, device);
+    node.history().cases.entry(device).or_default().done_at.get_or_insert(node.world().now());
+    let accomplices = node.history().accomplices(device);
+    check_keys_open_nothing(node, device, Excuse::UntilSweep);
+    accomplices.into_iter().for_each(|accomplice| note_done(node, accomplice));
+}
+
+/// Whether the stated limits that last until a sweep still apply.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Excuse {
+    UntilSweep,
+    None,
+}
+
+/// Checks that no copy of the device's disk can gather its pickup.
+pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, excuse: Excuse) {
+    let anchors = node.history().anchors.get(&device).cloned().unwrap_or_default();
+    for anchor in anchors {
+        let needed = read_quorum(anchor.homes.len());
+        let report = crack_at_once(node.world(), &mut Loot::new(anchor), None, Reach::Keys);
+        let shares = report.served.iter().filter(|served| served.kind == Kind::Share);
+        let shares = shares.filter(|served| served.opened && !is_excused(node, served, excuse));
+        demand!(
+            Revocation,
+            shares.count() < needed,
+            "{node} reports {device:?} cut off, but a copy of its disk opens its pickup"
+        );
+    }
+}
+
+/// Checks that the device's live keys lead to no record and no content.
+pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Excuse) {
+    let loot = node.history().cases.get(&device).and_then(|case| case.loot.clone());
+    let Some(mut loot) = loot else { return };
+    let report = crack_at_once(node.world(), &mut loot, None, Reach::Everything);
+    // Stricter than `gains`: a log entry counts even if the thief has a copy already.
+    let logs = report.served.iter().filter(|served| served.opened && served.kind == Kind::Log);
+    // Only its issuer can name a grant or an answer to an invite, and the issuer may be gone. These
+    // hold nothing but keys, so they are judged by what the keys lead to.
+    let holds_only_keys =
+        |served: &&Served| matches!(served.kind, Kind::Grant | Kind::Entry | Kind::Draft);
+    for served in report.gains().filter(|served| !holds_only_keys(served)).chain(logs) {
+        demand!(
+            Revocation,
+            is_excused(node, served, excuse),
+            "{node} reports {device:?} done, but its keys open a {:?}: {}",
+            served.kind,
+            tell_writes(node.world(), served)
+        );
+    }
+}
+
+/// Checks that a device that is cut off accepts nothing that was written afterwards.
+pub(crate) fn check_accepted(node: &Node, versions: &[VersionRef]) {
+    let (device, history) = (node.id(), node.history());
+    let Some(cut_off_at) = history.cases.get(&device).and_then(|case| case.cut_off_at) else {
+        return;
+    };
+    for write in versions.iter().filter_map(|version| history.writes.get(version)) {
+        demand!(
+            Revocation,
+            write.author == device || write.written_at < cut_off_at || was_restored(node.world()),
+            "{node} accepted a write made after it was cut off"
+        );
+    }
+}
+
+/// Checks that the stock client was served nothing that it asked for after its cut-off.
+pub(super) fn check_client_fetched_nothing(node: &Node) {
+    let (Some(device), world) = (node.device(), node.world()) else { return };
+    let history = node.history();
+    let Some(cut_off_at) = history.cases.get(&device).and_then(|case| case.cut_off_at) else {
+        return;
+    };
+    let tickets = history.anchors[&device].iter().map(|anchor| &anchor.ticket);
+    let harmless: Vec<_> = tickets
+        .flat_map(|ticket| {
+            let shares = (0..ticket.homes.len()).map(|index| ticket.share_name(index));
+            shares.chain([ticket.notice().name])
+        })
+        .collect();
+    let fetched = world.with_log(|log| {
+        let is_fetch = |Exchange { request, size, .. }: &&Exchange| {
+            (request.from, request.verb) == (node.machine().id(), Verb::Get)
+                && request.sent_at >= cut_off_at
+                && size.is_some()
+                && !harmless.contains(&request.name)
+        };
+        log.iter().find(is_fetch).copied()
+    });
+    demand!(
+        Revocation,
+        fetched.is_none() || was_restored(world),
+        "{node} was cut off at {cut_off_at:?} and then fetched {fetched:?}"
+    );
+}
+
+/// Whether a stated limit covers a copy that the thief was served.
+fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
+    let store = node.world().store(store_index(served));
+    let writes = writes_to(node.world(), store.index(), served.name);
+    let Some(put) = writes.iter().rfind(|write| write.request.verb == Verb::Put) else {
+        return false;
+    };
+    let own_doing = node.history().strikes.iter().any(|strike| strike.from == put.request.from);
+    let landed_late = put.at - put.request.sent_at > store.profile().latency_tail;
+    let re_exposed = store.damage().restored_at.is_some_and(|restored_at| {
+        writes.iter().any(|write| write.at > put.at && write.at <= restored_at)
+    });
+    own_doing || landed_late || (excuse == Excuse::UntilSweep && re_exposed)
+}
+
+fn was_restored(world: &World) -> bool {
+    world.stores().iter().any(|store| store.damage().restored_at.is_some())
+}
+
+fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {
+    world.with_log(|log| {
+        let same = log.iter().filter(|it| it.request.name == name && it.request.store == store);
+        same.filter(|exchange| exchange.request.verb != Verb::Get).copied().collect()
+    })
+}
+
+fn tell_writes(world: &World, served: &Served) -> String {
+    let tell = |Exchange { request, at, .. }| {
+        format!("{:?} by node {} from {:?} to {at:?}", request.verb, request.from, request.sent_at)
+    };
+    let writes = writes_to(world, store_index(served), served.name).into_iter().map(tell);
+    format!("store {} had {:?}", store_index(served), writes.collect::<Vec<_>>())
+}
+
+fn store_index(served: &Served) -> usize {
+    u32::from_be_bytes(served.store.0) as usize
+}

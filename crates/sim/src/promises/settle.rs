@@ -1,0 +1,189 @@
+//! Ends every fault, lets users do what the manual tells them to, and makes the final checks.
+
+use std::time::Duration;
+
+use cranny_engine::{Error, Stage, Status};
+use cranny_format::{DeviceId, enrolment::Role, pickup::read_quorum};
+
+use super::{
+    delivery, demand, retention,
+    revocation::{self, Excuse},
+    views,
+};
+use crate::{Cluster, NOW, Node};
+
+/// How long a healthy world gets to finish everything.
+const SETTLE_TIME_MAX: Duration = Duration::from_secs(1200);
+
+/// How often the users look at their devices meanwhile.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+impl Cluster {
+    /// Heals the world, waits for all work to finish, and checks every promise one last time.
+    ///
+    /// Returns the devices that are still in the space.
+    pub async fn settle(&self) -> Vec<Node> {
+        self.heal();
+        let deadline = self.world().now() + SETTLE_TIME_MAX;
+        let mut swept = false;
+        let members = loop {
+            self.world().sleep(LOOK_EVERY).await;
+            match self.attend().await {
+                Ok(members) if !swept && self.needs_sweep() => {
+                    swept = sweep(&members).await;
+                    demand!(Progress, swept || self.world().now() < deadline, "no repair finishes");
+                }
+                // Equal heads can hide the two sides of a fork, which take a while to be exchanged.
+                Ok(members) if views::agree(&members) || self.world().now() >= deadline => {
+                    break members;
+                }
+                Ok(_) => {}
+                Err(why) => demand!(Progress, self.world().now() < deadline, "{why}"),
+            }
+        };
+        views::check_converged(&members);
+        members.iter().for_each(delivery::check_none_lost);
+        let witness = members.last().expect("an admin is a member");
+        self.check_revocations(witness);
+        let opened = retention::check_everything_opens(witness, self.setup().history);
+        let finished = tokio::time::timeout(SETTLE_TIME_MAX, opened).await.is_ok();
+        demand!(Progress, finished, "{witness} cannot read in a healthy world");
+        members
+    }
+
+    /// Ends every outage, pause and rule, and restarts what crashed.
+    pub fn heal(&self) {
+        self.world().release_all();
+        for store in self.world().stores() {
+            store.tune(|profile| profile.failure_chance = 0.0);
+            store.start();
+        }
+        for node in self.nodes() {
+            node.machine().resume();
+            node.machine().set_online(true);
+            if !node.machine().is_running() || !node.state().tended {
+                node.start();
+            }
+        }
+    }
+
+    /// Does what users are told to do. Returns the members, or what is still unfinished.
+    async fn attend(&self) -> Result<Vec<Node>, String> {
+        let nodes = self.nodes();
+        nodes.iter().for_each(check_fate);
+        // A running device only warns of a lost pickup. Starting it again makes that its fate.
+        let is_stranded = |node: &&Node| node.try_space().is_some() && may_have_lost_pickup(node);
+        nodes.iter().filter(is_stranded).for_each(Node::start);
+        let open: Vec<_> = nodes.iter().filter(|node| node.try_space().is_some()).collect();
+        let is_opening = |node: &&Node| node.try_space().is_none() && node.fate().is_none();
+        if let Some(node) = nodes.iter().filter(is_opening).find(|node| node.device().is_some()) {
+            return Err(format!("{node} does not open"));
+        }
+        // Admins that have revoked each other ask for the kit, like a space with no admin.
+        let is_admin = |node: &&&Node| {
+            let Status { role, warnings, .. } = node.space().status();
+            role == Role::Admin && !warnings.iter().any(|warning| warning.contains("recovery kit"))
+        };
+        let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
+            if !nodes.iter().filter(is_opening).any(|node| node.is_recovering()) {
+                self.recover();
+            }
+            return Err("no admin is left, and the kit does not recover".into());
+        };
+        for device in self.devices_to_revoke(admin) {
+            let report = admin.space().revocation(device);
+            if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {
+                let since = self.history().since(&[device], NOW);
+                admin.revoke_ids(&[device], since).await.map_err(|error| error.to_string())?;
+            }
+        }
+        let space = admin.try_space().ok_or("the admin has stopped")?;
+        revocation::check_reports(admin, &space);
+        let devices = space.devices();
+        for report in devices.iter().filter_map(|device| space.revocation(device.id)) {
+            if report.stage != Stage::Done {
+                return Err(format!("{admin} does not finish {report:?}"));
+            }
+        }
+        let is_revoked = |node: &Node| devices.iter().any(|it| it.id == node.id() && it.revoked);
+        let members: Vec<Node> =
+            open.iter().copied().filter(|node| !is_revoked(node)).cloned().collect();
+        for member in &members {
+            let space = member.try_space().ok_or("a member has stopped")?;
+            let status = space.status();
+            if status.saved < status.written || !space.is_caught_up() {
+                return Err(format!("{member} stays queued or behind: {status:?}"));
+            }
+            if space.heads() != admin.space().heads() {
+                let (ours, theirs) = (space.heads(), admin.space().heads());
+                return Err(format!("{member} has heads {ours:?}, and {admin} has {theirs:?}"));
+            }
+        }
+        Ok(members)
+    }
+
+    /// The devices that users asked to revoke, and those that can no longer run.
+    fn devices_to_revoke(&self, admin: &Node) -> Vec<DeviceId> {
+        let nodes = self.nodes();
+        let runs = |id| nodes.iter().any(|node| node.device() == Some(id) && node.fate().is_none());
+        let stopped = |id| nodes.iter().any(|node| node.device() == Some(id)) && !runs(id);
+        let devices = admin.space().devices().into_iter().map(|device| device.id);
+        devices.filter(|id| self.history().is_lost(*id) || stopped(*id)).collect()
+    }
+
+    fn needs_sweep(&self) -> bool {
+        self.world().stores().iter().any(|store| store.damage().lost_at.is_some())
+    }
+
+    fn check_revocations(&self, witness: &Node) {
+        self.nodes().iter().for_each(revocation::check_client_fetched_nothing);
+        let done: Vec<_> = (self.history().cases.iter())
+            .filter_map(|(device, case)| case.done_at.map(|_| *device))
+            .collect();
+        for device in done {
+            revocation::check_disk_opens_nothing(witness, device, Excuse::None);
+            revocation::check_keys_open_nothing(witness, device, Excuse::None);
+        }
+    }
+}
+
+/// Runs `check --repair` on an admin, as the manual says to after a store has lost its disk.
+async fn sweep(members: &[Node]) -> bool {
+    let admin = members.iter().find(|node| node.space().status().role == Role::Admin);
+    let admin = admin.expect("an admin is a member");
+    let swept = admin.call(async |space| space.check(true).await).await.is_ok();
+    let stalest = admin.world().stores().iter().map(|store| store.profile().staleness).max();
+    admin.world().sleep(stalest.unwrap_or_default()).await;
+    swept
+}
+
+/// Checks that a device stopped only for a stated cause.
+fn check_fate(node: &Node) {
+    let Some(fate) = node.fate() else { return };
+    let justified = match &fate {
+        _ if node.device().is_none() => true,
+        Error::Revoked => node.history().is_suspect(node.id()),
+        Error::Cloned => node.history().copied.contains(&node.id()),
+        Error::PickupLost => may_have_lost_pickup(node) || node.history().is_suspect(node.id()),
+        _ => false,
+    };
+    demand!(Progress, justified, "{node} stopped: {fate}");
+}
+
+/// Whether too few shares remain, and something other than the engine can have removed them.
+pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
+    let Some(anchor) = node.machine().with_disk(|disk| disk.anchor.clone()) else { return false };
+    let homes =
+        anchor.homes.iter().map(|home| node.world().store(u32::from_be_bytes(home.id.0) as usize));
+    let homes: Vec<_> = homes.collect();
+    let opens = |index: &usize| {
+        let place = anchor.ticket.share(*index, &anchor.unwrap_key);
+        let bytes = homes[*index].peek(place.name);
+        bytes.is_some_and(|bytes| place.open::<cranny_format::pickup::Share>(bytes).is_ok())
+    };
+    let history = node.history();
+    (0..homes.len()).filter(opens).count() < read_quorum(homes.len())
+        && (homes.iter().any(|home| home.damage().lost_at.is_some())
+            || history.strikes.iter().any(|strike| strike.pickups)
+            || history.copied.contains(&node.id()))
+}

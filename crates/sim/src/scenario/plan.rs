@@ -1,0 +1,120 @@
+//! The shape of one run.
+//!
+//! Each seed switches on its own subset of the kinds of step. A few kinds at a high rate reach
+//! states that all kinds together would crowd out.
+
+use std::{fmt, time::Duration};
+
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::{faults::Fault, membership::Change, workload::Work};
+use crate::{Setup, SimRng, StoreProfile};
+
+/// One thing that happens.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Step {
+    Work(Work),
+    Membership(Change),
+    Fault(Fault),
+}
+
+/// Each kind of step, the share of seeds that have it, and its weight in those.
+const MENU: &[(Step, f64, u32)] = &[
+    (Step::Work(Work::Write), 1.0, 24),
+    (Step::Work(Work::WriteLarge), 0.05, 2),
+    (Step::Work(Work::EditOld), 0.6, 6),
+    (Step::Work(Work::Rename), 0.6, 4),
+    (Step::Work(Work::Delete), 0.6, 4),
+    (Step::Work(Work::Read), 1.0, 10),
+    (Step::Work(Work::Sync), 0.6, 6),
+    (Step::Work(Work::Compact), 0.5, 5),
+    (Step::Work(Work::Repair), 0.3, 2),
+    (Step::Membership(Change::Join), 0.6, 4),
+    (Step::Membership(Change::Revoke), 0.7, 4),
+    (Step::Membership(Change::RevokeMany), 0.2, 2),
+    (Step::Membership(Change::RevokeOwn), 0.3, 3),
+    (Step::Membership(Change::Theft), 0.25, 3),
+    (Step::Membership(Change::Vandal), 0.15, 5),
+    (Step::Membership(Change::Recover), 0.1, 1),
+    (Step::Membership(Change::SetRole), 0.25, 3),
+    (Step::Membership(Change::AddStore), 0.15, 2),
+    (Step::Membership(Change::RetireStore), 0.15, 2),
+    (Step::Membership(Change::DestroyStore), 0.1, 2),
+    (Step::Fault(Fault::Crash), 0.6, 6),
+    (Step::Fault(Fault::Pause), 0.5, 5),
+    (Step::Fault(Fault::Offline), 0.5, 4),
+    (Step::Fault(Fault::ClockJump), 0.2, 2),
+    (Step::Fault(Fault::RestoreDevice), 0.15, 4),
+    (Step::Fault(Fault::CloneDevice), 0.08, 3),
+    (Step::Fault(Fault::Outage), 0.5, 4),
+    (Step::Fault(Fault::LatePuts), 0.3, 3),
+    (Step::Fault(Fault::Wipe), 0.2, 2),
+    (Step::Fault(Fault::RollBack), 0.2, 4),
+    (Step::Fault(Fault::Corrupt), 0.15, 2),
+];
+
+pub(super) struct Plan {
+    pub setup: Setup,
+    pub devices: usize,
+    pub steps: usize,
+    /// The number of paths that users write to. Few of them make conflicts likely.
+    pub paths: usize,
+    pub failure_chance: f64,
+    /// The only store that ever loses data. No promise survives the loss of two copies in three.
+    pub fragile_store: usize,
+    gap: Duration,
+    menu: Vec<(Step, u32)>,
+}
+
+impl Plan {
+    pub fn draw(rng: &mut SimRng) -> Self {
+        let millis = Duration::from_millis;
+        let latency = millis(one_of(rng, &[2, 20, 40, 120]));
+        let stores = one_of(rng, &[1, 2, 3, 3, 3, 3, 4, 5, 7]);
+        let profile = StoreProfile {
+            latency,
+            latency_tail: latency * one_of(rng, &[2, 4, 8]),
+            staleness: millis(one_of(rng, &[0, 300, 1000, 3000])),
+            stale_chance: one_of(rng, &[0.1, 0.5, 0.9, 1.0]),
+            failure_chance: 0.0,
+            lateness: millis(one_of(rng, &[500, 5000, 60_000])),
+        };
+        let history = Duration::from_secs(one_of(rng, &[0, 0, 20, 86_400]));
+        let menu = MENU.iter().filter(|(_, share, _)| rng.random_bool(*share));
+        Self {
+            menu: menu.map(|(step, _, weight)| (*step, *weight)).collect(),
+            setup: Setup { stores, profile, history, ..Setup::default() },
+            devices: rng.random_range(2..=5),
+            steps: rng.random_range(20..80),
+            paths: one_of(rng, &[2, 5, 12]),
+            failure_chance: one_of(rng, &[0.0, 0.0, 0.01, 0.02, 0.1]),
+            fragile_store: rng.random_range(0..stores),
+            gap: millis(one_of(rng, &[300, 1000, 2000, 4000])),
+        }
+    }
+
+    pub fn draw_step(&self, rng: &mut SimRng) -> Step {
+        self.menu.choose_weighted(rng, |(_, weight)| *weight).expect("every menu has writes").0
+    }
+
+    /// Draws the time to the next step. Some steps coincide, and some follow a quiet spell.
+    pub fn draw_gap(&self, rng: &mut SimRng) -> Duration {
+        match rng.random_range(0..50) {
+            0 => Duration::from_secs(rng.random_range(20..60)),
+            1..10 => Duration::ZERO,
+            _ => self.gap.mul_f64(rng.random_range(0.0..2.0)),
+        }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Setup { stores, profile, history, .. } = &self.setup;
+        let failures = self.failure_chance;
+        write!(f, "{stores} stores, {profile:?}, failures {failures}, history {history:?}")
+    }
+}
+
+pub(super) fn one_of<T: Copy>(rng: &mut SimRng, options: &[T]) -> T {
+    *options.choose(rng).expect("there is an option")
+}

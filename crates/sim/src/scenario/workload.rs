@@ -1,0 +1,83 @@
+//! Ordinary work.
+
+use std::sync::Arc;
+
+use cranny_format::enrolment::Role;
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::Run;
+
+/// A file of this size spans two blobs.
+const LARGE_BYTES: usize = 1_200_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Work {
+    Write,
+    WriteLarge,
+    /// Edits or renames what the user opened earlier, whatever has happened to it since.
+    EditOld,
+    Rename,
+    Delete,
+    Read,
+    /// Catches up and publishes a view, as `cranny sync` does.
+    Sync,
+    Compact,
+    Repair,
+}
+
+impl Run {
+    /// Starts a piece of work, and describes it. `None` means that it does not apply just now.
+    pub(super) fn work(&mut self, work: Work) -> Option<String> {
+        let reads = matches!(work, Work::Read | Work::Sync);
+        let node = self.pick_ready(if reads { Role::ReadOnly } else { Role::Writer })?;
+        let (name, machine) = (node.to_string(), node.machine().id());
+        let path = format!("desk/{}.txt", self.rng.random_range(0..self.plan.paths));
+        let entry = node.entries().choose(&mut self.rng).cloned();
+        match work {
+            Work::Write | Work::WriteLarge => {
+                let bytes = self.draw_bytes(matches!(work, Work::WriteLarge));
+                self.attempt(async move { node.write(&path, bytes).await });
+            }
+            Work::EditOld => {
+                let old = self.opened.remove(&machine)?;
+                let edited = self.rng.random::<bool>().then(|| Arc::new(self.draw_bytes(false)));
+                let bytes = edited.or(node.bytes_of(old.version))?;
+                self.attempt(async move { node.change(Some(&old), Some((&path, bytes))).await });
+            }
+            Work::Rename => {
+                let from = entry?.path;
+                self.attempt(async move { node.rename(from.as_str(), &path).await });
+            }
+            Work::Delete => {
+                let entry = entry?;
+                self.attempt(async move { node.change(Some(&entry), None).await });
+            }
+            Work::Read => {
+                let version = entry.as_ref()?.version;
+                self.opened.entry(machine).or_insert(entry?);
+                self.attempt(async move { node.read_version(version).await });
+            }
+            Work::Sync => self.attempt(async move { node.sync().await }),
+            Work::Compact => {
+                self.attempt(async move { node.call(async |space| space.compact().await).await });
+            }
+            Work::Repair => {
+                self.attempt(async move { node.call(async |space| space.check(true).await).await });
+            }
+        }
+        Some(name)
+    }
+
+    /// Draws a file. Some are empty, and some are alike, which makes twins.
+    fn draw_bytes(&mut self, large: bool) -> Vec<u8> {
+        let size = match self.rng.random_range(0..20) {
+            _ if large => LARGE_BYTES,
+            0 => return Vec::new(),
+            1 => return b"the same on every device".repeat(50),
+            _ => self.rng.random_range(1..2000),
+        };
+        let mut bytes = vec![0; size];
+        self.rng.fill(&mut bytes[..]);
+        bytes
+    }
+}
