@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cranny_engine::{
     Db, Disk,
-    tables::{self, Local, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
+    tables::{self, LinkRow, Local, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
 };
 use cranny_format::{
     DeviceId, Hash,
@@ -13,6 +13,7 @@ use cranny_format::{
     document::Version,
     enrolment::Enrolment,
     epoch::{Epoch, EpochId, Stratum},
+    link::LinkId,
     manifest::{LogEntry, Vector},
     pickup::SealedTicket,
 };
@@ -44,6 +45,9 @@ pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
     }
     for table in [Table::Closing, Table::NewClosing] {
         rows::<(Hash, Closing)>(&db, table).for_each(|(_, closing)| loot.learn_closing(&closing));
+    }
+    for (_, link) in rows::<(LinkId, LinkRow)>(&db, Table::Link) {
+        link.shared.iter().for_each(|(_, shared)| loot.learn_link(shared));
     }
     for upload in rows::<UploadRow>(&db, Table::Upload) {
         loot.learn_upload(upload.id, upload.blobs().count() as u32);

@@ -14,6 +14,7 @@ use cranny_format::{
     enrolment::{Enrolment, Welcome},
     epoch::{Epoch, EpochId, Offer, StoreSpec, Stratum},
     keys::{DeviceKeys, Identity, MemberKey, Secret},
+    link::{LinkId, Shared},
     manifest::{Fact, LogEntry, Manifest, Vector},
     names::EpochKey,
     pickup::{Anchor, SealedTicket, Ticket},
@@ -44,6 +45,9 @@ pub struct Loot {
     /// The device's own pickups, then those that it could open the tickets of.
     pub(crate) tickets: Vec<Ticket>,
     sealed_tickets: Vec<(DeviceId, SealedTicket)>,
+    /// The links that it knows of, and those whose tickets it could open.
+    link_ids: BTreeSet<LinkId>,
+    pub(crate) links: Vec<Ticket>,
     pub(crate) invites: Vec<Invite>,
     /// The most blobs that each upload may have.
     pub(crate) uploads: BTreeMap<UploadId, u32>,
@@ -73,6 +77,8 @@ impl Loot {
             tickets: vec![anchor.ticket.clone()],
             sealed_tickets: Vec::new(),
             invites: anchor.joining.iter().cloned().collect(),
+            link_ids: BTreeSet::new(),
+            links: Vec::new(),
             uploads: BTreeMap::new(),
             pages: BTreeMap::new(),
             titles: BTreeSet::new(),
@@ -163,6 +169,7 @@ impl Loot {
             Fact::Reserve { upload, blobs, .. } => self.learn_upload(*upload, *blobs),
             Fact::Upload(upload) => self.learn_upload(upload.id, upload.blobs.len() as u32),
             Fact::Enrol(enrolment) => self.learn_enrolment(enrolment),
+            Fact::Share(shared) => self.learn_link(shared),
             Fact::Pickup { ticket, .. } => self.learn_sealed_ticket(author, ticket),
             _ => {}
         }
@@ -193,6 +200,11 @@ impl Loot {
         add(&mut self.tickets, ticket);
     }
 
+    pub(crate) fn learn_link(&mut self, shared: &Shared) {
+        self.link_ids.insert(shared.id);
+        self.learn_sealed_ticket(shared.id, &shared.ticket);
+    }
+
     pub(crate) fn learn_invite(&mut self, invite: Invite) {
         add(&mut self.invites, invite);
     }
@@ -203,6 +215,7 @@ impl Loot {
             let as_admin = self.warden.iter().map(|key| sealed.open_as_admin(device, key));
             let as_owner = self.member_key.iter().map(|key| sealed.open_as_owner(device, key));
             match as_admin.chain(as_owner).find_map(Result::ok) {
+                Some(ticket) if self.link_ids.contains(&device) => add(&mut self.links, ticket),
                 Some(ticket) => self.learn_ticket(ticket),
                 None => self.sealed_tickets.push((device, sealed)),
             }

@@ -38,7 +38,7 @@ pub struct Served {
     pub kind: Kind,
     /// Whether the thief could decrypt it.
     pub opened: bool,
-    /// Whether the loot lacked these bytes when the run began. Loot keeps no blobs.
+    /// Whether the loot lacked these bytes when the run began. Loot keeps no content.
     pub fresh: bool,
 }
 

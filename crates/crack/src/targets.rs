@@ -28,6 +28,7 @@ pub(crate) enum Target {
     Hint(Place),
     Digest(Place),
     Marker(Place),
+    Link(Place),
     Blob(Place, BlobId),
 }
 
@@ -45,6 +46,7 @@ impl Target {
             | Self::Hint(place)
             | Self::Digest(place)
             | Self::Marker(place)
+            | Self::Link(place)
             | Self::Blob(place, _) => place.name,
         }
     }
@@ -59,6 +61,7 @@ impl Target {
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
             Self::Hint(_) | Self::Digest(_) => Kind::News,
+            Self::Link(_) => Kind::Link,
             Self::Marker(_) => Kind::Marker,
             Self::Blob(..) => Kind::Blob,
         }
@@ -85,6 +88,10 @@ impl Loot {
         // An answer cannot be opened before the pickup, and each name is asked for once.
         for invite in self.invites.iter().filter(|_| self.root.is_some()) {
             targets.extend([Target::Request(invite.request()), Target::Answer(invite.answer())]);
+        }
+        for link in &self.links {
+            targets.push(Target::Notice(link.notice()));
+            targets.extend(link.link_key().places().map(Target::Link));
         }
         self.add_grants(&mut targets);
         for key in self.keys.values() {

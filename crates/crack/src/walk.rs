@@ -105,7 +105,7 @@ impl Walk {
             let object = (name, bytes);
             let fresh = !self.had.contains(&object);
             self.report.served.push(Served { store, name, kind, opened, fresh });
-            if opened && kind != Kind::Blob {
+            if opened && !matches!(kind, Kind::Blob | Kind::Link) {
                 loot.captured.insert(object);
             }
         }
@@ -115,7 +115,10 @@ impl Walk {
     fn open(&mut self, loot: &mut Loot, target: &Target, bytes: Bytes) -> Result<(), FormatError> {
         match target {
             Target::Share(place) => drop(self.shares.insert(place.name, place.open(bytes)?)),
-            Target::Notice(place) | Target::Hint(place) | Target::Marker(place) => {
+            Target::Notice(place)
+            | Target::Hint(place)
+            | Target::Marker(place)
+            | Target::Link(place) => {
                 decrypt(place, bytes)?;
             }
             Target::Request(place) => {

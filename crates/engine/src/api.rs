@@ -277,6 +277,29 @@ pub struct Revocation {
     pub undecided: Vec<DeviceId>,
 }
 
+/// A link to one document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkInfo {
+    /// The document that it follows.
+    pub doc: DocId,
+    /// Who made it.
+    pub sharer: DeviceId,
+    /// Whether it can be opened.
+    pub stage: LinkStage,
+}
+
+/// Whether a link can be opened. Stages only advance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LinkStage {
+    /// It follows its document.
+    #[default]
+    Open,
+    /// It is no longer renewed, and some store may still serve its copy.
+    Ending,
+    /// No store serves any of it.
+    Ended,
+}
+
 /// A space at a glance. Making it touches no store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {

@@ -14,6 +14,7 @@
 //! | `entry` | creating, joining and recovering a space |
 //! | `revocation` | cut off, rotate, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
+//! | `links` | read-only links to one document |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 
 mod api;
@@ -24,6 +25,7 @@ mod credentials;
 mod entry;
 mod env;
 mod error;
+mod links;
 mod logs;
 mod news;
 mod reach;
@@ -40,4 +42,5 @@ pub use api::*;
 pub use credentials::{Outstanding, Remedy};
 pub use env::*;
 pub use error::{Error, Result};
+pub use links::open_link;
 pub use space::Space;

@@ -12,6 +12,7 @@ use cranny_format::{
     document::UploadId,
     epoch::{Epoch, EpochId, StoreSpec, Stratum},
     keys::{ContentKey, DeviceKeys},
+    link::LinkId,
     manifest::Vector,
 };
 use parking_lot::Mutex;
@@ -58,6 +59,7 @@ pub struct Inner {
     pub(crate) archiving: tokio::sync::Mutex<()>,
     pub(crate) catching_up: tokio::sync::Mutex<()>,
     pub(crate) admitting: tokio::sync::Mutex<()>,
+    pub(crate) linking: tokio::sync::Mutex<()>,
     /// How many callers want the duties to run, and which generation of tasks serves them.
     pub(crate) background: Signal<(usize, u64)>,
 }
@@ -97,6 +99,8 @@ pub(crate) struct Session {
     pub credentials_due: Duration,
     /// When this device last reported on a job.
     pub reported_at: Duration,
+    /// When each link was first seen to need renewing or ending.
+    pub links_noticed: BTreeMap<LinkId, Duration>,
     /// Why each duty last failed.
     pub troubles: BTreeMap<Duty, Error>,
 }
@@ -157,6 +161,7 @@ impl Space {
             archiving: tokio::sync::Mutex::default(),
             catching_up: tokio::sync::Mutex::default(),
             admitting: tokio::sync::Mutex::default(),
+            linking: tokio::sync::Mutex::default(),
             background: Signal::new((0, 0)),
         })))
     }

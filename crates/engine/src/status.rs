@@ -123,7 +123,9 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
     let answers_for = |id: &&DeviceId| owed.contains(id) || !state.is_locked_out(**id);
     let cut_off =
         devices.iter().filter(answers_for).all(|id| state.cut_reaches(*id, |cut| cut.quorum));
+    let knows_a_link = devices.iter().any(|id| state.knows_a_link(*id));
     let done = cut_off
+        && !knows_a_link
         && devices.iter().all(|id| state.is_locked_out(*id) && !owed.contains(id))
         && intent.is_none_or(|intent| intent.stated)
         && undecided.is_empty();
@@ -138,7 +140,7 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
     };
 
     let cut_trouble = devices.iter().find_map(|id| session.cutting.get(id)?.as_ref());
-    let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear];
+    let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear, Duty::Links];
     let trouble = cut_trouble
         .or_else(|| steps.iter().find_map(|duty| session.troubles.get(duty)).filter(|_| cut_off));
     let step = if !cut_off {
@@ -151,6 +153,8 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
         "writes under the old keys to finish, and an admin's device to collect them"
     } else if !devices.iter().all(|id| state.is_locked_out(*id)) {
         "old data to be moved under the new keys"
+    } else if knows_a_link {
+        "the links that the device could know to end"
     } else if !undecided.is_empty() {
         "you to say since when the device is lost, because it enrolled other devices recently"
     } else {

@@ -13,6 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub use crate::state::{
     catalogue::{VersionBody, VersionRow},
     chains::ManifestRow,
+    links::LinkRow,
     local::Local,
     uploads::UploadRow,
 };
@@ -77,6 +78,8 @@ pub enum Table {
     Invite,
     /// Name: an object of this device's that is to be deleted.
     Litter,
+    /// Link: its id and [`LinkRow`].
+    Link,
 }
 
 /// A database key.

@@ -5,12 +5,14 @@
 //! admins. The [`Link`] that an outsider holds can read the copy, and can neither sign another nor
 //! name the notice that ends it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, DocId, FormatError, Hash, Signable, Signed, SpaceId, VersionId,
     envelope::Place,
-    epoch::{EpochId, StoreSpec},
+    epoch::StoreSpec,
     keys::{DeviceKeys, Identity, Secret},
     limits::{LINK_PART_BYTES, LINK_PARTS_MAX},
     pickup::{SealedTicket, Ticket},
@@ -50,8 +52,8 @@ pub struct Shared {
     pub doc: DocId,
     /// Its ticket, sealed to its keepers.
     pub ticket: SealedTicket,
-    /// The sharer's epoch at the time. A device that was shut out of it never saw this record.
-    pub epoch: EpochId,
+    /// The devices that could open such a ticket, and were shut out before this one was made.
+    pub postdates: BTreeSet<DeviceId>,
 }
 
 /// What a link shows at present.

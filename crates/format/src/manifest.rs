@@ -12,6 +12,7 @@ use crate::{
     enrolment::{Enrolment, Role},
     epoch::{EpochId, Revocations},
     limits::{LEASE_MAX, MANIFEST_FACTS_MAX, UPLOAD_BLOBS_MAX},
+    link::{LinkId, Shared},
     pickup::SealedTicket,
 };
 
@@ -131,6 +132,15 @@ pub enum Fact {
         /// Whether blobs were moved too, which leaves those epochs empty.
         moves: bool,
     },
+    /// The author made a link to one document.
+    Share(Box<Shared>),
+    /// A link is to end.
+    Unshare {
+        /// The link.
+        link: LinkId,
+        /// Whether the author has confirmed that every object of the link is gone.
+        finished: bool,
+    },
 }
 
 /// The number of pieces into which a job is split by hashing.
@@ -181,6 +191,8 @@ impl Fact {
             | Self::Release(_)
             | Self::Drop { .. }
             | Self::Freed { .. }
+            | Self::Share(_)
+            | Self::Unshare { .. }
             | Self::Volunteer(_)
             | Self::Progress { .. } => Role::Writer,
             Self::Copied { .. }

@@ -102,13 +102,20 @@ pub(super) async fn make_pickup(
 impl State {
     /// The revoked devices that could open this device's tickets.
     pub fn revoked_confidants(&self) -> BTreeSet<DeviceId> {
-        let knew = |id: &&DeviceId| {
-            self.roster.devices.get(id).is_some_and(|device| {
-                device.member == self.local.member_key.id()
-                    || device.first_role.max(self.role(**id)) == Role::Admin
-            })
-        };
-        self.standing.revoked.iter().filter(knew).copied().collect()
+        self.standing.revoked.iter().copied().filter(|id| self.is_confidant(*id, self.me)).collect()
+    }
+
+    /// Whether `device` can open the tickets that `other` seals: it has the same owner, or has ever
+    /// been an admin.
+    pub fn is_confidant(&self, device: DeviceId, other: DeviceId) -> bool {
+        let owner = self.roster.devices.get(&other).map(|other| other.member);
+        let mut roles =
+            self.epochs.strata.values().filter_map(|stratum| stratum.roles.get(&device));
+        self.roster.devices.get(&device).is_some_and(|device| {
+            Some(device.member) == owner
+                || device.first_role == Role::Admin
+                || roles.any(|role| *role == Role::Admin)
+        })
     }
 }
 

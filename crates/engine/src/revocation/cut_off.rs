@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use cranny_format::{
     DeviceId, Name, StoreId,
     enrolment::Role,
-    pickup::{Notice, Ticket, write_quorum},
+    pickup::{Notice, SealedTicket, Ticket, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
@@ -135,14 +135,17 @@ impl Space {
         let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))? else {
             return Ok((0, Vec::new()));
         };
+        let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);
+        let tickets = sealed.filter_map(|ticket| self.open_ticket(device, ticket));
+        Ok((1 + papers.later_tickets.len(), tickets.collect()))
+    }
+
+    /// Opens the ticket of a device or of a link, as its owner or as an admin.
+    pub(crate) fn open_ticket(&self, id: DeviceId, ticket: &SealedTicket) -> Option<Ticket> {
         let (warden, owner) =
             self.with(|state| (state.local.warden.clone(), state.local.member_key.clone()));
-        let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);
-        let tickets = sealed.filter_map(|ticket| {
-            let as_admin = || ticket.open_as_admin(device, warden.as_ref()?).ok();
-            ticket.open_as_owner(device, &owner).ok().or_else(as_admin)
-        });
-        Ok((1 + papers.later_tickets.len(), tickets.collect()))
+        let as_admin = || ticket.open_as_admin(id, warden.as_ref()?).ok();
+        ticket.open_as_owner(id, &owner).ok().or_else(as_admin)
     }
 
     /// Puts the notice and deletes the shares. Returns the deletions that were confirmed.

@@ -17,7 +17,7 @@ use crate::{Space, state::State};
 impl State {
     /// This admin's place in the queue to act, from 0. The issuer of the newest epoch goes first,
     /// and the others step in one by one if it does not.
-    fn admin_rank(&self) -> u32 {
+    pub(crate) fn admin_rank(&self) -> u32 {
         let top = &self.standing.top;
         let place = |admin: DeviceId| (admin != top.issuer, Hash::of(&encode(&(top.id(), admin))));
         self.acting_admins().filter(|admin| place(*admin) < place(self.me)).count() as u32

@@ -356,7 +356,13 @@ impl State {
 
 /// Whether a fact reports work that others cannot check. A revoked device's reports do not count.
 pub(crate) fn is_report(fact: &Fact) -> bool {
-    matches!(fact, Fact::Progress { .. } | Fact::Cleared { .. } | Fact::Clear(_))
+    matches!(
+        fact,
+        Fact::Progress { .. }
+            | Fact::Cleared { .. }
+            | Fact::Clear(_)
+            | Fact::Unshare { finished: true, .. }
+    )
 }
 
 /// What has been checked of a manifest.

@@ -38,6 +38,7 @@ impl State {
                 if sequence > self.chains.get(author).wrote {
                     self.chains.edit(&mut update.tx, author, |chain| chain.wrote = sequence);
                 }
+                update.standing_changed |= self.links.docs.contains(&version.doc);
                 return catalogue::insert(update, origin, version);
             }
             Fact::Drop { versions, seen } => {
@@ -73,6 +74,8 @@ impl State {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());
             }
+            Fact::Share(shared) => self.links.add(update, author, shared),
+            Fact::Unshare { link, finished } => self.links.end(update, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, job),
             Fact::Progress { below, moves, pieces } => {
                 self.jobs.edit(update, (*below, *moves), |job| job.finished.extend(pieces));

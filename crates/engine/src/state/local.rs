@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, StoreId,
+    DeviceId, DocId, StoreId,
     enrolment::Role,
     epoch::{EpochId, StoreSpec},
     keys::{MemberKey, Secret},
@@ -36,6 +36,8 @@ pub struct Local {
     pub(crate) rotate_from: Option<EpochId>,
     /// Asks the next closing to rewrite the archive.
     pub(crate) trim: bool,
+    /// The documents whose links the user has asked to end, until that is in this device's chain.
+    pub(crate) unshares: BTreeSet<DocId>,
     /// The number and recipients of this device's latest rotation.
     pub(crate) last_rotation: (u32, BTreeSet<DeviceId>),
     /// Whether some home store may lack a grant of that rotation.
@@ -83,6 +85,7 @@ impl Local {
             role_changes: BTreeMap::new(),
             rotate_from: None,
             trim: false,
+            unshares: BTreeSet::new(),
             last_rotation: (0, BTreeSet::new()),
             grants_incomplete: false,
             resurfaced: BTreeSet::new(),

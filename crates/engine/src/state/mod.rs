@@ -9,6 +9,7 @@ pub(crate) mod chains;
 pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod jobs;
+pub(crate) mod links;
 pub(crate) mod local;
 pub(crate) mod roster;
 pub(crate) mod standing;
@@ -25,8 +26,8 @@ use std::{
 use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
-    archive::Archive, chains::Chains, epochs::Epochs, jobs::Jobs, local::Local, roster::Roster,
-    standing::Standing, uploads::Totals,
+    archive::Archive, chains::Chains, epochs::Epochs, jobs::Jobs, links::Links, local::Local,
+    roster::Roster, standing::Standing, uploads::Totals,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -43,6 +44,7 @@ pub(crate) struct State {
     pub chains: Chains,
     pub archive: Archive,
     pub jobs: Jobs,
+    pub links: Links,
     pub totals: Totals,
     /// Derived from the rest whenever [`Update::standing_changed`] is set.
     pub standing: Standing,
@@ -81,6 +83,7 @@ impl State {
             local: local.ok_or_else(|| DiskError("the local database is empty".into()))?,
             standing: Standing::of(&epochs, &roster, &archive, &jobs),
             chains: Chains::load(db)?,
+            links: Links::load(db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
             epochs,
             roster,

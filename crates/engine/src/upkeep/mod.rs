@@ -28,6 +28,7 @@ pub(crate) enum Duty {
     Forward,
     Audit,
     Litter,
+    Links,
     Pickup,
     Repair,
     Compact,
@@ -43,7 +44,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 16] = [
+    const ALL: [Self; 17] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -57,6 +58,7 @@ impl Duty {
         Self::Forward,
         Self::Audit,
         Self::Litter,
+        Self::Links,
         Self::Pickup,
         Self::Repair,
         Self::Compact,
@@ -77,6 +79,7 @@ impl Duty {
             Self::Forward => Box::pin(space.forward()),
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Litter => Box::pin(space.sweep_litter()),
+            Self::Links => Box::pin(space.keep_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
             Self::Repair => Box::pin(space.watch_stores()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
@@ -141,6 +144,7 @@ impl Space {
             || self.owes_rotation()
             || self.with(|state| as_admin(state) || as_revoker(state))
             || self.owes_pickup_move()
+            || self.owes_links()?
             || !self.missed_manifests()?.is_empty())
     }
 

@@ -9,6 +9,7 @@ use cranny_format::{
     enrolment::{Consent, Enrolment, Profile, Role},
     epoch::{Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
+    link::Shared,
     manifest::{Fact, Job, LogEntry, Manifest, Vector},
     names::EpochKey,
     pickup::{SealedTicket, Ticket, WardenKey},
@@ -164,7 +165,8 @@ pub fn facts() -> Vec<Fact> {
         parents: vec![VersionId([7; 12])],
         node,
     };
-    let epoch = epoch_id();
+    let (epoch, link) = (epoch_id(), ticket().link_signer().id());
+    let postdates = [admin().id()].into();
     vec![
         Fact::Version(version(node(Body::File(content(), attributes)))),
         Fact::Version(version(node(Body::Folder))),
@@ -188,6 +190,8 @@ pub fn facts() -> Vec<Fact> {
         }),
         Fact::Progress { below: epoch, moves: true, pieces: vec![0, 255] },
         Fact::Cleared { below: epoch, moves: true },
+        Fact::Share(Box::new(Shared { id: link, doc: DOC, ticket: sealed_ticket(), postdates })),
+        Fact::Unshare { link, finished: true },
     ]
 }
 

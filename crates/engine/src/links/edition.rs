@@ -1,0 +1,154 @@
+//! Putting a link's copy of its document.
+
+use bytes::{Bytes, BytesMut};
+use cranny_format::{
+    DocId, Hash, Name,
+    document::{Chunk, Content},
+    limits::LINK_PART_BYTES,
+    link::{Edition, LinkId},
+    pickup::{Notice, Ticket, write_quorum},
+};
+
+use super::{Kept, open::parse_head};
+use crate::{
+    Error, LinkStage, Result, Revision, Space, Traffic, VersionRef,
+    blobs::Transfer,
+    content::{self, Wanted},
+    reach::Need,
+    save::Buffer,
+    tasks::concurrently,
+};
+
+/// The most chunks that are read at once. They come to at most 32 MiB.
+const CHUNKS_AT_ONCE: usize = 16;
+
+impl Space {
+    /// The version that a link to a document should show. An edit beats a concurrent deletion.
+    pub(super) fn present_version(&self, doc: DocId) -> Result<Option<Revision>> {
+        let live = self.history(doc)?.into_iter().filter(|revision| revision.live);
+        Ok(live.min_by_key(|revision| revision.file.is_none()))
+    }
+
+    /// Brings an open link up to date, unless another keeper has.
+    pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
+        let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
+        let (Some(ticket), Some(present)) = (ticket, self.present_version(kept.doc)?) else {
+            return self.give_link_up(kept.id);
+        };
+        let known = kept.row.shown.map_or(0, |(_, number)| number);
+        // An edition that is no later than this device's may have had its parts overwritten by it.
+        let head =
+            self.read_head(&ticket).await?.filter(|head| head.number > known && !kept.row.half_put);
+        if let Some(head) = head {
+            let row = self.version_row(VersionRef { doc: kept.doc, id: head.version })?;
+            // A version that has not reached this device yet is newer than any that has.
+            if head.version == present.version.id || row.body.is_none() && !row.dropped {
+                return self
+                    .edit_link(kept.id, |row| row.shown = Some((present.version.id, head.number)));
+            }
+        }
+        self.put_edition(kept.doc, &ticket).await
+    }
+
+    /// Puts the document's present version: its parts, and then the head that lists them.
+    pub(super) async fn put_edition(&self, doc: DocId, ticket: &Ticket) -> Result<()> {
+        let (id, key) = (ticket.link_signer().id(), ticket.link_key());
+        let version = self.present_version(doc)?.ok_or(Error::Missing)?.version;
+        let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
+        let latest = self.read_head(ticket).await?.map(|head| head.number);
+        let number = latest.max(known.map(|(_, number)| number)).unwrap_or(0).saturating_add(1);
+        let content = self.version_row(version)?.content().cloned();
+        let content = content.filter(|content| content.size() <= Edition::FILE_BYTES_MAX);
+        // If the link ends meanwhile, a put may land after the deletions, and this device must
+        // remember to delete it.
+        self.edit_link(id, |row| row.half_put = true)?;
+
+        let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
+        let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
+        let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
+        while let Some(batch) = batches.next() {
+            pending.extend(self.read_chunks(batch).await?);
+            let is_last = batches.peek().is_none();
+            while pending.len() >= LINK_PART_BYTES || is_last && !pending.is_empty() {
+                let part = pending.split_to(pending.len().min(LINK_PART_BYTES));
+                let place = key.part(number, hashes.len());
+                hashes.push(Hash::of(&part));
+                self.put_for_link(id, ticket, place.name, place.seal_bytes(&part, &mut self.rng()))
+                    .await?;
+            }
+        }
+        let edition =
+            Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
+        let head = key.head().seal(&edition.sign(ticket), &mut self.rng());
+        self.put_for_link(id, ticket, key.head().name, head).await?;
+        // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
+        self.check_link_open(id, ticket).await?;
+        self.edit_link(id, |row| (row.shown, row.half_put) = (Some((version.id, number)), false))
+    }
+
+    async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {
+        let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
+        let open = |bytes| parse_head(&key, &signer, bytes);
+        let found =
+            self.reach.find(&ticket.homes, key.head().name, Need::Quorum, Traffic::Content, open);
+        Ok(found.await?.values.into_iter().max_by_key(|edition| edition.number))
+    }
+
+    async fn read_chunks(&self, chunks: &[Chunk]) -> Result<Vec<u8>> {
+        let content = Content { hash: Hash::default(), chunks: chunks.to_vec() };
+        let buffer = Buffer::new(content.size());
+        let wanted = vec![Wanted { content, have: None, sink: buffer.clone() }];
+        content::load(&self.runtime(), &self.content_key(), &Transfer::new(self), wanted)
+            .await
+            .remove(0)?;
+        Ok(buffer.take())
+    }
+
+    /// Puts one object of a link that is still open. No copy is left to follow in the background,
+    /// where it could outlast the link.
+    async fn put_for_link(
+        &self,
+        id: LinkId,
+        ticket: &Ticket,
+        name: Name,
+        bytes: Bytes,
+    ) -> Result<()> {
+        self.check_link_open(id, ticket).await?;
+        let stores = self.link_stores(ticket);
+        let puts = stores
+            .iter()
+            .map(|store| self.reach.put(store.id, name, bytes.clone(), Traffic::Content));
+        let mut results = concurrently(ticket.homes.len(), puts).await;
+        results.sort_by_key(Result::is_err);
+        results.into_iter().take(write_quorum(stores.len())).collect()
+    }
+
+    /// Fails unless a look for the link's notice, sent within its lease, found none.
+    async fn check_link_open(&self, id: LinkId, ticket: &Ticket) -> Result<()> {
+        self.hold_clean_epoch().await?;
+        let (sent, place) = (self.now(), ticket.notice());
+        let open = |bytes| place.open::<Notice>(bytes).ok();
+        let notice = self
+            .reach
+            .find(&ticket.homes, place.name, Need::Quorum, Traffic::Control, open)
+            .await?;
+        if !notice.values.is_empty() {
+            self.give_link_up(id)?;
+        }
+        if self.with(|state| state.links.all.get(&id).map(|row| state.link_stage(row)))
+            != Some(LinkStage::Open)
+        {
+            self.reach.rare("a link ended while it was being renewed");
+            return Err(Error::Waiting("the link has just been ended"));
+        }
+        match self.now() < sent + ticket.lease.max(self.reach.lease_length()) {
+            true => Ok(()),
+            false => Err(Error::Waiting("the link's stores answer too slowly")),
+        }
+    }
+
+    /// Has this device end a link, though no manifest that it has read says so.
+    fn give_link_up(&self, id: LinkId) -> Result<()> {
+        self.edit_link(id, |row| row.stage = row.stage.max(LinkStage::Ending))
+    }
+}

@@ -1,0 +1,101 @@
+//! Ending links: a notice that stops their keepers, then the deletion of every name they could use.
+
+use std::time::Duration;
+
+use cranny_format::{
+    manifest::Fact,
+    pickup::{Notice, Ticket},
+};
+
+use super::Kept;
+use crate::{
+    LinkStage, Result, Safeguard, Space, Traffic,
+    logs::Draft,
+    state::{State, Update},
+    tasks::{concurrently, try_concurrently},
+};
+
+/// Ending a link is mostly waiting, so many share the waits.
+const LINKS_AT_ONCE: usize = 32;
+const DELETIONS_AT_ONCE: usize = 32;
+
+impl Space {
+    /// Puts the user's requests to unshare in this device's log, where any keeper can take them up.
+    pub(super) async fn state_unshares(&self) -> Result<()> {
+        let docs = self.with(|state| state.local.unshares.clone());
+        if docs.is_empty() || self.with(|state| state.require_writer().is_err()) {
+            return Ok(());
+        }
+        // A link that another device made a moment ago must end too.
+        self.refresh().await?;
+        let draft = |state: &State| {
+            let wanted = state.links.all.iter().filter(|(_, row)| {
+                row.stage != LinkStage::Ended && row.doc().is_some_and(|doc| docs.contains(&doc))
+            });
+            Ok(Draft::from(Vec::from_iter(
+                wanted.map(|(id, _)| Fact::Unshare { link: *id, finished: false }),
+            )))
+        };
+        let forget = |state: &mut State, update: &mut Update| {
+            state.edit_local(update, |local| local.unshares.retain(|doc| !docs.contains(doc)));
+            Ok(())
+        };
+        self.publish_with(draft, forget).await
+    }
+
+    /// Destroys links' copies, and says so. One that fails does not stop the others.
+    pub(super) async fn end_links(&self, links: &[Kept]) -> Result<()> {
+        let removals = links.iter().map(|kept| async move {
+            // Nothing was ever put under a ticket that does not open.
+            if let Some(ticket) = self.link_ticket(kept) {
+                self.remove_link(&ticket).await?;
+            }
+            self.edit_link(kept.id, |row| row.half_put = false).map(|()| kept)
+        });
+        let removed = concurrently(LINKS_AT_ONCE, removals).await;
+        let newly = removed.iter().flatten().filter(|kept| kept.stage == LinkStage::Ending);
+        let facts: Vec<_> =
+            newly.map(|kept| Fact::Unshare { link: kept.id, finished: true }).collect();
+        if !facts.is_empty() && self.with(|state| state.require_writer().is_ok()) {
+            self.publish(facts).await?;
+        }
+        removed.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    async fn remove_link(&self, ticket: &Ticket) -> Result<()> {
+        let stores = self.reach.existing(&ticket.homes);
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let bounds =
+            stores.iter().filter_map(|store| self.reach.spec(*store)).map(|spec| spec.staleness);
+        let staleness =
+            bounds.max().filter(|_| self.keeps(Safeguard::StalenessWait)).unwrap_or_default();
+        let pause = async |wait: Duration| self.clock().sleep_until(self.now() + wait).await;
+
+        let (key, notice) = (ticket.link_key(), ticket.notice());
+        self.reach
+            .put_quorum(&ticket.homes, notice.name, notice.seal(&Notice, &mut self.rng()))
+            .await?;
+        // The head goes at once from the stores that answer, since `open` starts there. It goes again
+        // below, and only that counts.
+        let _ = self.reach.delete_all(&stores, key.head().name, Traffic::Control).await;
+        pause(staleness + ticket.lease).await;
+
+        let copies: Vec<_> = key
+            .places()
+            .flat_map(|place| stores.iter().map(move |store| (*store, place.name)))
+            .collect();
+        let delete_from = |store| {
+            let here = copies.iter().filter(move |(at, _)| *at == store);
+            try_concurrently(
+                DELETIONS_AT_ONCE,
+                here.map(move |(_, name)| self.reach.delete(store, *name, Traffic::Move)),
+            )
+        };
+        let deletions = concurrently(stores.len(), stores.iter().copied().map(delete_from)).await;
+        deletions.into_iter().try_for_each(|result| result.map(drop))?;
+        pause(staleness).await;
+        self.confirm_gone(copies, Traffic::Move).await
+    }
+}

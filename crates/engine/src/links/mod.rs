@@ -1,0 +1,264 @@
+//! Read-only links to one document, for people outside the space.
+//!
+//! A link has its own copy of the document, so its holder learns no name or key of any epoch, and a
+//! rotation does not touch it. Its keepers, the sharer's devices and the admins, renew the copy when
+//! the document changes, and delete it when the link ends.
+
+mod edition;
+mod end;
+mod open;
+
+use std::time::Duration;
+
+use cranny_format::{
+    DeviceId, DocId,
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+    keys::Secret,
+    limits::HOMES_MAX,
+    link::{Edition, Link, LinkId, Shared},
+    manifest::Fact,
+    pickup::{SealedTicket, Ticket},
+};
+
+pub use self::open::open_link;
+use crate::{
+    Error, LinkInfo, LinkStage, Result, Space,
+    state::{State, links::LinkRow},
+    tasks::concurrently,
+    upkeep::{Duty, Next},
+};
+
+/// How long, beyond 2S, each keeper leaves a link to the one before it in the queue.
+const TAKEOVER_STEP: Duration = Duration::from_secs(5);
+/// Each holds a part of its file in memory.
+const LINKS_AT_ONCE: usize = 4;
+
+/// A link whose ticket this device could open, if it were sound.
+struct Kept {
+    id: LinkId,
+    doc: DocId,
+    sharer: DeviceId,
+    row: LinkRow,
+    stage: LinkStage,
+}
+
+impl Space {
+    /// Returns a link to a document, once the link shows its present version.
+    ///
+    /// If this device keeps a link to it already, that one is put afresh and returned.
+    pub async fn share(&self, doc: DocId) -> Result<Link> {
+        self.catch_up_once().await?;
+        self.with(|state| state.require_writer())?;
+        match self.present_version(doc)?.and_then(|revision| revision.file) {
+            None => return Err(Error::Invalid("only a file that exists can be shared".into())),
+            Some(file) if file.size > Edition::FILE_BYTES_MAX => {
+                return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
+            }
+            Some(_) => {}
+        }
+        let _alone = self.linking.lock().await;
+        self.state_unshares().await?;
+        let usable = |kept: &Kept| kept.doc == doc && kept.stage == LinkStage::Open;
+        let mut tickets =
+            self.kept_links().into_iter().filter(usable).filter_map(|kept| self.link_ticket(&kept));
+        let ticket = match tickets.find(|ticket| !self.link_stores(ticket).is_empty()) {
+            Some(ticket) => ticket,
+            None => self.record_link(doc).await?,
+        };
+        self.put_edition(doc, &ticket).await?;
+        let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
+        Ok(Link { key, signer, stores: self.link_stores(&ticket) })
+    }
+
+    /// Records durably that every link to a document is to end. [`Self::run`] or [`Self::tend`]
+    /// carries it out, and [`Self::unsharing`] says what it waits for.
+    pub fn unshare(&self, doc: DocId) -> Result<()> {
+        self.with(|state| state.require_writer())?;
+        self.edit_local(|local| drop(local.unshares.insert(doc)))
+    }
+
+    /// What the end of a document's links waits for, in words for people. `None` means that no
+    /// store can serve any link to it that was to end.
+    pub fn unsharing(&self, doc: DocId) -> Option<String> {
+        let is_ending = |link: &LinkInfo| link.doc == doc && link.stage == LinkStage::Ending;
+        let step = if self.with(|state| state.local.unshares.contains(&doc)) {
+            "the request to be saved"
+        } else if self
+            .kept_links()
+            .iter()
+            .any(|kept| kept.doc == doc && kept.stage == LinkStage::Ending)
+        {
+            "every store to confirm that the link's copy is gone"
+        } else {
+            self.links()
+                .iter()
+                .any(is_ending)
+                .then_some("a device of the sharer's or of an admin's")?
+        };
+        let trouble = self.with_session(|session| session.troubles.get(&Duty::Links).cloned());
+        Some(trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}")))
+    }
+
+    /// Every link ever made in the space.
+    pub fn links(&self) -> Vec<LinkInfo> {
+        self.with(|state| {
+            let describe = |row: &LinkRow| {
+                let (sharer, shared) = row.shared.as_ref()?;
+                Some(LinkInfo { doc: shared.doc, sharer: *sharer, stage: state.link_stage(row) })
+            };
+            state.links.all.values().filter_map(describe).collect()
+        })
+    }
+
+    /// Renews and ends the links that need it, where it is this device's turn.
+    pub(crate) async fn keep_links(&self) -> Result<Next> {
+        if !self.is_caught_up() {
+            return Ok(Next::Idle);
+        }
+        let _alone = self.linking.lock().await;
+        self.state_unshares().await?;
+        let (now, mut due, mut waits) = (self.now(), Vec::new(), Vec::new());
+        let mut noticed = self.with_session(|session| std::mem::take(&mut session.links_noticed));
+        for kept in self.links_owed()? {
+            let since = noticed.remove(&kept.id).unwrap_or(now);
+            self.with_session(|session| session.links_noticed.insert(kept.id, since));
+            match (since + self.turn_to_keep(&kept)).saturating_sub(now) {
+                Duration::ZERO => due.push(kept),
+                wait => waits.push(wait),
+            }
+        }
+        if due.is_empty() {
+            return Ok(waits.into_iter().min().map_or(Next::Idle, Next::After));
+        }
+        let (open, ending): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|kept| kept.stage == LinkStage::Open);
+        let ended = self.end_links(&ending).await;
+        let renewed =
+            concurrently(LINKS_AT_ONCE, open.iter().map(|kept| self.renew_link(kept))).await;
+        renewed.into_iter().chain([ended]).collect::<Result<()>>().map(|()| Next::Again)
+    }
+
+    /// Whether [`Self::keep_links`] has anything to do.
+    pub(crate) fn owes_links(&self) -> Result<bool> {
+        let asked =
+            |state: &State| !state.local.unshares.is_empty() && state.require_writer().is_ok();
+        Ok(self.with(asked) || !self.links_owed()?.is_empty())
+    }
+
+    fn links_owed(&self) -> Result<Vec<Kept>> {
+        let may_report = self.with(|state| state.require_writer().is_ok());
+        let mut owed = Vec::new();
+        for kept in self.kept_links() {
+            let outdated = || {
+                let present = self.present_version(kept.doc)?.map(|revision| revision.version.id);
+                Ok::<_, Error>(
+                    present.is_some() && present != kept.row.shown.map(|(version, _)| version),
+                )
+            };
+            let owes = match kept.stage {
+                LinkStage::Open => outdated()?,
+                LinkStage::Ending => may_report,
+                LinkStage::Ended => false,
+            };
+            if owes || kept.row.half_put {
+                owed.push(kept);
+            }
+        }
+        Ok(owed)
+    }
+
+    /// How long to leave a link to others, so that one keeper acts in the usual case.
+    fn turn_to_keep(&self, kept: &Kept) -> Duration {
+        if kept.sharer == self.me || kept.row.half_put || !self.is_resident() {
+            return Duration::ZERO;
+        }
+        // Nothing is gained by waiting to end a link, and two that do so at once do no harm.
+        let behind_sharer = u32::from(kept.stage == LinkStage::Open);
+        (2 * self.staleness() + TAKEOVER_STEP) * (behind_sharer + self.with(State::admin_rank))
+    }
+
+    fn kept_links(&self) -> Vec<Kept> {
+        self.with(|state| {
+            let kept = |(id, row): (&LinkId, &LinkRow)| {
+                let (sharer, shared) =
+                    row.shared.as_ref().filter(|(sharer, _)| state.can_cut(*sharer))?;
+                let stage = state.link_stage(row);
+                Some(Kept { id: *id, doc: shared.doc, sharer: *sharer, row: row.clone(), stage })
+            };
+            let unfinished =
+                |(_, row): &(_, &LinkRow)| row.stage != LinkStage::Ended || row.half_put;
+            state.links.all.iter().filter(unfinished).filter_map(kept).collect()
+        })
+    }
+
+    /// A link's ticket, unless its sharer sealed something else.
+    fn link_ticket(&self, kept: &Kept) -> Option<Ticket> {
+        let (_, shared) = kept.row.shared.as_ref()?;
+        self.open_ticket(kept.id, &shared.ticket)
+            .filter(|ticket| ticket.link_signer().id() == kept.id)
+    }
+
+    /// The stores of a link that may still be used for it.
+    fn link_stores(&self, ticket: &Ticket) -> Vec<StoreSpec> {
+        ticket
+            .homes
+            .iter()
+            .filter_map(|store| self.reach.spec(*store))
+            .filter(suits_links)
+            .collect()
+    }
+
+    /// Saves the record of a new link. It comes before any put, so that others can end the link.
+    async fn record_link(&self, doc: DocId) -> Result<Ticket> {
+        self.settle().await?;
+        let top = self.hold_clean_epoch().await?.epoch;
+        let mut stores: Vec<_> = top.stores.iter().filter(|store| suits_links(store)).collect();
+        // A holder who floods the link's stores should not slow the space's own work.
+        stores.sort_by_key(|store| {
+            (self.reach.is_shunned(store.id), top.stratum.homes.contains(&store.id))
+        });
+        let homes: Vec<_> = stores.iter().take(HOMES_MAX).map(|store| store.id).collect();
+        if homes.is_empty() {
+            return Err(Error::Forbidden(
+                "a link carries a store's credential, and every store of this space lets that list or \
+                 undelete; add one that does not",
+            ));
+        }
+        let mut rng = self.rng();
+        let ticket =
+            Ticket { seed: Secret::random(&mut rng), homes, lease: self.reach.lease_length() };
+        let id = ticket.link_signer().id();
+        let draft = |state: &State| {
+            state.check_writable()?;
+            let (warden, owner) = (&top.settings.warden, &state.local.member_key);
+            let ticket = SealedTicket::new(&ticket, id, warden, owner, &mut rng)?;
+            let shared = Shared { id, doc, ticket, postdates: state.revoked_confidants() };
+            Ok(vec![Fact::Share(Box::new(shared))].into())
+        };
+        self.publish_with(draft, |_, _| Ok(())).await?;
+        Ok(ticket)
+    }
+
+    fn edit_link(&self, id: LinkId, edit: impl FnOnce(&mut LinkRow)) -> Result<()> {
+        self.update(|state, update| {
+            state.links.edit(update, id, edit);
+            Ok(())
+        })
+    }
+}
+
+impl State {
+    fn require_writer(&self) -> Result<()> {
+        match self.role(self.me) {
+            Role::ReadOnly => Err(Error::Forbidden("a read-only device cannot make or end links")),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// With a credential that lists, a holder could delete the whole space. With one that undeletes,
+/// the link could not be ended.
+fn suits_links(store: &StoreSpec) -> bool {
+    store.state == StoreState::Active && !store.can_list && !store.can_undelete
+}

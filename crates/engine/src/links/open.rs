@@ -1,0 +1,127 @@
+//! Reading a link, with no device and no space.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{
+    Hash,
+    envelope::{Place, sealed_size},
+    keys::Identity,
+    limits::{HOMES_MAX, LINK_PART_BYTES, SMALL_RECORD_BYTES_MAX, WAIT_MAX},
+    link::{Edition, Link, LinkKey},
+    pickup::read_quorum,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::{Connector, DiskError, Error, Result, Runtime, Sink, Store, StoreErrorKind, Traffic};
+
+/// An edition can be overwritten while it is read, if two more follow it meanwhile.
+const ATTEMPTS: usize = 3;
+/// The least pause between attempts.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Writes the document that a link shows to `sink`, and returns its size.
+///
+/// It waits out the stores' staleness first, so it sees every edition that was put before the call.
+/// If it has to start over, the sink may be left with bytes past the size returned.
+pub async fn open_link(
+    runtime: Arc<dyn Runtime>,
+    connector: &dyn Connector,
+    link: &Link,
+    sink: &dyn Sink,
+) -> Result<u64> {
+    let staleness = link.stores.iter().map(|store| store.staleness).max().unwrap_or_default();
+    if !(1..=HOMES_MAX).contains(&link.stores.len()) || staleness > WAIT_MAX {
+        return Err(Error::Invalid("the link names no usable stores; ask for a new one".into()));
+    }
+    let reader =
+        Reader { link, stores: link.stores.iter().map(|store| connector.connect(store)).collect() };
+    runtime.sleep(staleness).await;
+    for _ in 1..ATTEMPTS {
+        match reader.read(sink).await {
+            Err(Error::Missing) => runtime.sleep(staleness.max(RETRY_PAUSE)).await,
+            result => return result,
+        }
+    }
+    reader.read(sink).await
+}
+
+pub(super) fn parse_head(key: &LinkKey, signer: &Identity, bytes: Bytes) -> Option<Edition> {
+    Edition::open(&key.head().open(bytes).ok()?, signer).ok()
+}
+
+struct Reader<'a> {
+    link: &'a Link,
+    stores: Vec<Arc<dyn Store>>,
+}
+
+impl Reader<'_> {
+    async fn read(&self, sink: &dyn Sink) -> Result<u64> {
+        let (edition, holder) = self.head().await?;
+        let gone = || {
+            Error::Invalid("the linked document has been deleted, or has outgrown its link".into())
+        };
+        let mut size = 0;
+        for (index, hash) in edition.parts.ok_or_else(gone)?.into_iter().enumerate() {
+            let part = self.part(&self.link.key.part(edition.number, index), hash, holder).await?;
+            sink.write_at(size, &part).map_err(|error| DiskError(error.to_string()))?;
+            size += part.len() as u64;
+        }
+        Ok(size)
+    }
+
+    /// The latest edition, and a store that has it.
+    async fn head(&self) -> Result<(Edition, usize)> {
+        let (Link { key, signer, .. }, place) = (self.link, &self.link.key.head());
+        let ask =
+            |store| async move { (store, self.get(store, place, SMALL_RECORD_BYTES_MAX).await) };
+        let mut answers: FuturesUnordered<_> = (0..self.stores.len()).map(ask).collect();
+        let (mut editions, mut answered, mut failure) = (Vec::new(), 0, None);
+        let quorum = read_quorum(self.stores.len());
+        while editions.is_empty() || answered < quorum {
+            match answers.next().await {
+                Some((store, Ok(bytes))) => {
+                    answered += 1;
+                    editions.extend(
+                        bytes.and_then(|bytes| parse_head(key, signer, bytes)).zip(Some(store)),
+                    );
+                }
+                Some((_, Err(error))) => failure = Some(error),
+                None => break,
+            }
+        }
+        let latest = editions.into_iter().max_by_key(|(edition, _)| edition.number);
+        match failure.filter(|_| answered < quorum) {
+            Some(error) => Err(error),
+            None => latest
+                .ok_or_else(|| Error::Invalid("this link has ended; ask for a new one".into())),
+        }
+    }
+
+    /// Every holder has the read key, so only the signed hash shows that these are the bytes.
+    async fn part(&self, place: &Place, hash: Hash, first: usize) -> Result<Bytes> {
+        let mut failure = Error::Missing;
+        for store in (first..self.stores.len()).chain(0..first) {
+            match self.get(store, place, sealed_size(LINK_PART_BYTES)).await {
+                Ok(bytes) => {
+                    let part = bytes.and_then(|bytes| place.open_bytes(bytes).ok());
+                    if let Some(part) = part.filter(|part| Hash::of(part) == hash) {
+                        return Ok(part);
+                    }
+                }
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn get(&self, store: usize, place: &Place, limit: usize) -> Result<Option<Bytes>> {
+        match self.stores[store].get(place.name, limit, Traffic::Content).await {
+            Ok(bytes) => Ok(bytes),
+            Err(cause) if cause.kind == StoreErrorKind::TooLarge => Ok(None),
+            Err(cause) => {
+                Err(Error::Unavailable { url: self.link.stores[store].url.clone(), cause })
+            }
+        }
+    }
+}

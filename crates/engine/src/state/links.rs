@@ -1,0 +1,102 @@
+//! The record of links to single documents, and which of them must end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{
+    DeviceId, DocId, VersionId,
+    link::{LinkId, Shared},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{
+    Db, LinkStage, Result,
+    tables::{self, Table},
+};
+
+/// Every link ever made.
+#[derive(Default)]
+pub(crate) struct Links {
+    pub all: BTreeMap<LinkId, LinkRow>,
+    /// The documents that have had a link.
+    pub docs: BTreeSet<DocId>,
+}
+
+/// What is known of one link. Its end can arrive before it does.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LinkRow {
+    /// Who made it, and what it is.
+    pub shared: Option<(DeviceId, Shared)>,
+    /// How far some device has said that it has come.
+    pub(crate) stage: LinkStage,
+    /// The version that this device last knew it to show, with that edition's number.
+    pub(crate) shown: Option<(VersionId, u64)>,
+    /// Whether this device has begun putting an edition, and has not seen that through.
+    pub(crate) half_put: bool,
+}
+
+impl Links {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let all: BTreeMap<_, LinkRow> =
+            tables::values(db, Table::Link.key(())).collect::<Result<_>>()?;
+        Ok(Self { docs: all.values().filter_map(LinkRow::doc).collect(), all })
+    }
+
+    pub fn edit(&mut self, update: &mut Update, id: LinkId, edit: impl FnOnce(&mut LinkRow)) {
+        let row = self.all.entry(id).or_default();
+        edit(row);
+        self.docs.extend(row.doc());
+        update.tx.put(Table::Link.key(id), &(id, &*row));
+    }
+
+    /// Records a link. One whose id two devices claim is ended.
+    pub fn add(&mut self, update: &mut Update, sharer: DeviceId, shared: &Shared) {
+        self.edit(update, shared.id, |row| match &row.shared {
+            None => row.shared = Some((sharer, shared.clone())),
+            Some((first, _)) if *first != sharer => row.stage = row.stage.max(LinkStage::Ending),
+            Some(_) => {}
+        });
+    }
+
+    pub fn end(&mut self, update: &mut Update, id: LinkId, finished: bool) {
+        let stage = if finished { LinkStage::Ended } else { LinkStage::Ending };
+        self.edit(update, id, |row| row.stage = row.stage.max(stage));
+    }
+}
+
+impl LinkRow {
+    pub(crate) fn doc(&self) -> Option<DocId> {
+        self.shared.as_ref().map(|(_, shared)| shared.doc)
+    }
+}
+
+impl State {
+    /// How far a link has come. One that a revoked device could know is ending, with no need for
+    /// anyone to say so.
+    pub fn link_stage(&self, row: &LinkRow) -> LinkStage {
+        let exposed = || self.standing.revoked.iter().any(|device| self.could_know(*device, row));
+        match row.stage {
+            LinkStage::Open if row.shared.is_none() || exposed() => LinkStage::Ending,
+            stage => stage,
+        }
+    }
+
+    /// Whether a link that `device` could know has yet to end.
+    pub fn knows_a_link(&self, device: DeviceId) -> bool {
+        self.links
+            .all
+            .values()
+            .any(|row| row.stage != LinkStage::Ended && self.could_know(device, row))
+    }
+
+    fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {
+        row.shared.as_ref().is_some_and(|(sharer, shared)| {
+            // The list is the sharer's word, so it cannot clear the sharer itself.
+            device == *sharer
+                || !shared.postdates.contains(&device) && self.is_confidant(device, *sharer)
+        })
+    }
+}
