@@ -304,10 +304,7 @@ impl Context {
         kind: &str,
     ) -> Result<T> {
         let text = if typed == "-" { self.read_text("-".as_ref()).await? } else { typed.into() };
-        Ok(text.parse().map_err(|error| {
-            Failure::error(format!("that is not a whole {kind} code: {error}"))
-                .hint(format!("Copy all of it again, from \"cranny-{kind}-\" on."))
-        })?)
+        Ok(text.parse().map_err(|error| Failure::broken_code(kind, error))?)
     }
 
     /// Whether the device's keys are out of memory.

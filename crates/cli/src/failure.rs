@@ -47,6 +47,12 @@ impl Failure {
         Self::new(Kind::Unfinished, message)
     }
 
+    /// A code of the given kind that does not parse.
+    pub fn broken_code(kind: &str, error: cranny_format::FormatError) -> Self {
+        Self::error(format!("that is not a whole {kind} code: {error}"))
+            .hint(format!("Copy all of it again, from \"cranny-{kind}-\" on."))
+    }
+
     /// Adds the next step.
     pub fn hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }

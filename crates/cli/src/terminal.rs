@@ -16,6 +16,11 @@ pub fn tell(text: &str) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
+/// Prints a line on standard output. A reader that has gone away is no reason to stop.
+pub fn print(text: &str) {
+    let _ = writeln!(io::stdout(), "{text}");
+}
+
 /// Standard output, with a line of progress below it.
 pub struct Terminal {
     out: BufWriter<Stdout>,

@@ -77,6 +77,10 @@ impl Session {
         let (status, tended) = futures::join!(self.folder.sync(), self.space.tend());
         let status = status?;
         tended?;
+        if !self.space.links().is_empty() {
+            // Links follow the edits that this very pass saved or fetched.
+            self.space.tend().await?;
+        }
         self.space.publish_view().await?;
         self.recount_held_garbage_if_old()?;
         Ok(status)

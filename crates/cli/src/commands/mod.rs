@@ -74,6 +74,7 @@ mod compact;
 mod completions;
 mod create;
 mod deletions;
+mod demo;
 mod devices;
 mod evict;
 mod follow;
@@ -84,6 +85,7 @@ mod join;
 mod lock;
 mod ls;
 mod manual;
+mod open;
 mod pair;
 mod passphrase;
 mod recover;
@@ -92,9 +94,11 @@ mod role;
 mod run;
 mod serve;
 mod service;
+mod share;
 mod status;
 mod sync;
 mod unlock;
+mod unshare;
 
 // The order here is the order in `--help`.
 commands! {
@@ -112,6 +116,8 @@ commands! {
         Follow => follow, Resumable;
         Evict => evict, Resumable;
         Deletions => deletions, Once;
+        Share => share, Resumable;
+        Unshare => unshare, Resumable;
         Devices => devices, Once;
         Revoke => revoke, Resumable;
         Role => role, Resumable;
@@ -123,6 +129,8 @@ commands! {
         Recover => recover, Once;
     }
     standalone {
+        Demo => demo;
+        Open => open;
         Serve => serve;
         Service => service;
         Completions => completions;

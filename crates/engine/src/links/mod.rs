@@ -75,7 +75,7 @@ impl Space {
     /// carries it out, and [`Self::unsharing`] says what it waits for.
     pub fn unshare(&self, doc: DocId) -> Result<()> {
         self.with(|state| state.require_writer())?;
-        self.edit_local(|local| drop(local.unshares.insert(doc)))
+        self.edit_local(|local| local.unshares.extend([doc]))
     }
 
     /// What the end of a document's links waits for, in words for people. `None` means that no
@@ -260,5 +260,7 @@ impl State {
 /// With a credential that lists, a holder could delete the whole space. With one that undeletes,
 /// the link could not be ended.
 fn suits_links(store: &StoreSpec) -> bool {
-    store.state == StoreState::Active && !store.can_list && !store.can_undelete
+    // A directory has no credential: a link to it gives no access that its holder lacked.
+    let lends_listing = store.can_list && !store.url.starts_with("file:");
+    store.state == StoreState::Active && !lends_listing && !store.can_undelete
 }

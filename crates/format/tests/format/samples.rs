@@ -196,8 +196,10 @@ pub fn facts() -> Vec<Fact> {
 }
 
 pub fn manifest() -> Manifest {
-    let layer =
-        Layer { upload: upload(), pages: vec![Page { content: content(), covers: vector() }] };
+    let layer = Layer {
+        uploads: vec![upload()],
+        pages: vec![Page { content: content(), covers: vector() }],
+    };
     let closing = Closing {
         below: epoch_id(),
         heads: [(admin().id(), head())].into(),

@@ -1,0 +1,103 @@
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use cranny_engine::{LinkStage, Space};
+use cranny_format::{DocId, DocPath};
+use serde_json::json;
+
+use crate::{
+    context::Context,
+    failure::{Failure, Kind},
+    words,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// End every link to a file
+///
+/// It says "done" only once no store can serve the link's copy. In an outage it stays pending, and
+/// `cranny run` or `cranny sync` finishes it. What a holder has already fetched, they keep.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file, by its present path or, if it is deleted, by its last one
+    file: PathBuf,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let ended = unshare(&args, cx).await.map_err(Failure::from);
+    if ended.as_ref().is_err_and(|failure| failure.kind == Kind::Unfinished) {
+        say_pending(cx);
+    }
+    Ok(ended?)
+}
+
+async fn unshare(args: &Args, cx: &Context) -> Result<()> {
+    let (session, path) = cx.locate(&args.file).await?;
+    let path =
+        path.ok_or_else(|| Failure::new(Kind::Usage, "a link is to one file, not a space"))?;
+    let space = &session.space;
+    // What is known already is recorded at once, so that an outage cannot lose the request.
+    let request = |docs: &BTreeSet<DocId>| docs.iter().try_for_each(|doc| space.unshare(*doc));
+    let mut docs = linked(space, &path)?;
+    request(&docs)?;
+    cx.retry(|| space.refresh()).await?;
+    let more = &linked(space, &path)? - &docs;
+    request(&more)?;
+    docs.extend(more);
+    if docs.is_empty() {
+        let was_shared = |doc| space.links().iter().any(|link| link.doc == doc);
+        let entry = space
+            .entry(&path)?
+            .ok_or_else(|| Failure::error(format!("the space has no file {path}")))?;
+        let text =
+            if was_shared(entry.version.doc) { "has no link any more" } else { "has no link" };
+        cx.say(json!({"state": "done"}), format!("Done: {} {text}.", words::safe(&path)));
+        return Ok(());
+    }
+
+    say_pending(cx);
+    let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
+    let step = || async {
+        space.tend().await?;
+        if waiting_for().is_some() {
+            tokio::time::sleep(LOOK_EVERY).await;
+            space.refresh().await?;
+        }
+        let waiting = cranny_engine::Error::Waiting(
+            "a device of the sharer's or of an admin's must come online",
+        );
+        waiting_for().map_or(Ok(()), |_| Err(waiting))
+    };
+    let describe = || format!("Waiting for {}", words::safe(waiting_for().unwrap_or_default()));
+    // Other duties can fail after the link has ended.
+    if let (Err(failure), Some(step)) = (cx.showing(describe, cx.retry(step)).await, waiting_for())
+    {
+        let hint = "The request is kept. `cranny run` or `cranny sync` finishes it.";
+        return Err(match failure.kind {
+            Kind::Unfinished => {
+                Failure::unfinished(format!("the link waits for {step}")).hint(hint)
+            }
+            _ => failure,
+        }
+        .into());
+    }
+    cx.say(json!({"state": "done"}), format!("Done: no link opens {} now.", words::safe(&path)));
+    Ok(())
+}
+
+fn say_pending(cx: &Context) {
+    cx.say_once("pending", json!({"state": "pending"}), "Pending: the link may still open.");
+}
+
+/// The documents with a link whose latest path is `path`.
+fn linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
+    let shown = space.entry(path)?.map(|entry| entry.version.doc);
+    let mut docs = BTreeSet::new();
+    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
+        let latest = space.history(link.doc)?.into_iter().find_map(|revision| revision.path);
+        if shown == Some(link.doc) || latest.as_ref() == Some(path) {
+            docs.insert(link.doc);
+        }
+    }
+    Ok(docs)
+}

@@ -1,0 +1,58 @@
+//! Links to one document.
+
+use crate::harness::{Device, World, field, files, lines};
+
+fn share(device: &Device, file: &str) -> String {
+    field(&device.json(&format!("share {file}")), "link")[0].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_link_opens_with_no_account_follows_edits_and_ends() {
+    let world = World::new();
+    let (desk, lawyer) = (world.founder(), world.unnamed("lawyer"));
+    desk.write("news/draft.txt", "an edit that is not saved yet");
+    let link = share(&desk, "news/draft.txt");
+    assert_eq!(share(&desk, "news/draft.txt"), link);
+    let open = format!("open {link} copy.txt");
+    lawyer.ok(&open);
+    assert_eq!(lawyer.read("copy.txt").unwrap(), "an edit that is not saved yet");
+
+    desk.write("news/draft.txt", "shorter");
+    desk.ok("sync");
+    lawyer.ok(&open);
+    assert_eq!(lawyer.read("copy.txt").unwrap(), "shorter");
+
+    world.set_outage(true);
+    lawyer.exits(75, &open);
+    let ended = desk.exits(75, "--json unshare news/draft.txt --timeout 1s");
+    assert_eq!(field(&lines(&ended.out), "state"), ["pending"]);
+    world.set_outage(false);
+    assert_eq!(field(&desk.json("unshare news/draft.txt"), "state"), ["pending", "done"]);
+    assert!(lawyer.exits(1, &open).err.contains("has ended"));
+    assert_eq!(files(&lawyer.dir), [lawyer.dir.join("copy.txt")]);
+    assert_eq!(field(&desk.json("unshare news/draft.txt"), "state"), ["done"]);
+}
+
+#[test]
+fn revoking_the_sharer_ends_its_link() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let link = share(&laptop, "news/draft.txt");
+    desk.ok("revoke laptop --since now");
+    world.unnamed("thief").exits(1, &format!("open {link} copy.txt"));
+}
+
+#[test]
+fn what_cannot_be_shared_or_opened_is_refused() {
+    let world = World::new();
+    let (desk, reader) = (world.founder(), world.device("ben/phone"));
+    desk.admit(&reader, "news", "--read-only", "");
+    assert!(reader.exits(1, "share news/draft.txt").err.contains("read-only"));
+    desk.exits(2, "share news");
+    desk.exits(1, "share news/absent.txt");
+    desk.exits(1, "unshare news/absent.txt");
+    let link = share(&desk, "news/draft.txt");
+    assert!(desk.exits(1, &format!("open {} copy", &link[..60])).err.contains("whole link"));
+    assert!(desk.exits(1, &format!("open {link} absent/copy")).err.contains("Cannot write"));
+}
