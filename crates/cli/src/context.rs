@@ -196,9 +196,9 @@ impl Context {
         }
     }
 
-    /// Whether the user gave `--timeout`.
-    pub fn has_timeout(&self) -> bool {
-        self.deadline.is_some()
+    /// The time that `--timeout` gave.
+    pub fn timeout(&self) -> Option<Duration> {
+        self.invocation.timeout
     }
 
     /// Prints one result: `json` for scripts, or `text` for people, with others' words made

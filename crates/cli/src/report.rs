@@ -45,6 +45,7 @@ struct Details {
 enum State {
     InSync,
     Fetching,
+    Looking,
     Queued,
     NeedsAttention,
     Joining,
@@ -62,8 +63,9 @@ impl Report {
     ) -> Self {
         let state = match &files {
             FolderStatus { paused: Some(_), .. } => State::Stopped,
-            FolderStatus { queued: 1.., .. } => State::Queued,
+            _ if files.queued > files.held_deletions => State::Queued,
             _ if files.held_deletions > 0 || !files.skipped.is_empty() => State::NeedsAttention,
+            FolderStatus { scanning: true, .. } => State::Looking,
             _ if !files.is_in_sync() => State::Fetching,
             _ => State::InSync,
         };
@@ -105,15 +107,12 @@ impl Report {
     pub fn unfinished(&self) -> Result<(), Failure> {
         let left = match (&self.trouble, self.open.as_ref().map(|open| &open.files)) {
             (Some(trouble), _) => trouble.clone(),
-            (_, Some(FolderStatus { queued: queued @ 1.., .. })) => {
-                Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
-            }
             (_, Some(FolderStatus { held_deletions: held @ 1.., .. })) => {
                 Failure::unfinished(format!("{} held", count(*held, "deletion")))
                     .hint(DELETIONS_HINT)
             }
-            (_, Some(FolderStatus { fetching: fetching @ 1.., .. })) => {
-                Failure::unfinished(format!("{} not fetched yet", count(*fetching, "file")))
+            (_, Some(FolderStatus { queued: queued @ 1.., .. })) => {
+                Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
             }
             _ => return Ok(()),
         };
@@ -162,6 +161,7 @@ impl Report {
             State::Fetching => {
                 "SAFE. All your work is saved, and others' is on its way.".to_owned()
             }
+            State::Looking => "LOOKING for changes. None is waiting so far.".to_owned(),
             State::Queued => format!("NOT SAVED YET. {work}"),
             State::NeedsAttention => "NEEDS ATTENTION. Everything else is saved.".to_owned(),
             State::Joining => "JOINING. The inviter has not let this device in yet.".to_owned(),

@@ -199,6 +199,9 @@ impl Device {
         let applied = async {
             let known = request.apply(session, me, &[])?;
             taken(&known);
+            if let Target::Device(tag) = request.target {
+                session.space.withdraw_invites(tag).await?;
+            }
             session.space.refresh().await?;
             let new = request.apply(session, me, &known)?;
             taken(&new);

@@ -50,7 +50,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Failure::unfinished("the pairing was not completed in time")
             .hint("Start again on both devices.")
     };
-    match cx.has_timeout() {
+    match cx.timeout().is_some() {
         true => cx.within(paired).await.ok_or_else(too_late)?,
         false => tokio::time::timeout(PATIENCE, paired).await.map_err(|_| too_late())?,
     }

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cranny_device::{Error, Slot};
+use cranny_folder::FolderStatus;
 use futures::future::join_all;
 
 use crate::{
@@ -9,6 +10,9 @@ use crate::{
     failure::{Failure, Kind},
     report::{self, Report},
 };
+
+/// Looking at this many files takes a few hundredths of a second.
+const QUICK_LOOK_FILES_MAX: u64 = 5000;
 
 /// Say whether your work is safe, and what needs attention
 #[derive(clap::Args)]
@@ -47,12 +51,13 @@ async fn look(cx: &Context, slot: &Slot) -> (Report, Option<Failure>) {
         let homes =
             slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
         let session = cx.glance(slot, homes.unwrap_or_default()).await?;
-        let files = match cx.is_running() {
-            true => session.folder.status(),
-            false => {
-                session.folder.scan().await.map_err(|error| Failure::from(&Error::from(error)))?
-            }
-        };
+        let mut files = session.folder.status();
+        // The daemon hears of a change a moment after it is made, and a look closes that gap.
+        if !cx.is_running() || files.files <= QUICK_LOOK_FILES_MAX {
+            let looked = session.folder.scan().await.map_err(Error::from);
+            files =
+                FolderStatus { scanning: false, ..looked.map_err(|error| Failure::from(&error))? };
+        }
         let held = session.held_garbage().map_err(|error| Failure::from(&error))?;
         Ok(Report::of_open(&session, files, Some(held)))
     };

@@ -1,12 +1,14 @@
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Session, Slot};
 use cranny_folder::FolderStatus;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use serde_json::json;
 
 use crate::{context::Context, failure::Failure, report::Report, words};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Save local changes and fetch everyone else's, once
 ///
@@ -22,9 +24,23 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slots.is_empty() {
         cx.explain(crate::report::NO_SPACES);
     }
-    let mut outcomes = join_all(slots.iter().map(|slot| sync(cx, slot))).await;
-    if args.folder.is_none() && outcomes.iter().all(Result::is_ok) {
-        outcomes.push(cx.retry(|| cx.device().tend_links(true)).await);
+    let passes = join_all(slots.iter().map(|slot| sync(cx, slot))).shared();
+    let links = async {
+        // Paired devices need not wait for the files, only for each space's list of devices.
+        let is_ready = |slot: &Slot| {
+            cx.device().open_session(slot.id).is_some_and(|session| session.space.is_caught_up())
+        };
+        while passes.peek().is_none()
+            && !slots.iter().all(|slot| slot.is_joining() || is_ready(slot))
+        {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let tended = cx.within(cx.device().tend_links(args.folder.is_none())).await;
+        tended.unwrap_or(Ok(())).map_err(|error| Failure::from(&error))
+    };
+    let (mut outcomes, tended) = futures::join!(passes.clone(), links);
+    outcomes.push(tended);
+    if args.folder.is_none() {
         for new in cx.slots(None)?.iter().filter(|new| slots.iter().all(|slot| slot.id != new.id)) {
             let folder = new.folder().to_string_lossy();
             cx.say(
@@ -43,7 +59,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
     let synced = async { pass(cx, &cx.retry(|| cx.device().session(slot.id)).await?).await }.await;
     let report = match (cx.device().open_session(slot.id), &synced) {
-        (Some(session), Ok(files)) => Report::of_open(&session, files.clone(), None),
+        (Some(session), Ok(files)) => {
+            // The pass has looked at everything. Any later look is the daemon's.
+            Report::of_open(&session, FolderStatus { scanning: false, ..files.clone() }, None)
+        }
         (session, Err(failure)) => Report::of_troubled(slot, session.as_ref(), failure).await,
         (None, Ok(_)) => return Ok(()),
     };
@@ -57,7 +76,17 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
         cx.device().hand_over_requests(session).await?;
         session.sync().await
     };
-    cx.showing(|| progress(session), cx.retry(attempt)).await
+    cx.showing(|| progress(session), cx.retry(attempt)).await.map_err(|failure| {
+        let staleness =
+            session.space.stores().iter().map(|store| store.staleness).max().unwrap_or_default();
+        if cx.timeout().is_none_or(|timeout| timeout > staleness) {
+            return failure;
+        }
+        let least = words::span(staleness);
+        failure.hint(format!(
+            "These stores may be {least} behind, so a sync takes at least that long."
+        ))
+    })
 }
 
 /// What a space is doing, in one line.
@@ -73,6 +102,8 @@ pub fn progress(session: &Session) -> String {
             words::size(done.bytes_total)
         ),
         Some(moving) => format!("{name}: {}", words::moving(&moving)),
-        None => format!("{name}: looking for changes"),
+        None if !session.space.is_caught_up() => format!("{name}: catching up"),
+        None if session.folder.status().scanning => format!("{name}: looking for changes"),
+        None => format!("{name}: finishing this device's share of the space's upkeep"),
     }
 }

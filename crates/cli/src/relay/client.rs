@@ -166,9 +166,9 @@ fn find_out(question: Question) -> io::Result<Vec<u8>> {
             io::stdin().lock().read_until(b'\n', &mut bytes)?;
         }
         Question::File(path) if path == "-" => {
-            drop(io::stdin().take(limit).read_to_end(&mut bytes)?)
+            _ = io::stdin().take(limit).read_to_end(&mut bytes)?
         }
-        Question::File(path) => drop(File::open(path)?.take(limit).read_to_end(&mut bytes)?),
+        Question::File(path) => _ = File::open(path)?.take(limit).read_to_end(&mut bytes)?,
     }
     Ok(bytes)
 }

@@ -170,6 +170,17 @@ impl Device {
     async fn end_link(&self, carrier: &Session, link: &Link, mailbox: &Mailbox) -> Result<()> {
         for session in self.open_sessions() {
             session.space.withdraw_invites(link.peer).await?;
+            // It may have taken up an offer that the revoker could not know of.
+            let mut entered = session.space.devices();
+            entered.retain(|device| {
+                let by_me = device.sponsor == Some(session.space.device());
+                by_me && device.profile.tag == link.peer && !device.revoked
+            });
+            if link.offers.contains_key(&session.space.id()) && !entered.is_empty() {
+                session
+                    .space
+                    .revoke(&Vec::from_iter(entered.iter().map(|device| device.id)), Some(0))?;
+            }
         }
         carrier.space.hold_lease().await?;
         mailbox.delete(&link.outbox()).await?;

@@ -118,7 +118,7 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
         }
         let patience =
             if short.any(|space| space.in_outage) { OUTAGE_PATIENCE } else { STALL_PATIENCE };
-        if !cx.has_timeout() && changed_at.elapsed() > patience {
+        if cx.timeout().is_none() && changed_at.elapsed() > patience {
             return Ok(false);
         }
         if now != last {
