@@ -19,9 +19,7 @@ struct Case {
     harmless: HashSet<Id>,
     /// The gets that it had committed to before `cut off` and had not finished.
     in_flight: HashSet<Id>,
-    /// What it or its thief had put or been served.
-    had: HashSet<Id>,
-    /// The part of that which is content.
+    /// The blobs that it had put or been served.
     content: HashSet<Id>,
 }
 
@@ -39,12 +37,14 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                         format!("at {at:.1} s store {store} served {name:012x} to {}", who.label())
                     });
                 }
-                case.learn(name, content);
+                if content && matches!(who, Who::Device(_)) {
+                    case.content.insert(name);
+                }
             }
             Fact::Stored { store, by, name, content } => {
                 stored.entry(name).or_default().insert(store, (t, by));
                 if let Some(case) = by.and_then(|device| cases.get_mut(&device)) {
-                    case.learn(name, content);
+                    case.content.extend(content.then_some(name));
                 }
             }
             Fact::Deleted { store, name } => _ = stored.entry(name).or_default().remove(&store),
@@ -180,18 +180,7 @@ impl Case {
     }
 
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {
-        let excused = match who {
-            Who::Device(_) => self.in_flight.contains(&name),
-            Who::Disk(_) => false,
-            Who::Keys(_) => self.had.contains(&name) && !self.content.contains(&name),
-        };
+        let excused = matches!(who, Who::Device(_)) && self.in_flight.contains(&name);
         self.bars(t, who).filter(|_| !excused && !self.harmless.contains(&name))
-    }
-
-    fn learn(&mut self, name: Id, content: bool) {
-        self.had.insert(name);
-        if content {
-            self.content.insert(name);
-        }
     }
 }

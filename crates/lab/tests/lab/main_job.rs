@@ -15,7 +15,7 @@ use cranny_lab::{record, replay::bytes};
 use cranny_store::server::{LogLine, Op};
 use serde_json::Value;
 
-use crate::newsroom::{Device, Files, Newsroom, at_once, wait_until};
+use crate::newsroom::{Device, Files, Newsroom, at_once, wait_out};
 
 #[test]
 fn twenty_devices_edit_rename_and_delete_at_once_and_converge() {
@@ -61,10 +61,15 @@ fn twenty_devices_edit_rename_and_delete_at_once_and_converge() {
     let kept = (5..20).map(|index| content(0, index));
     let written = (0..20).flat_map(|index| [1, 2, 5].map(|round| content(round, index)));
     let expected: BTreeSet<_> = kept.chain(written).collect();
-    wait_until("all folders are equal, and hold every saved write and nothing else", || {
+    wait_out(|| {
         let files = devices[0].files();
-        files.values().cloned().collect::<BTreeSet<_>>() == expected
-            && devices.iter().all(|device| device.files() == files)
+        let extra = files.iter().find(|(_, bytes)| !expected.contains(*bytes));
+        let lost = expected.difference(&files.values().cloned().collect()).count();
+        let unlike = devices.iter().find(|device| device.files() != files);
+        let (extra, unlike) = (extra.map(|(path, _)| path), unlike.map(|device| &device.name));
+        (lost > 0 || extra.is_some() || unlike.is_some()).then(|| {
+            format!("{lost} writes are missing, {extra:?} is left over, {unlike:?} differs")
+        })
     });
     let files = devices[0].files();
     for index in 0..20 {
@@ -124,7 +129,7 @@ fn stolen_laptop_gets_nothing_after_cut_off_nor_its_keys_after_done() {
         (Some(0), ["pending", "cut-off", "done"].map(String::from).into())
     );
     assert!(documents(&newsroom.crack("thief-keys", &disk, &["--keys", keys])).is_empty());
-    wait_until("the laptop stops", || running_laptop.0.try_wait().unwrap().is_some());
+    wait_out(|| running_laptop.0.try_wait().unwrap().is_none().then(|| "the laptop runs".into()));
     assert_eq!(running_laptop.0.wait().unwrap().code(), Some(77));
     assert_eq!(laptop.exit(&["sync"]).0, Some(77));
 
@@ -220,7 +225,10 @@ fn revocation_stays_pending_while_most_home_stores_are_down() {
     // The device remembers the request, so nobody has to repeat it.
     (0..2).for_each(|store| newsroom.start_store(store));
     let _running = admin.run();
-    wait_until("the laptop is revoked", || laptop.exit(&["sync", "--timeout", "5s"]).0 == Some(77));
+    wait_out(|| {
+        let (status, _) = laptop.exit(&["sync", "--timeout", "5s"]);
+        (status != Some(77)).then(|| format!("the laptop's sync exits with {status:?}"))
+    });
     let lines = admin.ok(&["revoke", "laptop", "--since", "now", "--timeout", "180s"]);
     assert_eq!(lines.last().unwrap()["state"], "done");
     let newcomer = newsroom.join(&admin, "newcomer", &[]);

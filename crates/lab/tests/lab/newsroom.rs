@@ -219,11 +219,12 @@ pub fn at_once<T: Send, R: Send>(
     })
 }
 
+/// Waits until `obstacle` finds none.
 #[track_caller]
-pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn wait_out(mut obstacle: impl FnMut() -> Option<String>) {
     let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+    while let Some(obstacle) = obstacle() {
+        assert!(Instant::now() < deadline, "gave up waiting: {obstacle}");
         thread::sleep(Duration::from_millis(200));
     }
 }
