@@ -266,6 +266,10 @@ impl Space {
         if state.chains.saved > saved {
             self.reach.emit(Event::Saved(state.chains.saved));
         }
+        if update.standing_changed {
+            // If this fails, the duty that keeps the pickup tries again and reports it.
+            let _ = self.reach.restate_anchor();
+        }
         if update.standing_changed || !state.chains.forked.is_empty() {
             self.reach.announce_change();
         }

@@ -148,13 +148,8 @@ impl Space {
     /// Moves this device's pickup if a share is lost, the home stores have changed, or a revoked
     /// device knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
-        let Some(mut anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
-        let described: Vec<_> =
-            anchor.ticket.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
-        if described != anchor.homes {
-            anchor.homes = described;
-            self.reach.set_anchor(anchor.clone())?;
-        }
+        self.reach.restate_anchor()?;
+        let Some(anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
         let top = self.top();
         let (settled, confidants, exposed, devices) = self.with(|state| {
             let confidants = state.revoked_confidants();

@@ -49,6 +49,15 @@ impl Reach {
         Ok(())
     }
 
+    /// Brings the anchor's description of its home stores up to date. The next start needs their
+    /// present credentials before it can read anything.
+    pub fn restate_anchor(&self) -> Result<()> {
+        let Some(anchor) = self.anchor() else { return Ok(()) };
+        let homes: Vec<_> =
+            anchor.ticket.homes.iter().filter_map(|home| self.spec(*home)).collect();
+        if homes == anchor.homes { Ok(()) } else { self.set_anchor(Anchor { homes, ..anchor }) }
+    }
+
     /// The length of this device's read lease.
     pub fn lease_length(&self) -> Duration {
         self.lease.lock().anchor.as_ref().map_or(NOMINAL_LEASE, |anchor| anchor.ticket.lease)

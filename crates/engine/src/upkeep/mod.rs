@@ -113,9 +113,15 @@ impl Space {
             if !self.owes_work()? {
                 return Ok(());
             }
+            let is_failure = |error: &&Error| !matches!(error, Error::Waiting(_));
+            // A rotation may be what ends the other duties' trouble, by writing off a dead store.
+            let rotating = self.owes_rotation();
             let troubles = |session: &mut crate::space::Session| {
+                if rotating {
+                    return session.troubles.get(&Duty::Rotate).filter(is_failure).cloned();
+                }
                 let mut all = session.troubles.values().chain(session.cutting.values().flatten());
-                all.find(|error| !matches!(error, Error::Waiting(_))).cloned()
+                all.find(is_failure).cloned()
             };
             self.with_session(troubles).map_or(Ok(()), Err)?;
             self.clock()
