@@ -117,6 +117,22 @@ impl Device {
         self.attach(slot, Space::open(env, anchor).await?, disk).await
     }
 
+    /// The device's own credentials, by store URL.
+    pub fn own_credentials(&self) -> Result<BTreeMap<String, String>> {
+        self.home().read(|file| file.own_credentials.clone())
+    }
+
+    /// Sets or removes its own credential for a store. Open spaces close, and reopen with it.
+    pub async fn set_own_credential(&self, url: &str, credential: Option<String>) -> Result<()> {
+        self.home().update(|file| match credential {
+            Some(credential) => file.own_credentials.insert(url.to_owned(), credential),
+            None => file.own_credentials.remove(url),
+        })?;
+        self.close().await;
+        self.0.changed.notify_waiters();
+        Ok(())
+    }
+
     /// Closes every space and drops every key, until [`Self::unlock`].
     pub async fn lock(&self) {
         // Closing may write an anchor, so the device file goes second. Whatever opened meanwhile is
@@ -175,7 +191,10 @@ impl Device {
     pub(crate) fn env(&self, slot: &Slot) -> (Env, Arc<SlotDisk>) {
         let Options { runtime, connector, .. } = self.options().clone();
         let disk = Arc::new(SlotDisk::new(self.0.home.clone(), slot.clone()));
-        (Env::new(runtime, connector, disk.clone()), disk)
+        let mut env = Env::new(runtime, connector, disk.clone());
+        // A locked device has none, and opens no space either.
+        env.own_credentials = self.own_credentials().unwrap_or_default();
+        (env, disk)
     }
 
     /// Waits until nobody else is opening or closing a slot, then runs `work`.

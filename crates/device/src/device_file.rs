@@ -31,6 +31,8 @@ pub struct DeviceFile {
     pub slots: BTreeMap<SlotId, Slot>,
     /// Revocations that were asked for, and that some space has not taken over yet.
     pub requests: Vec<Request>,
+    /// Its own credentials by store URL, used in place of those that a space shares.
+    pub own_credentials: BTreeMap<String, String>,
 }
 
 /// Names one stay of this device in one space. It means nothing to other devices.

@@ -74,7 +74,12 @@ impl Home {
         let profile = Profile { device: device.to_owned(), member: member.to_owned(), tag };
         let mut contents = self.contents.lock();
         if let Contents::Unnamed = *contents {
-            let file = DeviceFile { profile, slots: Default::default(), requests: Vec::new() };
+            let file = DeviceFile {
+                profile,
+                slots: Default::default(),
+                requests: Vec::new(),
+                own_credentials: Default::default(),
+            };
             self.write(&file, None)?;
             *contents = Contents::Open(file, None);
             return Ok(());

@@ -5,11 +5,8 @@ use cranny_engine::NewSpace;
 use cranny_store::probe;
 use serde_json::json;
 
-use crate::{
-    context::Context,
-    failure::{Failure, Kind},
-    when, words,
-};
+use super::store::typed_store;
+use crate::{context::Context, failure::Failure, when, words};
 
 /// Make a folder a space, and print its recovery kit
 ///
@@ -38,16 +35,13 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let folder = cx.path(&args.folder);
     cx.device().check_unused(&folder)?;
-    let specs =
-        args.stores.iter().map(|url| cranny_store::spec_from_vars(url, |name| cx.env(name)));
-    let specs =
-        specs.collect::<Result<_, _>>().map_err(|error| Failure::new(Kind::Usage, error))?;
+    let specs = args.stores.iter().map(|url| typed_store(url, cx)).collect::<Result<_, _>>()?;
     let connector = cranny_store::Connector::new();
     let probed = probe::prepare(&connector, specs, args.staleness);
-    let reports = cx.showing(|| "Trying each store".to_owned(), probed).await.map_err(|error| {
-        let kind = if error.is_transient() { Kind::Unfinished } else { Kind::Error };
-        Failure::new(kind, error).hint("No space was created.")
-    })?;
+    let reports = cx
+        .showing(|| "Trying each store".to_owned(), probed)
+        .await
+        .map_err(|error| Failure::from(error).hint("No space was created."))?;
     for report in reports.iter().filter(|report| report.needs_attention()) {
         cx.warn(report.to_string());
     }

@@ -96,6 +96,7 @@ mod serve;
 mod service;
 mod share;
 mod status;
+mod store;
 mod sync;
 mod unlock;
 mod unshare;
@@ -124,6 +125,7 @@ commands! {
         Passphrase => passphrase, Once;
         Lock => lock, Keyless;
         Unlock => unlock, Keyless;
+        Store => store, Resumable;
         Compact => compact, Resumable;
         Check => check, Resumable;
         Recover => recover, Once;

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Three stores, and room for devices.
 pub struct World {
     stores: Vec<Server>,
-    _runtime: tokio::runtime::Runtime,
+    runtime: tokio::runtime::Runtime,
     dir: TempDir,
 }
 
@@ -58,7 +58,17 @@ impl World {
             )
         };
         let stores = (0..3).map(|index| runtime.block_on(start(index)).unwrap()).collect();
-        Self { stores, _runtime: runtime, dir }
+        Self { stores, runtime, dir }
+    }
+
+    /// Starts another store, which keeps its objects in the returned directory.
+    pub fn store(&self, name: &str, faults: Faults) -> (Server, PathBuf) {
+        let dir = self.dir.path().join(name);
+        (self.runtime.block_on(Server::start(Options::local(&dir), faults)).unwrap(), dir)
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.stores.iter().map(Server::url).collect()
     }
 
     pub fn set_outage(&self, down: bool) {

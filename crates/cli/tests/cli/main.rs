@@ -6,5 +6,7 @@ mod harness;
 mod keys;
 mod links;
 mod pairing;
+mod real_stores;
 mod relay;
 mod revoking;
+mod stores;

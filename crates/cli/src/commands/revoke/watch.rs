@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::plan::Plan;
 use crate::{
+    commands::store::instructions,
     context::Context,
     failure::{Failure, Kind},
     when::{self, When},
@@ -58,6 +59,8 @@ struct Standing {
     /// Whether this device can do no more there.
     stuck: bool,
     undecided: Vec<String>,
+    /// What the user must do about credentials that can list or undelete.
+    steps: Vec<String>,
 }
 
 pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
@@ -89,7 +92,7 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
 /// Says each state as it becomes true. Returns whether the goal was reached.
 async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Result<bool> {
     let (mut last, mut changed_at) = (Vec::new(), Instant::now());
-    let mut announced = Stage::Pending;
+    let (mut announced, mut told) = (Stage::Pending, BTreeSet::new());
     loop {
         let now = standings(jobs);
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
@@ -104,6 +107,11 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
             if stage > announced && stage <= slowest.stage.min(goal) {
                 announce(stage, who, &now, cx);
                 announced = stage;
+            }
+        }
+        for step in now.iter().flat_map(|space| &space.steps) {
+            if told.insert(step.clone()) {
+                cx.warn(step);
             }
         }
         let mut short = now.iter().filter(|space| space.stage < goal);
@@ -203,6 +211,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
     let kind = Failure::worst(troubles).map_or(Kind::Unfinished, |trouble| trouble.kind);
     Failure::new(kind, message).hint(match short.first() {
         Some(space) if space.stuck => "That device may still fetch documents there. Ask an admin of that space to revoke it.",
+        Some(space) if !space.steps.is_empty() => &space.steps[0],
         Some(space) if space.stage == Stage::Pending => {
             "That device may still fetch documents. The request is remembered: reconnect, then run this again or `cranny sync`."
         }
@@ -283,6 +292,7 @@ impl Job<'_> {
             in_outage: known.trouble.is_some(),
             stuck,
             undecided: Vec::new(),
+            steps: Vec::new(),
         };
         if let Some(session) = &known.session
             && !known.targets.is_empty()
@@ -313,6 +323,12 @@ impl Standing {
             self.bytes_left = Some(moving.bytes_left);
             if moving.bytes_left > 0 {
                 self.waiting_for = Some(format!("the move: {}", words::moving(&moving)));
+            }
+        }
+        for id in &known.targets {
+            for outstanding in session.space.outstanding_credentials(*id) {
+                let device = words::device_in(&session.space.devices(), *id);
+                self.steps.push(instructions(&outstanding, session, &device));
             }
         }
         self.in_outage |= status.stores.iter().any(|store| store.trouble.is_some());

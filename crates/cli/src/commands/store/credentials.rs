@@ -1,0 +1,195 @@
+//! Replacing and cancelling stores' credentials.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use cranny_device::{Session, Target};
+use cranny_engine::{Outstanding, Remedy, Stage};
+use cranny_format::epoch::StoreSpec;
+use cranny_store::probe::cancellation_step;
+use serde_json::json;
+
+use super::{carry_out, locate, restate, try_store, typed_store};
+use crate::{
+    context::Context,
+    failure::{Failure, Kind},
+    words,
+};
+
+/// Replace the credential that a space's devices share for a store
+///
+/// The new one is read from the environment, as for `cranny create`. Cancel the old one afterwards.
+#[derive(clap::Args)]
+pub struct Replace {
+    /// The space
+    folder: PathBuf,
+    /// The store
+    url: String,
+    /// Share none: each device uses the one that it was given with `cranny store login`
+    #[arg(long)]
+    per_device: bool,
+}
+
+/// Give this device a credential of its own for a store
+///
+/// It is read from the environment, as for `cranny create`, and used in place of the shared one.
+/// This also lets a device back in that missed a change of credential.
+#[derive(clap::Args)]
+pub struct Login {
+    /// The store, exactly as `cranny store list` shows it
+    url: String,
+    /// Go back to the shared credential
+    #[arg(long)]
+    forget: bool,
+}
+
+/// Confirm that revoked devices' own access to a store is cancelled
+///
+/// Cranny cannot test a credential that only those devices knew, so it takes your word.
+#[derive(clap::Args)]
+pub struct Cancelled {
+    /// The space
+    folder: PathBuf,
+    /// The store
+    url: String,
+    /// A revoked device, as `cranny devices` shows it
+    #[arg(value_name = "DEVICE", required = true)]
+    devices: Vec<String>,
+}
+
+pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
+    let (session, old) = locate(&args.folder, &args.url, cx).await?;
+    let new = if args.per_device {
+        if !cx.device().own_credentials()?.contains_key(&old.url) {
+            let failure = Failure::error("this device has no credential of its own for that store");
+            return Err(failure.hint("Run `cranny store login URL` on each device first.").into());
+        }
+        StoreSpec { credential: String::new(), ..old.clone() }
+    } else {
+        let credential = required_credential(&args.url, cx)?.credential;
+        try_store(StoreSpec { credential, ..old.clone() }, Some(old.staleness), cx).await?
+    };
+    let url = words::safe(&old.url);
+    if new == old {
+        carry_out(&session, cx).await?;
+        cx.say(
+            json!({"url": old.url, "replaced": false}),
+            format!("{url} has that credential already."),
+        );
+        return Ok(());
+    }
+    restate(&session, new, cx).await?;
+    let step = cancellation_step(&old.url, &old.credential);
+    cx.say(
+        json!({"url": old.url, "replaced": true, "next": step}),
+        format!("Devices stop using the old credential for {url} as they sync. Then {step}."),
+    );
+    Ok(())
+}
+
+pub async fn login(args: Login, cx: &Context) -> Result<()> {
+    if args.forget {
+        anyhow::ensure!(
+            cx.device().own_credentials()?.contains_key(&args.url),
+            "this device has no credential of its own for that URL"
+        );
+        cx.device().set_own_credential(&args.url, None).await?;
+        cx.say(json!({"own_credential": false}), "This device uses the shared credential.");
+        return Ok(());
+    }
+    let own = try_store(required_credential(&args.url, cx)?, None, cx).await?;
+    cx.device().set_own_credential(&own.url, Some(own.credential.clone())).await?;
+
+    let mut shared = Vec::new();
+    for slot in cx.slots(None)? {
+        if let Ok(session) = cx.glance(&slot, Duration::ZERO).await {
+            cx.catch_up(&session).await?;
+            shared.extend(session.space.stores().into_iter().filter(|store| store.id == own.id));
+        }
+    }
+    if let Some(other) = shared.iter().find(|store| store.url != own.url) {
+        let url = words::safe(&other.url);
+        cx.warn(format!("A space knows this store as {url}. Log in with exactly that URL too."));
+    }
+    if !shared.is_empty() && shared.iter().all(|store| store.credential == own.credential) {
+        // Keeping it would make this device miss the next change too.
+        cx.device().set_own_credential(&own.url, None).await?;
+        cx.say(json!({"own_credential": false}), "This device has the shared credential again.");
+        return Ok(());
+    }
+    cx.say(json!({"own_credential": true}), "This device now uses its own credential.");
+    let is_watched = |store: &StoreSpec| {
+        store.credential.is_empty()
+            && store.can_list >= own.can_list
+            && store.can_undelete >= own.can_undelete
+    };
+    if (own.can_list || own.can_undelete) && !shared.iter().all(is_watched) {
+        cx.warn(
+            "Revoking this device would not wait for this credential to be cancelled. To make it, \
+             an admin runs `cranny store credential FOLDER URL --per-device`, and then `cranny \
+             store check FOLDER` with a credential like this one.",
+        );
+    }
+    Ok(())
+}
+
+pub async fn cancelled(args: Cancelled, cx: &Context) -> Result<()> {
+    let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    let (roster, me) = (session.space.devices(), cx.device().profile()?.tag);
+    let revoked: Vec<_> = roster.into_iter().filter(|device| device.revoked).collect();
+    for typed in &args.devices {
+        let devices = Target::Typed(typed.clone()).select(&revoked, me)?;
+        if devices.is_empty() {
+            let failure = Failure::error(format!("no revoked device is called {typed:?}"));
+            return Err(failure.hint("`cranny devices` lists them.").into());
+        }
+        for device in devices {
+            session.space.confirm_cancelled(store.id, device.id)?;
+            let name = words::device(&device);
+            let text = format!("Noted: {name} has lost its access to {}.", words::safe(&store.url));
+            cx.say(json!({"url": store.url, "device": name, "cancelled": true}), text);
+        }
+    }
+    carry_out(&session, cx).await
+}
+
+/// Tells the user exactly what to do about a credential that holds back `device`'s revocation.
+pub fn instructions(outstanding: &Outstanding, session: &Session, device: &str) -> String {
+    let Outstanding { store, credential, delays } = outstanding;
+    let place = format!("{} {}", quoted(&session.root().to_string_lossy()), quoted(&store.url));
+    let cancel = cancellation_step(&store.url, &credential.secret);
+    let steps = match outstanding.remedy() {
+        Remedy::Replace => format!(
+            "Make a new credential and put it in the environment, have an admin run `cranny store \
+             credential {place}`, and then {cancel}."
+        ),
+        Remedy::Cancel => format!("Now {cancel}. Cranny will notice."),
+        Remedy::CancelAndConfirm => {
+            format!("First {cancel}. Then run `cranny store cancelled {place} {}`.", quoted(device))
+        }
+    };
+    let power = if credential.can_undelete { "bring back deleted objects" } else { "list objects" };
+    let state = if *delays == Stage::Done { "done" } else { "cut off" };
+    words::safe(format!(
+        "{device} can still {power} on {}, so `{state}` waits for you. {steps}",
+        store.url
+    ))
+}
+
+fn required_credential(url: &str, cx: &Context) -> Result<StoreSpec> {
+    let spec = typed_store(url, cx)?;
+    if spec.credential.is_empty() {
+        let hint = "Set CRANNY_STORE_TOKEN, or CRANNY_WEBDAV_USER and CRANNY_WEBDAV_PASSWORD. \
+                    Directories and rclone remotes take none.";
+        return Err(Failure::new(Kind::Usage, "no credential was given").hint(hint).into());
+    }
+    Ok(spec)
+}
+
+/// A word that a shell takes as it stands.
+fn quoted(word: &str) -> String {
+    match word.chars().all(|c| c.is_alphanumeric() || "/:._-+".contains(c)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}

@@ -1,0 +1,100 @@
+//! Which stores a space uses.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use cranny_format::epoch::{StoreSpec, StoreState};
+use serde_json::json;
+
+use super::{carry_out, locate, restate, try_store, typed_store};
+use crate::{context::Context, failure::Failure, when, words};
+
+/// Try a store, and add it to a space
+#[derive(clap::Args)]
+pub struct Add {
+    /// The space
+    folder: PathBuf,
+    /// The store. Its credential is read from the environment, as for `cranny create`
+    url: String,
+    /// How old its answers may be [default: found by trying it]
+    #[arg(long, value_name = "T", value_parser = when::duration)]
+    staleness: Option<Duration>,
+}
+
+/// Move everything off a store, and stop using it
+#[derive(clap::Args)]
+pub struct Remove {
+    /// The space
+    folder: PathBuf,
+    /// The store
+    url: String,
+}
+
+/// Declare that nobody can ever read a store again, so that nothing waits for it
+///
+/// If that is untrue, a revoked device may still read what the store held. For a store that works,
+/// use `cranny store remove`.
+#[derive(clap::Args)]
+pub struct Destroyed {
+    /// The space
+    folder: PathBuf,
+    /// The store
+    url: String,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn add(args: Add, cx: &Context) -> Result<()> {
+    let spec = typed_store(&args.url, cx)?;
+    let session = cx.session(&args.folder).await?;
+    match session.space.stores().into_iter().find(|store| store.id == spec.id) {
+        None => restate(&session, try_store(spec.clone(), args.staleness, cx).await?, cx).await?,
+        // An earlier run may have been interrupted.
+        Some(known) if known.state == StoreState::Active => carry_out(&session, cx).await?,
+        Some(_) => {
+            let failure = Failure::error("that store was removed from this space for good");
+            return Err(failure.hint("Add another path on the same server.").into());
+        }
+    }
+    announce(&spec, "added", "is part of the space.", cx);
+    Ok(())
+}
+
+pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
+    let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
+    let state = store.state.max(StoreState::Retired);
+    restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
+    if session.space.status().stores.iter().any(|status| status.url == store.url) {
+        let failure = Failure::unfinished("some data is still on that store");
+        return Err(failure.hint("Keep it running, and run this again.").into());
+    }
+    announce(&store, "removed", "holds none of the space's documents now.", cx);
+    if was_home {
+        cx.explain(
+            "It was a home store. Keep it running until every device has synced once: a device \
+             finds its keys only while most of its old home stores answer.",
+        );
+    }
+    Ok(())
+}
+
+pub async fn destroyed(args: Destroyed, cx: &Context) -> Result<()> {
+    let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    if !args.yes {
+        let url = words::safe(&store.url);
+        cx.confirm(&format!("This cannot be undone. Is everything on {url} gone for good?"))
+            .await?;
+    }
+    restate(&session, StoreSpec { state: StoreState::Destroyed, ..store.clone() }, cx).await?;
+    announce(&store, "destroyed", "counts as destroyed, and nothing waits for it.", cx);
+    Ok(())
+}
+
+fn announce(store: &StoreSpec, state: &str, words: &str, cx: &Context) {
+    cx.say(
+        json!({"url": store.url, "state": state}),
+        format!("{} {words}", words::safe(&store.url)),
+    );
+}

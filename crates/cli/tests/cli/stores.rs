@@ -1,0 +1,157 @@
+//! Changing a space's stores, and credentials that hold a revocation back.
+
+use cranny_store::server::{Faults, Server};
+
+use crate::harness::{Device, World, field, files, lines, until};
+
+const TOKEN: &str = "CRANNY_STORE_TOKEN";
+
+/// A space on one store that accepts the token `old`: its admin, a writer, and a laptop to lose.
+fn space_on(world: &World, store: &Server) -> [Device; 3] {
+    store.set_tokens(vec!["old".into(), "new".into()]);
+    let [mut desk, tablet, laptop] =
+        ["ana/desk", "cy/tablet", "ben/laptop"].map(|d| world.device(d));
+    desk.env = vec![(TOKEN, "old")];
+    desk.ok(&format!("create news --staleness 0s --lease 1s --store {}", store.url()));
+    desk.write("news/draft.txt", "first words");
+    desk.ok("sync");
+    desk.admit(&tablet, "news", "", "");
+    desk.admit(&laptop, "news", "", "");
+    [desk, tablet, laptop]
+}
+
+/// Takes a revocation as far as it goes unaided, and returns the states reached and the advice.
+fn revoke_until_stuck(desk: &Device, who: &str) -> (Vec<serde_json::Value>, String) {
+    desk.exits(75, &format!("revoke {who} --timeout 1s"));
+    let _daemon = desk.daemon();
+    until("only the user's step to be left", || desk.ok("--json status").contains("you to "));
+    let ended = desk.exits(75, &format!("--json revoke {who} --timeout 5s"));
+    (field(&lines(&ended.out), "state"), ended.err)
+}
+
+#[test]
+fn done_waits_until_a_credential_that_lists_is_refused() {
+    let world = World::new();
+    let (store, _) = world.store("lists", Faults { listing: true, ..Faults::default() });
+    let [mut desk, tablet, _laptop] = space_on(&world, &store);
+    let (states, advice) = revoke_until_stuck(&desk, "laptop");
+    assert_eq!(states, ["pending", "cut-off"]);
+    assert!(advice.contains("cranny store credential"), "{advice}");
+    desk.exits(1, &format!("store cancelled news {} laptop", store.url()));
+
+    desk.env = vec![(TOKEN, "new")];
+    desk.ok(&format!("store credential news {}", store.url()));
+    let (states, advice) = revoke_until_stuck(&desk, "laptop");
+    assert_eq!(states, ["pending", "cut-off"], "replacing it cancels nothing");
+    assert!(advice.contains("remove the token"), "{advice}");
+
+    tablet.ok("sync");
+    assert!(tablet.ok("--json status").contains("cancel the old credential"));
+    store.set_tokens(vec!["new".into()]);
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+    desk.ok("sync");
+    tablet.ok("sync");
+    assert!(!tablet.ok("--json status").contains("cancel the old credential"));
+    assert_eq!(tablet.read("news/draft.txt").unwrap(), "first words");
+}
+
+#[test]
+fn undelete_on_a_home_store_holds_back_the_cut_off() {
+    let world = World::new();
+    let (store, _) = world.store("trash", Faults { undelete: true, ..Faults::default() });
+    let [mut desk, mut tablet, _laptop] = space_on(&world, &store);
+    let (states, advice) = revoke_until_stuck(&desk, "laptop");
+    assert_eq!(states, ["pending"]);
+    assert!(advice.contains("`cut off` waits"), "{advice}");
+    desk.env = vec![(TOKEN, "new")];
+    desk.ok(&format!("store credential news {}", store.url()));
+    store.set_tokens(vec!["new".into()]);
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+
+    // The tablet was away for the change, and is let back in by hand.
+    assert!(tablet.exits(75, "sync --timeout 3s").err.contains("refused the credential"));
+    tablet.env = vec![(TOKEN, "new")];
+    let login = tablet.json(&format!("store login {}", store.url()));
+    assert_eq!(login.last().unwrap()["own_credential"], false);
+    tablet.ok("sync");
+    assert_eq!(tablet.read("news/draft.txt").unwrap(), "first words");
+}
+
+#[test]
+fn a_devices_own_credential_is_cancelled_without_disturbing_others() {
+    let world = World::new();
+    let (store, _) = world.store("lists", Faults { listing: true, ..Faults::default() });
+    let mut devices = space_on(&world, &store);
+    store.set_tokens(["old", "a", "b", "c"].map(Into::into).into());
+    for (device, token) in devices.iter_mut().zip(["a", "b", "c"]) {
+        device.env = vec![(TOKEN, token)];
+        device.ok(&format!("store login {}", store.url()));
+    }
+    let [desk, tablet, _laptop] = devices;
+    desk.ok(&format!("store credential news {} --per-device", store.url()));
+    store.set_tokens(["a", "b"].map(Into::into).into());
+    until("the shared credential to be found cancelled", || {
+        revoke_until_stuck(&desk, "laptop").1.lines().last().unwrap().contains("store cancelled")
+    });
+    desk.ok(&format!("store cancelled news {} laptop", store.url()));
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+    tablet.ok("sync");
+    assert_eq!(tablet.read("news/draft.txt").unwrap(), "first words");
+}
+
+#[test]
+fn a_space_moves_to_another_store() {
+    let world = World::new();
+    let [(first, first_dir), (second, _)] =
+        ["a", "b"].map(|dir| world.store(dir, Faults::default()));
+    let [desk, tablet, laptop] = space_on(&world, &first);
+    desk.exits(1, &format!("store remove news {}", first.url()));
+    tablet.exits(1, &format!("store add news {} --staleness 0s", second.url()));
+    desk.ok(&format!("store add news {} --staleness 0s", second.url()));
+    desk.ok(&format!("store remove news {}", first.url()));
+    let mut roles = field(&desk.json("store list"), "role");
+    roles.sort_by_key(ToString::to_string);
+    assert_eq!(roles, ["home", "removed"]);
+    for device in [&tablet, &laptop, &desk] {
+        device.ok("sync");
+    }
+    assert!(files(&first_dir).iter().all(|file| file.metadata().unwrap().len() < 16 << 10));
+    drop(first);
+    let phone = world.device("di/phone");
+    desk.admit(&phone, "news", "", "");
+    for device in [&phone, &tablet] {
+        device.ok("sync");
+        assert_eq!(device.read("news/draft.txt").unwrap(), "first words");
+    }
+}
+
+#[test]
+fn done_waits_for_a_dead_store_until_it_is_declared_destroyed() {
+    let world = World::new();
+    let (doomed, _) = world.store("doomed", Faults::default());
+    let (desk, laptop, url) = (world.device("ana/desk"), world.device("ben/laptop"), doomed.url());
+    let others = world.urls().join(" --store ");
+    desk.ok(&format!("create news --staleness 0s --lease 1s --store {url} --store {others}"));
+    desk.write("news/draft.txt", "first words");
+    desk.ok("sync");
+    desk.admit(&laptop, "news", "", "");
+    doomed.set_faults(Faults { down: true, ..Faults::default() });
+    desk.ok("revoke laptop --until cut-off");
+    assert!(desk.exits(75, "revoke laptop --timeout 10s").err.contains(&url));
+    desk.ok(&format!("store destroyed news {url}"));
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+    desk.ok("check news");
+}
+
+#[test]
+fn checking_a_space_notices_a_credential_that_has_grown() {
+    let world = World::new();
+    let (store, _) = world.store("grows", Faults::default());
+    let [desk, tablet, _laptop] = space_on(&world, &store);
+    assert!(desk.ok(&format!("store check {}", store.url())).contains("needs nothing from you"));
+    store.set_faults(Faults { listing: true, ..Faults::default() });
+    assert!(tablet.exits(1, "store check news").err.contains("Ask an admin"));
+    desk.ok("store check news");
+    assert_eq!(field(&desk.json("store list news"), "can_list"), [true]);
+    desk.exits(2, "store check ftp://nowhere.invalid");
+}
