@@ -80,6 +80,8 @@ pub enum Table {
     Litter,
     /// Link: its id and [`LinkRow`].
     Link,
+    /// Manifest hash: a `Record` with the signed manifest, for each that bears on membership.
+    Proof,
 }
 
 /// A database key.

@@ -18,22 +18,23 @@ use cranny_format::{
 
 use super::Draft;
 use crate::{
-    Error, Result, Space, VersionRef,
+    Error, Result, Space,
     blobs::Transfer,
     content::{self, Item, Wanted},
     save::Buffer,
     state::{
         State,
-        catalogue::VersionRow,
         chains::{ManifestRow, is_report},
-        facts::{ViewRow, raise},
-        uploads::UploadRow,
+        facts::raise,
+        snapshot,
     },
     tables::{self, Table},
 };
 
 /// A page is applied in one transaction, and is the least that a reader can skip.
 const PAGE_BYTES: usize = 1 << 20;
+/// The most logs of emptied epochs whose lengths a closing repeats. Every device reads them.
+const EMPTIED_LOGS_MAX: usize = 2000;
 /// A layer is held in memory while it is written or read.
 const LAYER_BYTES: usize = 16 << 20;
 
@@ -55,7 +56,11 @@ impl Space {
                 true => Err(Error::Missing),
                 false => self.read_pages(&closing).await,
             };
+            if read == Err(Error::Missing) {
+                self.take_in_admin_logs().await?;
+            }
             self.update(|state, update| match read {
+                Err(_) if !state.archive.unread.contains_key(&hash) => Ok(()),
                 Ok(()) => state.finish_closing(update, hash, &closing),
                 // A later closing holds all that was saved, so this one's pages may be long gone.
                 Err(Error::Missing | Error::Format(_))
@@ -118,32 +123,26 @@ impl Space {
                 state.local.trim,
             )
         });
-        for epoch in self.with(|state| &state.epochs.ancestors(below) - &state.standing.purged) {
-            let stored: Vector =
-                tables::get(&*self.db, &Table::ClosedLogs.key(epoch))?.unwrap_or_default();
-            raise(closing.logs.entry(epoch).or_default(), &stored);
-        }
+        self.add_closed_logs(&mut closing)?;
         let mut writer = LayerWriter::new(self);
         let mut kept = BTreeSet::<UploadId>::new();
-        for layer in inherited.iter().flat_map(|closing| &closing.layers) {
-            if !layer.uploads.iter().all(|upload| kept.insert(upload.id)) {
-                continue;
-            }
-            if !trim {
-                closing.layers.push(layer.clone());
-                continue;
-            }
-            closing.retired.extend(layer.uploads.iter().map(|upload| upload.id));
-            for page in self.fetch_pages(layer, &layer.pages.iter().collect::<Vec<_>>()).await? {
-                for record in decode::<Vec<Record>>(&page)? {
-                    writer.push(self.trimmed(record)?).await?;
-                }
-            }
-        }
-        for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
-            if let Some(record) = self.record_of(row?, &closing.heads)? {
-                writer.push(if trim { self.trimmed(record)? } else { record }).await?;
-            }
+        let layers = inherited.iter().flat_map(|closing| &closing.layers);
+        let layers = layers.filter(|layer| layer.uploads.iter().all(|it| kept.insert(it.id)));
+        if trim {
+            self.reach.rare("the archive was rewritten");
+            closing.retired.extend(layers.flat_map(|layer| &layer.uploads).map(|upload| upload.id));
+            writer.push_all(snapshot::versions(&self.db)).await?;
+            writer.finish_page();
+            // A reader that lacks any manifest may lack some of the ledger.
+            writer.covers = closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
+            writer.push_all(self.with(|state| state.ledger(&self.db))?).await?;
+        } else {
+            closing.layers.extend(layers.cloned());
+            let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));
+            let records = rows.filter_map(|row| {
+                row.and_then(|row| self.record_of(row, &closing.heads)).transpose()
+            });
+            writer.push_all(records).await?;
         }
         writer.finish_layer().await?;
         let uploads = writer.layers.iter().flat_map(|layer| layer.uploads.clone());
@@ -182,34 +181,42 @@ impl Space {
         Ok(Some(Record { author, head, time: manifest.time, seen_at: row.seen_at, facts, proof }))
     }
 
-    /// Leaves out the facts that compaction has made moot. The facts that made them so stay.
-    fn trimmed(&self, mut record: Record) -> Result<Record> {
-        let db = &*self.db;
-        for fact in std::mem::take(&mut record.facts) {
-            let moot = match &fact {
-                Fact::Version(version) => {
-                    let key = Table::Version.key(VersionRef { doc: version.doc, id: version.id });
-                    tables::get::<VersionRow>(db, &key)?.is_some_and(|row| row.dropped)
+    /// Adds the lengths of earlier closed logs: of all that may still be stored, and of as many
+    /// more as fit, in case a restored store brings them back.
+    fn add_closed_logs(&self, closing: &mut Closing) -> Result<()> {
+        let (epochs, emptied) = self
+            .with(|state| (state.epochs.ancestors(closing.below), state.standing.emptied.clone()));
+        let mut room = EMPTIED_LOGS_MAX;
+        for epoch in epochs.into_iter().rev() {
+            let stored: Vector =
+                tables::get(&*self.db, &Table::ClosedLogs.key(epoch))?.unwrap_or_default();
+            if emptied.contains(&epoch) {
+                room = room.saturating_sub(stored.len());
+                if room == 0 {
+                    continue;
                 }
-                Fact::View { .. } => tables::get::<ViewRow>(db, &Table::View.key(record.author))?
-                    .is_some_and(|view| view.sequence > record.head.sequence),
-                Fact::Reserve { upload, .. }
-                | Fact::Upload(cranny_format::document::Upload { id: upload, .. }) => {
-                    let row = tables::get::<UploadRow>(db, &Table::Upload.key(*upload))?;
-                    row.is_some_and(|row| {
-                        self.with(|state| {
-                            row.blobs().all(|blob| state.is_forgotten(&row, blob.index))
-                        })
-                    })
-                }
-                Fact::Progress { below, moves, .. } => self.with(|state| {
-                    state.jobs.all.get(&(*below, *moves)).is_some_and(|job| job.cleared)
-                }),
-                _ => false,
-            };
-            record.facts.extend(Some(fact).filter(|_| !moot));
+            }
+            raise(closing.logs.entry(epoch).or_default(), &stored);
         }
-        Ok(record)
+        Ok(())
+    }
+
+    /// Writes the archive anew from this admin's database if the stores have lost any of it. A
+    /// thief can destroy it until it has been moved, and no device could join without it.
+    pub(crate) async fn mend_archive(&self) -> Result<()> {
+        let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
+        let Some(below) = closings.iter().map(|closing| closing.below).max() else { return Ok(()) };
+        for layer in closings.iter().flat_map(|closing| &closing.layers) {
+            match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
+                Err(Error::Missing | Error::Format(_)) => {
+                    self.reach.rare("a damaged archive was replaced");
+                    self.edit_local(|local| local.trim = true)?;
+                    return self.write_closing(below).await;
+                }
+                result => drop(result?),
+            }
+        }
+        Ok(())
     }
 }
 
@@ -241,6 +248,8 @@ struct LayerWriter<'a> {
     space: &'a Space,
     transfer: Transfer,
     records: Vec<Record>,
+    /// What each page covers beyond its own records.
+    covers: Vector,
     page_bytes: usize,
     pages: Vec<(Arc<Vec<u8>>, Vector)>,
     layers: Vec<Layer>,
@@ -248,8 +257,23 @@ struct LayerWriter<'a> {
 
 impl<'a> LayerWriter<'a> {
     fn new(space: &'a Space) -> Self {
-        let (records, pages, layers) = Default::default();
-        Self { space, transfer: Transfer::new(space), records, page_bytes: 0, pages, layers }
+        let (records, covers, pages, layers) = Default::default();
+        Self {
+            space,
+            transfer: Transfer::new(space),
+            records,
+            covers,
+            page_bytes: 0,
+            pages,
+            layers,
+        }
+    }
+
+    async fn push_all(&mut self, records: impl Iterator<Item = Result<Record>>) -> Result<()> {
+        for record in records {
+            self.push(record?).await?;
+        }
+        Ok(())
     }
 
     async fn push(&mut self, record: Record) -> Result<()> {
@@ -270,7 +294,7 @@ impl<'a> LayerWriter<'a> {
     fn finish_page(&mut self) {
         let records = std::mem::take(&mut self.records);
         self.page_bytes = 0;
-        let mut covers = Vector::new();
+        let mut covers = self.covers.clone();
         for record in &records {
             raise(&mut covers, &[(record.author, record.head.sequence)].into());
         }

@@ -191,6 +191,21 @@ impl Space {
         self.read_closings().await
     }
 
+    /// Reads the newest epoch's admins' logs and no archive. An archive that cannot be read stops
+    /// every other scan, and only a later closing can replace it.
+    pub(super) async fn take_in_admin_logs(&self) -> Result<()> {
+        let (epoch, admins) =
+            self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
+        for admin in admins {
+            let (entries, _) = self.read_log((epoch, admin), Need::Quorum).await?;
+            self.hold_epoch().await?;
+            self.update(|state, update| {
+                entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Reads a log from this device's cursor, and says whether it may go on.
     async fn read_log(&self, log: Log, need: Need) -> Result<(Vec<Verified>, bool)> {
         let start = self.with(|state| state.chains.cursor(log.0, log.1));

@@ -207,6 +207,7 @@ impl Space {
             if !self.with(State::cuts_owed).is_disjoint(&excluded) {
                 return Ok(Next::Idle);
             }
+            self.mend_archive().await?;
             let mut markers = Vec::new();
             for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
                 let name = stratum.key.marker().name;

@@ -107,8 +107,8 @@ impl Space {
         let mut add =
             |piece, task| tasks.get_mut(&piece).map(|tasks: &mut Vec<Task>| tasks.push(task));
         for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-            let logs = self.with(|state| !state.standing.purged.contains(&stratum.id));
-            let mut names = if logs { self.log_names(&stratum)? } else { Vec::new() };
+            // Logs that an earlier job deleted go again, in case a backup has brought them back.
+            let mut names = self.log_names(&stratum)?;
             names.extend(job.moves.then(|| stratum.key.commit().name));
             for name in names {
                 add(piece_of(&name), Task::Control(name, stratum.clone()));

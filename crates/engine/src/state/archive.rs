@@ -3,16 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cranny_format::{
-    DeviceId, Hash,
+    DeviceId, Hash, Signed,
     checkpoint::{Closing, Head, Record},
     enrolment::Consent,
     epoch::EpochId,
+    keys::Identity,
     manifest::{Fact, Manifest, Vector},
 };
 
 use super::{
     State, Update,
     facts::{Origin, raise},
+    snapshot::{is_restated, restated},
 };
 use crate::{
     Db, Result,
@@ -49,7 +51,9 @@ impl Archive {
 
     pub fn note(&mut self, update: &mut Update, hash: Hash, closing: &Closing) -> Result<()> {
         let read = update.tx.get::<Vector>(&Table::ClosingHeads.key(hash))?.is_some();
-        if !read && !self.current.values().any(|newer| newer.replaces.contains(&hash)) {
+        let mut known = self.current.values().chain(self.unread.values());
+        if !read && !known.any(|newer| newer.replaces.contains(&hash)) {
+            closing.replaces.iter().for_each(|replaced| self.discard_unread(update, *replaced));
             update.tx.put(Table::NewClosing.key(hash), &(hash, closing));
             self.unread.insert(hash, Arc::new(closing.clone()));
         }
@@ -60,6 +64,18 @@ impl Archive {
         self.unread.remove(&hash);
         update.tx.remove(Table::NewClosing.key(hash));
     }
+}
+
+/// Keeps a manifest that bears on membership. Only its author's signature can stand for it in an
+/// archive that this device writes.
+pub(super) fn keep_proof(
+    update: &mut Update,
+    origin: Origin,
+    author: Identity,
+    signed: &Signed<Manifest>,
+) {
+    let record = Record { proof: Some((author, signed.clone())), ..restated(origin, Vec::new()) };
+    update.tx.put(Table::Proof.key(signed.hash()), &record);
 }
 
 impl State {
@@ -82,6 +98,9 @@ impl State {
             let manifest: Manifest = signed.open(self.space, identity).ok()?;
             (identity.id() == author && manifest.author == author).then_some(manifest.facts)
         });
+        if let Some((identity, signed)) = record.proof.as_ref().filter(|_| proven.is_some()) {
+            keep_proof(update, origin, *identity, signed);
+        }
         let space = self.space;
         let is_proven = |fact: &&Fact| match fact {
             Fact::Enrol(joiner) => {
@@ -93,7 +112,9 @@ impl State {
         for fact in proven.iter().flatten().filter(is_proven).chain(vouched) {
             self.apply(update, origin, fact)?;
         }
-        self.raise_from_archive(update, author, head, origin.seen_at);
+        if !is_restated(record) {
+            self.raise_from_archive(update, author, head, origin.seen_at);
+        }
         Ok(())
     }
 

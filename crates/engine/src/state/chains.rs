@@ -16,7 +16,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, facts::Origin};
+use super::{State, Update, archive::keep_proof, facts::Origin};
 use crate::{
     Db, Result,
     tables::{self, Table, Tx},
@@ -191,16 +191,18 @@ impl State {
             let Some(carried) = signed.unverified().ok().filter(Manifest::is_valid) else {
                 continue;
             };
-            // A demoted device cannot regain its role by carrying a backdated manifest.
-            if carried.author != author || !known || self.is_allowed(&carried, epoch) {
+            // A demoted device may still owe manifests from before, without which its chain has a
+            // gap. Once those are in, it cannot regain its role by backdating more.
+            let id = (carried.author, carried.sequence, signed.hash());
+            let owed = carried.sequence > self.chains.get(author).head.sequence
+                || update.tx.get::<ManifestRow>(&Table::Manifest.key(id))?.is_some();
+            if carried.author != author || !known || owed || self.is_allowed(&carried, epoch) {
                 self.chains.forked.remove(&(carried.author, carried.sequence));
-                if carried.author == author {
-                    self.note_closing(update, signed, &carried, author)?;
-                }
+                self.note_closing(update, signed, &carried)?;
                 self.admit(update, signed, &carried, epoch, Trust::Carried)?;
             }
         }
-        self.note_closing(update, &entry.manifest, manifest, author)?;
+        self.note_closing(update, &entry.manifest, manifest)?;
         if manifest.sequence > self.chains.get(author).archived || !update.keeps_high_water {
             let trust = if mine { Trust::Mine } else { Trust::Verified };
             self.admit(update, &entry.manifest, manifest, epoch, trust)?;
@@ -300,6 +302,9 @@ impl State {
         }
         self.chains.raise(update, author, head, row.seen_at);
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
+        if manifest.facts.iter().any(Fact::is_membership) {
+            keep_proof(update, origin, self.roster.devices[&author].identity, &row.signed);
+        }
         let heard = |fact: &&Fact| !(row.late && is_report(fact));
         manifest.facts.iter().filter(heard).try_for_each(|fact| self.apply(update, origin, fact))
     }
@@ -339,11 +344,14 @@ impl State {
         update: &mut Update,
         signed: &Signed<Manifest>,
         manifest: &Manifest,
-        author: DeviceId,
     ) -> Result<()> {
         let Some(closing) = &manifest.closing else { return Ok(()) };
-        let verified =
-            self.identity(author).is_some_and(|keys| signed.verify(self.space, &keys).is_ok());
+        // An author that is not in the roster is known only as the admin of some epoch.
+        let enrolled = self.roster.devices.contains_key(&manifest.author);
+        let verified = self
+            .identity(manifest.author)
+            .is_some_and(|keys| signed.verify(self.space, &keys).is_ok())
+            && (!enrolled || self.is_allowed(manifest, manifest.epoch));
         // An admin can close only what lies below the epoch that it writes in.
         let reaches = closing.below == manifest.epoch
             || self.epochs.ancestors(manifest.epoch).contains(&closing.below);

@@ -12,6 +12,7 @@ pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
 pub(crate) mod roster;
+pub(crate) mod snapshot;
 pub(crate) mod standing;
 pub(crate) mod succession;
 pub(crate) mod tree;

@@ -26,6 +26,17 @@ const EMPTIED_WATCHED: usize = 8;
 const BLOBS_AT_ONCE: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
 
+/// The most names of one emptied epoch that a thorough search asks one store for.
+const SAMPLE_MAX: usize = 1024;
+
+/// How hard to look for deleted objects that a store has brought back.
+#[derive(Clone, Copy, PartialEq)]
+enum Search {
+    /// Only at recent markers. That misses a store that was restored in the middle of a move.
+    Markers,
+    Thorough,
+}
+
 impl Space {
     /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
     pub async fn check(&self, repair: bool) -> Result<Check> {
@@ -34,9 +45,12 @@ impl Space {
             let stores =
                 self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>());
             for store in self.reach.existing(&stores) {
-                self.sweep_if_restored(store)
+                self.sweep_if_restored(store, Search::Thorough)
                     .await
                     .or_else(|error| if error.is_transient() { Ok(()) } else { Err(error) })?;
+            }
+            if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
+                self.mend_archive().await?;
             }
         }
         self.check_on(None, repair).await
@@ -68,7 +82,7 @@ impl Space {
             let looks =
                 self.reach.existing(&Vec::from_iter(stores)).into_iter().map(|store| async move {
                     let looked = async {
-                        self.sweep_if_restored(store).await?;
+                        self.sweep_if_restored(store, Search::Markers).await?;
                         if is_admin { self.refill_if_wiped(store).await } else { Ok(()) }
                     };
                     looked.await.err().map(|_| store)
@@ -116,7 +130,7 @@ impl Space {
 
     /// Deletes again what a restored backup brought back. Until then, the revocations that it
     /// undermines are not shown as cut off or done.
-    async fn sweep_if_restored(&self, store: StoreId) -> Result<()> {
+    async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
                 let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
@@ -135,14 +149,22 @@ impl Space {
                 }
             }
         }
-        let emptied = self.with(|state| {
-            state.standing.emptied.iter().rev().take(EMPTIED_WATCHED).copied().collect::<Vec<_>>()
-        });
-        for stratum in emptied.into_iter().map(|epoch| self.stratum(epoch)) {
+        let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
+        for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
+        {
             let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
             let begun = self.with(|state| state.local.resurfaced.contains(&key));
-            let used = stratum.stores.contains(&store);
-            if !(begun || used && self.reach.holds(store, marker, Traffic::Move).await?) {
+            if !stratum.stores.contains(&store) {
+                continue;
+            }
+            let mut signs = Vec::from_iter((age < EMPTIED_WATCHED).then_some(marker));
+            if search == Search::Thorough {
+                let names = self.names_on(&stratum, store)?;
+                let sample = names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1));
+                signs = sample.copied().chain([marker]).collect();
+            }
+            let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
+            if !begun && !try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
                 continue;
             }
             self.reach.rare("a restored store was swept");

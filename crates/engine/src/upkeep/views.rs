@@ -39,7 +39,9 @@ impl Space {
             };
             let beyond =
                 state.chains.iter().filter(|(device, chain)| chain.wrote > archived(*device));
-            let beyond = beyond.map(|(device, chain)| (device, chain.wrote)).collect();
+            let beyond = beyond
+                .map(|(device, chain)| (device, chain.wrote.min(chain.head.sequence)))
+                .collect();
             Ok(Draft::from(vec![Fact::View { base: base.map(|(hash, _)| hash), beyond }]))
         };
         let note = |state: &mut State, update: &mut Update| {

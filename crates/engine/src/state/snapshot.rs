@@ -1,0 +1,152 @@
+//! Restates what a device knows as archive records.
+//!
+//! An archive written from these needs no earlier one. That leaves out what compaction has made
+//! moot, and replaces an archive that a thief has destroyed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Hash,
+    checkpoint::{Head, Record},
+    document::{Upload, Version},
+    manifest::{Fact, Vector},
+};
+
+use super::{
+    State,
+    catalogue::{VersionRow, version_of},
+    facts::{Origin, ViewRow},
+    uploads::UploadRow,
+};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// The most facts in one record, which keeps a record well within a page.
+const FACTS_PER_RECORD: usize = 1000;
+/// For this many rotations a freed upload is remembered, in case a restored store brings it back.
+const FREED_REMEMBERED_FOR: u32 = 64;
+
+/// A record that stands for no one manifest. It has no hash, and does not raise its author's head.
+pub(crate) fn restated(origin: Origin, facts: Vec<Fact>) -> Record {
+    let Origin { author, sequence, time, seen_at } = origin;
+    let head = Head { sequence, hash: Hash::default() };
+    Record { author, head, time, seen_at, facts, proof: None }
+}
+
+/// Whether a record came from [`restated`].
+pub(crate) fn is_restated(record: &Record) -> bool {
+    record.head.hash == Hash::default()
+}
+
+/// Every kept version, under the manifest that it came from.
+pub(crate) fn versions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
+    gather(tables::rows(db, Table::Version.key(())).filter_map(|row| {
+        let restate = |(key, value): crate::Row| {
+            let (version, row) = (version_of(&key), tables::parse::<VersionRow>(&value)?);
+            Ok(row.body.map(|body| {
+                let (parents, generation, node) = (body.parents, body.generation, body.node);
+                let version =
+                    Version { doc: version.doc, id: version.id, parents, generation, node };
+                restated(body.origin, vec![Fact::Version(version)])
+            }))
+        };
+        row.and_then(restate).transpose()
+    }))
+}
+
+impl State {
+    /// All but the versions. No row says which manifests these came from.
+    ///
+    /// Read them after the versions, so that they include the upload of every version.
+    pub fn ledger(&self, db: &Arc<dyn Db>) -> Result<impl Iterator<Item = Result<Record>> + use<>> {
+        let by = |author, sequence, facts| {
+            restated(Origin { author, sequence, time: 0, seen_at: 0 }, facts)
+        };
+        let me = self.me;
+        let seen: Vector = tables::get(&**db, &Table::DropSeen.key(()))?.unwrap_or_default();
+        let mut small = vec![by(me, 0, vec![Fact::Drop { versions: Vec::new(), seen }])];
+        for device in self.roster.devices.keys() {
+            if let Some(ViewRow { sequence, base, beyond }) =
+                tables::get(&**db, &Table::View.key(*device))?
+            {
+                small.push(by(*device, sequence, vec![Fact::View { base, beyond }]));
+            }
+        }
+        for (&(below, moves), job) in &self.jobs.all {
+            small.extend(
+                job.plan.clone().map(|(admin, plan)| by(admin, 0, vec![Fact::Clear(plan)])),
+            );
+            let progress =
+                Fact::Progress { below, moves, pieces: job.finished.iter().copied().collect() };
+            small.push(by(
+                me,
+                0,
+                vec![if job.cleared { Fact::Cleared { below, moves } } else { progress }],
+            ));
+        }
+        let drops = tables::rows(db, Table::Version.key(())).filter_map(move |row| {
+            let restate = |(key, value): crate::Row| {
+                let version = version_of(&key);
+                let drop =
+                    Fact::Drop { versions: vec![(version.doc, version.id)], seen: Vector::new() };
+                Ok(tables::parse::<VersionRow>(&value)?.dropped.then(|| by(me, 0, vec![drop])))
+            };
+            row.and_then(restate).transpose()
+        });
+        let recent = self.standing.top.id().depth.saturating_sub(FREED_REMEMBERED_FOR);
+        let emptied = self.standing.emptied.clone();
+        let is_moot = move |row: &UploadRow| {
+            let long_freed = |epoch: &_| emptied.contains(epoch) && epoch.depth < recent;
+            row.complete.is_some()
+                && row.blobs().all(|blob| row.freed.get(&blob.index).is_some_and(long_freed))
+        };
+        let uploads = tables::values::<UploadRow>(db, Table::Upload.key(()))
+            .filter(move |row| !row.as_ref().is_ok_and(&is_moot))
+            .map(move |row| row.map(|row| by(owner(&row).unwrap_or(me), 0, upload_facts(row))));
+        let proofs = tables::values(db, Table::Proof.key(()));
+        Ok(proofs.chain(small.into_iter().map(Ok)).chain(gather(drops.chain(uploads))))
+    }
+}
+
+fn owner(row: &UploadRow) -> Option<DeviceId> {
+    row.reserved.map(|(owner, ..)| owner)
+}
+
+fn upload_facts(row: UploadRow) -> Vec<Fact> {
+    let upload = row.id;
+    let mut facts = Vec::new();
+    facts.extend(row.reserved.map(|(_, blobs, epoch)| Fact::Reserve { upload, blobs, epoch }));
+    match row.complete {
+        Some((size, blobs)) => {
+            let epochs = row.epochs.into_iter().collect();
+            facts.push(Fact::Upload(Upload { id: upload, epochs, size, blobs }));
+        }
+        None => facts.extend(row.epochs.into_iter().map(|epoch| Fact::Copied { upload, epoch })),
+    }
+    facts.extend(row.released.then_some(Fact::Release(upload)));
+    let mut freed = BTreeMap::<_, Vec<u32>>::new();
+    row.freed.into_iter().for_each(|(index, epoch)| freed.entry(epoch).or_default().push(index));
+    facts.extend(freed.into_iter().map(|(epoch, blobs)| Fact::Freed { upload, blobs, epoch }));
+    facts
+}
+
+/// Joins neighbours that have one origin.
+fn gather(records: impl Iterator<Item = Result<Record>>) -> impl Iterator<Item = Result<Record>> {
+    let mut records = records.peekable();
+    std::iter::from_fn(move || {
+        Some(records.next()?.map(|mut first| {
+            let origin = (first.author, first.head);
+            let belongs = |next: &Result<Record>| {
+                next.as_ref().is_ok_and(|next| (next.author, next.head) == origin)
+            };
+            while first.facts.len() < FACTS_PER_RECORD
+                && let Some(Ok(mut next)) = records.next_if(belongs)
+            {
+                first.facts.append(&mut next.facts);
+            }
+            first
+        }))
+    })
+}
