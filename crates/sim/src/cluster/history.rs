@@ -26,6 +26,8 @@ pub(crate) struct History {
     pub devices: BTreeMap<MachineId, DeviceId>,
     /// The devices whose disks were restored or cloned.
     pub copied: BTreeSet<DeviceId>,
+    /// Those of them that have run on two machines.
+    pub cloned: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
     pub strikes: Vec<Strike>,

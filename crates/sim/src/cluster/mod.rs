@@ -170,6 +170,7 @@ impl Cluster {
     pub fn clone_from(&self, snapshot: Snapshot) -> Node {
         let node = self.add_node();
         node.restore(snapshot);
+        self.history().cloned.insert(node.id());
         node.start();
         node
     }

@@ -85,12 +85,13 @@ fn stores_are_fit(cluster: &Cluster) -> bool {
         && history.strikes.iter().all(|strike| history.cases[&strike.keys_of].done_at.is_some())
 }
 
-/// A vandal can erase a manifest that nobody has read yet. If somebody has, the check of views
-/// demands that all do.
+/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. If
+/// somebody has read it, the check of views demands that all do.
 fn may_be_lost(history: &History, version: VersionRef) -> bool {
     let write = &history.writes[&version];
     let done_at = |keys_of| history.cases[keys_of].done_at;
-    history
-        .harmful_strikes()
-        .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
+    history.cloned.contains(&write.author)
+        || history
+            .harmful_strikes()
+            .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
 }

@@ -144,7 +144,13 @@ fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let re_exposed = store.damage().restored_at.is_some_and(|restored_at| {
         writes.iter().any(|write| write.at > put.at && write.at <= restored_at)
     });
-    own_doing || landed_late || (excuse == Excuse::UntilSweep && re_exposed)
+    // A vandal or a clone can erase the only record of an object, so that nobody knows to delete it.
+    let history = node.history();
+    let author = history.devices.get(&put.request.from);
+    let unrecorded = writes.iter().all(|write| write.request.verb == Verb::Put)
+        && (history.harmful_strikes().next().is_some()
+            || author.is_some_and(|id| history.copied.contains(id)));
+    own_doing || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
 }
 
 fn was_restored(world: &World) -> bool {
