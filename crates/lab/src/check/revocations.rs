@@ -19,6 +19,8 @@ struct Case {
     harmless: HashSet<Id>,
     /// The gets that it had committed to before `cut off` and had not finished.
     in_flight: HashSet<Id>,
+    /// What it or its thief had put or been served.
+    had: HashSet<Id>,
     /// The blobs that it had put or been served.
     content: HashSet<Id>,
 }
@@ -37,14 +39,13 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                         format!("at {at:.1} s store {store} served {name:012x} to {}", who.label())
                     });
                 }
-                if content && matches!(who, Who::Device(_)) {
-                    case.content.insert(name);
-                }
+                // The cracker calls all its requests content.
+                case.learn(name, content && matches!(who, Who::Device(_)));
             }
             Fact::Stored { store, by, name, content } => {
                 stored.entry(name).or_default().insert(store, (t, by));
                 if let Some(case) = by.and_then(|device| cases.get_mut(&device)) {
-                    case.content.extend(content.then_some(name));
+                    case.learn(name, content);
                 }
             }
             Fact::Deleted { store, name } => _ = stored.entry(name).or_default().remove(&store),
@@ -179,8 +180,17 @@ impl Case {
         (t > since).then_some(breach)
     }
 
+    fn learn(&mut self, name: Id, content: bool) {
+        self.had.insert(name);
+        self.content.extend(content.then_some(name));
+    }
+
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {
-        let excused = matches!(who, Who::Device(_)) && self.in_flight.contains(&name);
+        let excused = match who {
+            Who::Device(_) => self.in_flight.contains(&name),
+            Who::Disk(_) => false,
+            Who::Keys(_) => self.had.contains(&name) && !self.content.contains(&name),
+        };
         self.bars(t, who).filter(|_| !excused && !self.harmless.contains(&name))
     }
 }
