@@ -140,7 +140,10 @@ pub trait Store: Send + Sync {
 /// What a request is for, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
-    /// Leases, grants, logs and news. It must never queue behind content.
+    /// Renews the read lease. It must queue behind nothing else: while the lease is lapsed, every
+    /// other get is suspended and keeps its place in line.
+    Lease,
+    /// Grants, logs and news. It must never queue behind content.
     Control,
     /// Documents' bytes.
     Content,

@@ -46,7 +46,7 @@ pub(crate) struct Client {
     witness: Witness,
     settle: Option<Duration>,
     /// How long gets take, for each kind of traffic.
-    get_times: [Mutex<Estimate>; 3],
+    get_times: [Mutex<Estimate>; 4],
     hedge_credit: AtomicU32,
     failures_in_a_row: AtomicU32,
     throttlings: AtomicU32,
@@ -92,7 +92,7 @@ impl Client {
     /// Sends a request until it is answered, or may not or should not be sent again.
     async fn persist(&self, key: &str, verb: Verb, traffic: Traffic) -> Result<Answer, StoreError> {
         // A lease is useless if it comes late, while a transfer is worth waiting for.
-        let patience = Duration::from_secs(if traffic == Traffic::Control { 3 } else { 30 });
+        let patience = Duration::from_secs(if traffic <= Traffic::Control { 3 } else { 30 });
         let (mut first_failure, mut back_off, mut retries) = (None, BACK_OFF_MIN, 0);
         loop {
             let failure = match self.attempt(key, &verb, traffic, patience).await {
@@ -147,7 +147,7 @@ impl Client {
             }
             Err(failure) => {
                 self.failures_in_a_row.fetch_add(1, Relaxed);
-                if failure.error == timed_out() && traffic != Traffic::Control {
+                if failure.error == timed_out() && traffic > Traffic::Control {
                     slot.strain();
                 }
             }

@@ -27,7 +27,7 @@ const BURST: Duration = Duration::from_millis(250);
 /// The pace of one device's requests to one store.
 pub(crate) struct Pacer {
     /// One for each kind of traffic, so that none waits for another's slots.
-    windows: [Window; 3],
+    windows: [Window; 4],
     interval: Option<Duration>,
     clock: Mutex<Clock>,
 }
@@ -105,7 +105,7 @@ impl Pacer {
         }
         let Some(interval) = self.interval else { return Ok(None) };
         // Control requests answer only to their own spending. The rest get what is left over.
-        let accounts = &mut clock.paid_at[usize::from(traffic != Traffic::Control)..];
+        let accounts = &mut clock.paid_at[usize::from(traffic > Traffic::Control)..];
         if accounts[0] > now + BURST {
             return Ok(Some(accounts[0] - BURST));
         }
@@ -198,6 +198,13 @@ mod tests {
             let _bulk = (fill(&pacer, Traffic::Content), fill(&pacer, Traffic::Move));
             assert!(!fill(&pacer, Traffic::Control).is_empty());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_passes_suspended_control_requests() {
+        let pacer = Pacer::new(None);
+        let _suspended = fill(&pacer, Traffic::Control);
+        assert!(!fill(&pacer, Traffic::Lease).is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ const CONTENT: Bytes = Bytes::from_static(b"\x01Cranny reads this to recognise i
 
 /// For each kind of traffic, when the latest check began and how it ended.
 #[derive(Default)]
-pub(crate) struct Witness([Mutex<Option<Check>>; 3]);
+pub(crate) struct Witness([Mutex<Option<Check>>; 4]);
 
 type Check = (Instant, Result<(), StoreError>);
 

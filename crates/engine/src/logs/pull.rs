@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{DeviceId, epoch::EpochId, keys::Identity, manifest::LogEntry};
-use futures::{StreamExt, stream};
 
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::Need,
     state::{State, chains::Verified},
-    tasks::try_concurrently,
+    tasks::{concurrently, try_concurrently},
 };
 
 /// One device's log in one epoch.
@@ -147,11 +146,11 @@ impl Space {
     async fn scan_with(&self, mut logs: BTreeSet<Log>, need: Need, guarded: bool) -> Result<()> {
         let mut result = Ok(());
         while !logs.is_empty() {
-            let reads = std::mem::take(&mut logs).into_iter();
-            let reads =
-                stream::iter(reads).map(|log| async move { (log, self.read_log(log, need).await) });
-            let mut batches = reads.buffer_unordered(LOGS_AT_ONCE).chunks(LOGS_AT_ONCE).boxed();
-            while let Some(batch) = batches.next().await {
+            // No read may be left under way while a batch is accepted. It would keep its place in
+            // the store's queue, in front of the requests that accepting makes.
+            for batch in Vec::from_iter(std::mem::take(&mut logs)).chunks(LOGS_AT_ONCE) {
+                let read = |&log| async move { (log, self.read_log(log, need).await) };
+                let batch = concurrently(LOGS_AT_ONCE, batch.iter().map(read)).await;
                 let (mut entries, mut unfinished) = (Vec::new(), Vec::new());
                 for (log, read) in batch {
                     match read {

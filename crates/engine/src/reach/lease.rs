@@ -136,7 +136,7 @@ impl Reach {
             let place = ticket.share(index, &anchor.unwrap_key);
             async move {
                 let bytes =
-                    self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+                    self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
                 Ok(bytes.await?.and_then(|bytes| place.open::<Share>(bytes).ok()))
             }
         };
@@ -173,7 +173,7 @@ impl Reach {
         let place = &anchor.ticket.notice();
         let notice = |store| async move {
             let bytes =
-                self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+                self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
             Ok(bytes.await?.and_then(|bytes| place.open::<Notice>(bytes).ok()))
         };
         let survey = self.survey(&anchor.ticket.homes, Need::Present, notice).await;

@@ -14,12 +14,12 @@ pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab"
 
 pub(super) struct Plain {
     folder: Folder,
-    labels: [Option<HeaderValue>; 3],
+    labels: [Option<HeaderValue>; 4],
 }
 
 impl Plain {
     pub fn new(folder: Folder, label: Option<&str>) -> Self {
-        let labels = ["control", "content", "move"]
+        let labels = ["lease", "control", "content", "move"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
         Self { folder, labels }
     }
