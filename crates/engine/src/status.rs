@@ -147,6 +147,8 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
         "the device's keys to be gone from the home stores"
     } else if state.standing.frozen {
         "a third admin or the recovery kit, because two admins have revoked each other"
+    } else if state.acting_admins().next().is_none() {
+        "the recovery kit, because no admin's device is left"
     } else if !devices.iter().all(|id| state.standing.top.stratum.excluded.contains(id)) {
         "an admin's device to change the keys"
     } else if !devices.iter().all(|id| state.is_gone(*id)) {

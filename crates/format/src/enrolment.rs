@@ -95,7 +95,7 @@ pub struct Answer {
 pub struct Welcome {
     /// The joiner.
     pub to: DeviceId,
-    /// The latest epochs.
+    /// The open epochs, lowest first.
     pub tips: Vec<Epoch>,
     /// The key that the joiner shares with its owner's other devices.
     pub member_key: MemberKey,

@@ -275,7 +275,7 @@ impl Space {
                 state.roster.devices.contains_key(&to) && !state.standing.revoked.contains(&to);
             admitted.then(|| Welcome {
                 to,
-                tips: state.standing.tips.iter().map(|tip| (**tip).clone()).collect(),
+                tips: state.open_records().map(|epoch| (**epoch).clone()).collect(),
                 member_key: offered.owner.clone(),
                 warden: state.local.warden.clone().filter(|_| state.role(to) == Role::Admin),
                 seen: state.chains.vector(),

@@ -96,6 +96,8 @@ pub(crate) async fn walk(
         walk.warden = genuine.cloned().or(walk.warden);
         walk.epochs.push(found.values.swap_remove(0));
     }
+    // An epoch adopted after its descendant would leave no record, and its admins no trace.
+    walk.epochs.sort_by_key(Epoch::id);
     Ok(walk)
 }
 
@@ -161,12 +163,17 @@ impl State {
     /// it could have written in are closed, so that what others saved in its epoch is drained.
     pub(super) fn leads(&self) -> BTreeSet<Lead> {
         let counts = self.rotation_counts();
-        let open = self.epochs.records.values().filter(|e| self.standing.open.contains(&e.id()));
+        let open = self.open_records();
         let issuers =
             open.flat_map(|epoch| &epoch.admins).chain([&self.standing.top.settings.kit.0]);
         let mut leads = BTreeSet::new();
         for &issuer in issuers {
-            let number = counts.get(&issuer.id()).map_or(1, |count| count.saturating_add(1));
+            let count = counts.get(&issuer.id()).copied().unwrap_or(0);
+            // A clone of this admin may have used the same number. Reading its own grant back during
+            // the drain turns the other epoch up, so that the two are merged and not split.
+            let draining = self.standing.top.issuer == self.me && self.standing.open.len() > 1;
+            let number =
+                if issuer.id() == self.me && draining { count } else { count.saturating_add(1) };
             let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());
             leads.extend(homes.map(|homes| Lead { issuer, number, homes }));
         }

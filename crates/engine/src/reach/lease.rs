@@ -6,7 +6,7 @@ use cranny_format::{
     StoreId,
     keys::Secret,
     limits::SMALL_RECORD_BYTES_MAX,
-    pickup::{Anchor, Notice, Share, read_quorum},
+    pickup::{Anchor, Notice, Share, read_quorum, write_quorum},
 };
 use futures::FutureExt;
 
@@ -165,7 +165,9 @@ impl Reach {
         if !survey.lacking.is_empty() {
             self.heed_notice(&anchor).await?;
         }
-        Err(survey.error.unwrap_or(Error::PickupLost))
+        // A store that is out cannot make up for more than its own share.
+        let hopeless = survey.lacking.len() >= write_quorum(ticket.homes.len());
+        Err(survey.error.filter(|_| !hopeless).unwrap_or(Error::PickupLost))
     }
 
     /// Looks for a revocation notice. On finding one, wipes this device's keys and stops.

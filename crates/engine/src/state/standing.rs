@@ -182,6 +182,12 @@ impl State {
         self.roster.devices.keys().copied().filter(|id| !self.standing.revoked.contains(id))
     }
 
+    /// The records of the open epochs, lowest first. The latest closing is in the log of one of
+    /// their admins, who may be one no longer.
+    pub fn open_records(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        self.epochs.records.values().filter(|epoch| self.standing.open.contains(&epoch.id()))
+    }
+
     /// Whether this device is an admin whose grants others look for.
     pub fn is_acting_admin(&self) -> bool {
         self.role(self.me) == Role::Admin && self.acting_admins().any(|admin| admin == self.me)
@@ -209,6 +215,9 @@ impl State {
         }
         if self.standing.revoked.contains(&self.me) {
             return Err(Error::Waiting("this device is being revoked"));
+        }
+        if self.acting_admins().next().is_none() {
+            return Err(Error::Waiting("no admin's device is left; use the recovery kit"));
         }
         if !self.standing.is_clean() {
             return Err(Error::Waiting("an admin's device must come online to change the keys"));
