@@ -96,6 +96,14 @@ impl History {
         earliest.unwrap_or(self.writes[&version].written_at)
     }
 
+    /// Whether a thief enrolled this device, directly or not.
+    fn is_accomplice(&self, device: DeviceId) -> bool {
+        self.enrolments().any(|(sponsor, joiner)| {
+            joiner == device
+                && (self.accomplices(sponsor).contains(&device) || self.is_accomplice(sponsor))
+        })
+    }
+
     /// Whether users mean to revoke this very device.
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.cases.get(&device).is_some_and(|case| case.stolen.is_some() || case.asked_at.is_some())
@@ -111,7 +119,9 @@ impl History {
 
     /// Whether this device is lost, or is being revoked along with one that is.
     pub fn is_leaving(&self, device: DeviceId) -> bool {
-        self.is_lost(device) || self.listed_revoked.contains(&device) && self.is_suspect(device)
+        self.is_lost(device)
+            || self.is_accomplice(device)
+            || self.listed_revoked.contains(&device) && self.is_suspect(device)
     }
 
     /// The devices that a thief enrolled through this one.

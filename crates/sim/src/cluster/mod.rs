@@ -166,6 +166,14 @@ impl Cluster {
         node
     }
 
+    /// Whether a device is entering with the kit. Like a device, it is for one machine at a time.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.nodes().iter().any(|node| {
+            let invited = self.history().sponsors.contains_key(&node.machine().id());
+            !invited && node.device().is_none() && node.fate().is_none()
+        })
+    }
+
     /// Starts a second machine from a device's backup.
     pub fn clone_from(&self, snapshot: Snapshot) -> Node {
         let node = self.add_node();

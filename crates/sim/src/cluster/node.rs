@@ -35,6 +35,8 @@ pub(crate) struct State {
     /// Whether its disk was ever replaced by an older or another machine's image.
     pub restored: bool,
     pub view: View,
+    /// Whether it was an admin when last seen.
+    pub is_admin: bool,
     /// When it entered the space.
     pub entered_at: Duration,
     /// The latest status that was narrated.
@@ -129,6 +131,13 @@ impl Node {
         self.0.machine.crash();
     }
 
+    /// Stops a device that has lost its pickup. Its engine only warns, and keeps trying.
+    pub(crate) fn give_up(&self) {
+        self.0.machine.boot();
+        self.tell(format_args!("is given up"));
+        self.state().fate = Some(Error::PickupLost);
+    }
+
     /// Ends a pause, or starts it again after a crash.
     pub fn revive(&self) {
         self.0.machine.resume();
@@ -148,11 +157,6 @@ impl Node {
         self.device().is_some_and(|device| self.history().is_leaving(device))
     }
 
-    /// Whether it was started with the recovery kit.
-    pub(crate) fn is_recovering(&self) -> bool {
-        !self.history().sponsors.contains_key(&self.0.machine.id()) && self.device().is_none()
-    }
-
     /// Backs its disk up.
     pub fn snapshot(&self) -> Snapshot {
         self.note_anchor();
@@ -169,7 +173,8 @@ impl Node {
         self.0.machine.restore(snapshot.image);
         let (device, view) = (snapshot.device, snapshot.view);
         self.history().copied.extend(device);
-        *self.state() = State { device, view, restored: true, ..State::default() };
+        let entered_at = self.0.world.now();
+        *self.state() = State { device, view, entered_at, restored: true, ..State::default() };
     }
 
     /// Calls the engine once, in the device's process. A crash gives [`Error::Closed`].

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use cranny_engine::VersionRef;
 
-use super::{demand, settle::may_have_lost_pickup};
+use super::{demand, is_beyond_repair, settle::may_have_lost_pickup};
 use crate::{Cluster, MachineId, Node, cluster::history::History};
 
 /// The promise.
@@ -26,7 +26,7 @@ impl Watch {
     /// Checks the writes that are due, and returns the time until the next is.
     pub fn check(&mut self, cluster: &Cluster, nodes: &[Node]) -> Option<Duration> {
         let now = cluster.world().now();
-        if !stores_are_fit(cluster) {
+        if !stores_are_fit(cluster) || is_beyond_repair(cluster) {
             self.unfit_at = Some(now);
         }
         let is_due = |since: Duration| since + SEEN_WITHIN <= now;

@@ -8,7 +8,10 @@ use cranny_engine::{Space, Stage, VersionRef};
 use cranny_format::{DeviceId, Name, pickup::read_quorum};
 
 use super::demand;
-use crate::{Exchange, Node, Verb, World, cluster::thief::crack_at_once};
+use crate::{
+    Exchange, Node, Verb, World,
+    cluster::{history::History, thief::crack_at_once},
+};
 
 /// Checks each stage that a device reports, the first time that any does.
 pub(crate) fn check_reports(node: &Node, space: &Space) {
@@ -96,7 +99,9 @@ pub(crate) fn check_accepted(node: &Node, versions: &[VersionRef]) {
     for write in versions.iter().filter_map(|version| history.writes.get(version)) {
         demand!(
             Revocation,
-            write.author == device || write.written_at < cut_off_at || was_restored(node.world()),
+            write.author == device
+                || write.written_at < cut_off_at
+                || may_have_pickup_back(node.world(), &history, device),
             "{node} accepted a write made after it was cut off"
         );
     }
@@ -127,7 +132,7 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
     });
     demand!(
         Revocation,
-        fetched.is_none() || was_restored(world),
+        fetched.is_none() || may_have_pickup_back(world, &history, device),
         "{node} was cut off at {cut_off_at:?} and then fetched {fetched:?}"
     );
 }
@@ -135,26 +140,30 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
 /// Whether a stated limit covers a copy that the thief was served.
 fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let store = node.world().store(store_index(served));
-    let writes = writes_to(node.world(), store.index(), served.name);
+    let (writes, history) = (writes_to(node.world(), store.index(), served.name), node.history());
     let Some(put) = writes.iter().rfind(|write| write.request.verb == Verb::Put) else {
         return false;
     };
-    let own_doing = node.history().strikes.iter().any(|strike| strike.from == put.request.from);
+    let by_vandal =
+        |write: &Exchange| history.strikes.iter().any(|it| it.from == write.request.from);
     let landed_late = put.at - put.request.sent_at > store.profile().latency_tail;
     let re_exposed = store.damage().restored_at.is_some_and(|restored_at| {
         writes.iter().any(|write| write.at > put.at && write.at <= restored_at)
     });
     // A vandal or a clone can erase the only record of an object, so that nobody knows to delete it.
-    let history = node.history();
     let author = history.devices.get(&put.request.from);
-    let unrecorded = writes.iter().all(|write| write.request.verb == Verb::Put)
+    let unrecorded = writes.iter().all(|write| write.request.verb == Verb::Put || by_vandal(write))
         && (history.harmful_strikes().next().is_some()
             || author.is_some_and(|id| history.copied.contains(id)));
-    own_doing || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
+    by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
 }
 
-fn was_restored(world: &World) -> bool {
-    world.stores().iter().any(|store| store.damage().restored_at.is_some())
+/// A restored store can bring a deleted share back, and a thief who has the shares can put them back.
+fn may_have_pickup_back(world: &World, history: &History, device: DeviceId) -> bool {
+    let cut_off_at = history.cases[&device].cut_off_at;
+    let asked_at = history.cases[&device].asked_at.or(cut_off_at);
+    world.stores().iter().any(|store| store.damage().restored_at > asked_at)
+        || history.strikes.iter().any(|strike| strike.pickups && strike.keys_of == device)
 }
 
 fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {

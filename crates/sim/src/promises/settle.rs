@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use cranny_engine::{Error, Stage, Status};
-use cranny_format::{DeviceId, enrolment::Role, pickup::read_quorum};
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+    pickup::read_quorum,
+};
 
 use super::{
-    delivery, demand, retention,
+    delivery, demand, is_beyond_repair, retention,
     revocation::{self, Excuse},
     views,
 };
@@ -28,6 +33,11 @@ impl Cluster {
         let mut swept = false;
         let members = loop {
             self.world().sleep(LOOK_EVERY).await;
+            if is_beyond_repair(self) {
+                self.history().count("limit: a vandal outlasted every admin");
+                self.nodes().iter().for_each(revocation::check_client_fetched_nothing);
+                return Vec::new();
+            }
             match self.attend().await {
                 Ok(members) if !swept && self.needs_sweep() => {
                     swept = sweep(&members).await;
@@ -71,9 +81,8 @@ impl Cluster {
     async fn attend(&self) -> Result<Vec<Node>, String> {
         let nodes = self.nodes();
         nodes.iter().for_each(check_fate);
-        // A running device only warns of a lost pickup. Starting it again makes that its fate.
-        let is_stranded = |node: &&Node| node.try_space().is_some() && may_have_lost_pickup(node);
-        nodes.iter().filter(is_stranded).for_each(Node::start);
+        let is_stranded = |node: &&Node| node.fate().is_none() && may_have_lost_pickup(node);
+        nodes.iter().filter(is_stranded).for_each(Node::give_up);
         let open: Vec<_> = nodes.iter().filter(|node| node.try_space().is_some()).collect();
         let is_opening = |node: &&Node| node.try_space().is_none() && node.fate().is_none();
         if let Some(node) = nodes.iter().filter(is_opening).find(|node| node.device().is_some()) {
@@ -85,11 +94,17 @@ impl Cluster {
             role == Role::Admin && !warnings.iter().any(|warning| warning.contains("recovery kit"))
         };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
-            if !nodes.iter().filter(is_opening).any(|node| node.is_recovering()) {
+            if !self.is_recovering() {
                 self.recover();
             }
             return Err("no admin is left, and the kit does not recover".into());
         };
+        for store in self.world().stores().iter().filter(|store| store.is_destroyed()) {
+            let spec = StoreSpec { state: StoreState::Destroyed, ..store.spec() };
+            if !admin.space().stores().contains(&spec) {
+                admin.space().set_store(spec).map_err(|error| error.to_string())?;
+            }
+        }
         for device in self.devices_to_revoke(admin) {
             let report = admin.space().revocation(device);
             if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {

@@ -63,7 +63,10 @@ impl Run {
                 self.world.spawn(async move { node.vandalise(plan).await });
                 Some(detail)
             }
-            Change::Recover => self.has_room().then(|| self.cluster.recover().to_string()),
+            Change::Recover => {
+                let allowed = self.has_room() && !self.cluster.is_recovering();
+                allowed.then(|| self.cluster.recover().to_string())
+            }
             Change::SetRole => {
                 let admin = self.pick_honest(Role::Admin)?;
                 let target = self.pick_target(&admin)?;
