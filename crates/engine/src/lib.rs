@@ -26,6 +26,7 @@ mod entry;
 mod env;
 mod error;
 mod links;
+mod holdings;
 mod logs;
 mod news;
 mod reach;

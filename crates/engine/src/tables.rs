@@ -82,6 +82,10 @@ pub enum Table {
     Link,
     /// Manifest hash: a `Record` with the signed manifest, for each that bears on membership.
     Proof,
+    /// Device, path: a file or folder that the device says it keeps.
+    Holding,
+    /// Path: the same for this device, until it has said so.
+    UnstatedHolding,
 }
 
 /// A database key.

@@ -34,6 +34,7 @@ impl Folder {
         if count == 0 {
             return Err(Error::NotFound(path.clone()));
         }
+        shared.space.note_holding([Some(path.clone())])?;
         self.wish(&paths, Wish::Get);
         let all = paths.clone();
         shared
@@ -59,7 +60,9 @@ impl Folder {
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
     pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
         let _driver = self.0.driver();
-        self.select(path, true)?;
+        self.0.space.note_holding([path.cloned()])?;
+        self.select(|selection| selection.set(path, true))?;
+        self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await
     }
 
@@ -67,7 +70,8 @@ impl Folder {
     /// that the stores hold. `None` is the whole space.
     pub async fn unfollow(&self, path: Option<&DocPath>) -> Result<Evicted> {
         let _driver = self.0.driver();
-        self.select(path, false)?;
+        self.select(|selection| selection.set(path, false))?;
+        self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await?;
         let held = self.recorded(path).await?;
         let paths: Vec<_> = held.iter().map(|(path, _)| path.clone()).collect();
@@ -122,12 +126,11 @@ impl Folder {
         state.queue.mark(paths.iter().cloned());
     }
 
-    fn select(&self, path: Option<&DocPath>, followed: bool) -> Result<()> {
+    pub(crate) fn select(&self, change: impl FnOnce(&mut Selection)) -> Result<()> {
         let mut state = self.0.state.lock();
         let mut selection = Selection::clone(&state.selection);
-        selection.set(path, followed);
+        change(&mut selection);
         if selection == *state.selection {
-            state.surveys.insert(path.cloned());
             return Ok(());
         }
         // The lock stays held, so that two callers cannot store their changes out of order.
@@ -138,7 +141,7 @@ impl Folder {
     }
 
     /// The recorded paths in a subtree, each with whether it is a file.
-    async fn recorded(&self, scope: Option<&DocPath>) -> Result<Vec<(DocPath, bool)>> {
+    pub(crate) async fn recorded(&self, scope: Option<&DocPath>) -> Result<Vec<(DocPath, bool)>> {
         let (shared, scope) = (self.0.clone(), scope.cloned());
         offload(&*self.0.runtime, move || {
             let mut all = Vec::new();

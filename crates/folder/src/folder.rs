@@ -66,6 +66,7 @@ impl Folder {
             index.clear()?;
             disk::mark(root, &owner(&space))?;
         }
+        space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
         Self::open(space, root)
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_engine::{FileInfo, Revision, VersionRef};
 use cranny_format::{DeviceId, DocPath, Hash, VersionId, document::Attributes};
 
-use crate::limits::MERGE_BYTES_MAX;
+use crate::{limits::MERGE_BYTES_MAX, past::lineage::ancestors};
 
 /// The most live versions that are merged. The work grows with the square.
 const LIVE_VERSIONS_MAX: usize = 32;
@@ -189,14 +189,10 @@ impl<'a> Merger<'a, '_> {
     }
 }
 
-/// These versions and all that they supersede. `history` is newest first.
+/// These versions and all that they supersede.
 fn lineage(history: &[Revision], from: &[&Revision]) -> BTreeSet<VersionId> {
-    let mut ids: BTreeSet<_> = from.iter().map(|one| one.version.id).collect();
-    for one in history {
-        if ids.contains(&one.version.id) {
-            ids.extend(&one.parents);
-        }
-    }
+    let mut ids = ancestors(history, from.iter().copied());
+    ids.extend(from.iter().map(|one| one.version.id));
     ids
 }
 

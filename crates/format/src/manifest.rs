@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DocId, Hash, Signable, Signed, VersionId,
+    DeviceId, DocId, DocPath, Hash, Signable, Signed, VersionId,
     checkpoint::Closing,
     document::{Upload, UploadId, Version},
     encoding::at_most,
@@ -141,6 +141,8 @@ pub enum Fact {
         /// Whether the author has confirmed that every object of the link is gone.
         finished: bool,
     },
+    /// The author keeps copies of these files or folders. `None` is the whole space.
+    Holds(Vec<Option<DocPath>>),
 }
 
 /// The number of pieces into which a job is split by hashing.
@@ -199,6 +201,7 @@ impl Fact {
             | Self::Enrol(_)
             | Self::Pickup { .. }
             | Self::Revoke(_)
+            | Self::Holds(_)
             | Self::View { .. } => Role::ReadOnly,
         }
     }

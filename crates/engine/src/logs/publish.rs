@@ -163,6 +163,10 @@ impl Space {
         if state.role(self.me) >= Role::Writer {
             draft.facts.extend(self.abandoned_reservations()?.into_iter().map(Fact::Release));
         }
+        // A manifest with no facts is one that even a clone or a device out of standing may write.
+        if !draft.facts.is_empty() {
+            draft.facts.extend(self.state_holdings(update)?);
+        }
         let manifest = Manifest {
             author: self.me,
             sequence,

@@ -70,6 +70,10 @@ impl State {
             Fact::Revoke(revocations) => {
                 self.roster.add_request(&mut update.tx, author, revocations);
             }
+            Fact::Holds(paths) => {
+                crate::holdings::apply(update, author, paths);
+                return Ok(());
+            }
             Fact::Volunteer(epoch) => {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());

@@ -131,7 +131,7 @@ impl Space {
             self.with(|state| (state.local.viewed_at, state.local.compacted_at));
         if self.with(State::is_acting_admin) && is_due(compacted_at) {
             self.compact().await?;
-        } else if is_due(viewed_at) {
+        } else if is_due(viewed_at) || self.has_unstated_holdings()? {
             self.publish_view().await?;
         }
         Ok(Next::Again)

@@ -25,7 +25,8 @@ impl Space {
         };
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.with_session(|session| session.reusing > 0);
-        if self.with(|state| state.chains.iter().all(has_seen)) || held_back() {
+        let is_current = self.with(|state| state.chains.iter().all(has_seen));
+        if is_current && !self.has_unstated_holdings()? || held_back() {
             return Ok(());
         }
         let draft = |state: &State| {

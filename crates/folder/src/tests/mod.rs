@@ -3,6 +3,7 @@
 mod basics;
 mod choices;
 mod merging;
+mod past;
 mod random;
 mod traps;
 
@@ -168,6 +169,16 @@ impl Desk {
 
     fn skipped(&self) -> Vec<(String, SkipReason)> {
         self.status().skipped.into_iter().map(|one| (one.path, one.reason)).collect()
+    }
+
+    /// Syncs, and then has every store lose the content that was uploaded.
+    async fn sync_and_lose_content(&self) {
+        let uploads = self.world.rule(Action::Watch, |sent| sent.traffic == Traffic::Content);
+        self.sync().await;
+        self.world.sleep(PATIENCE).await;
+        uploads.release();
+        uploads.caught().iter().for_each(|blob| self.world.store(blob.store).poke(blob.name, None));
+        self.world.sleep(PATIENCE).await;
     }
 
     /// Holds this device's requests for content.

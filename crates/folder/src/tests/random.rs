@@ -49,7 +49,10 @@ async fn work(world: &World, seed: u64) {
             }
         };
         let after = desk.contents();
-        precious.retain(|content| after.contains(content) || !before.contains(content));
+        // Two concurrent renames leave two copies, and different users may each destroy one.
+        let copies =
+            |all: &[String], content: &String| all.iter().filter(|one| *one == content).count();
+        precious.retain(|content| copies(&after, content) >= copies(&before, content));
         precious.extend(after.into_iter().filter(|new| *new == format!("\0{step}")));
         [name, other].iter().for_each(|name| desk.touch(&path(name.split('/').next().unwrap())));
         world.sleep(Duration::from_millis(rng.random_range(0..1500))).await;

@@ -441,15 +441,9 @@ fn lost_content_is_reported_and_spares_the_old_file() {
     with_two(async |a, b| {
         a.write("story", "old");
         sync_all(&[a, b]).await;
-        let start = a.world.with_log(<[_]>::len);
+
         a.write("story", "new");
-        a.sync().await;
-        a.world.sleep(PATIENCE).await;
-        let sent =
-            a.world.with_log(|log| log[start..].iter().map(|one| one.request).collect::<Vec<_>>());
-        for blob in sent.iter().filter(|request| request.traffic == Traffic::Content) {
-            a.world.store(blob.store).poke(blob.name, None);
-        }
+        a.sync_and_lose_content().await;
         b.sync().await;
         assert_eq!(b.skipped(), [("story".into(), SkipReason::Missing)]);
         assert_eq!(b.contents(), ["old"]);

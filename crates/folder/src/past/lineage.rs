@@ -1,0 +1,80 @@
+//! Questions about one document's history. Nothing here does I/O.
+
+use std::collections::BTreeSet;
+
+use cranny_engine::{Revision, Space};
+use cranny_format::{DocPath, Hash};
+
+use crate::Result;
+
+/// Shows each document's kept versions to `visit`, in no particular order.
+pub fn each_history(space: &Space, mut visit: impl FnMut(&[Revision])) -> Result<()> {
+    let mut history: Vec<Revision> = Vec::new();
+    for revision in space.revisions() {
+        let revision = revision?;
+        if history.last().is_some_and(|last| last.version.doc != revision.version.doc) {
+            visit(&history);
+            history.clear();
+        }
+        history.push(revision);
+    }
+    if !history.is_empty() {
+        visit(&history);
+    }
+    Ok(())
+}
+
+/// When a version was made. A clock that ran ahead cannot put it after others saw it.
+pub fn made_at(version: &Revision) -> u64 {
+    version.time.min(version.seen_at)
+}
+
+/// The versions that were live at a moment, or `None` if those are no longer kept.
+pub fn live_at(history: &[Revision], moment: u64) -> Option<Vec<&Revision>> {
+    let then = || history.iter().filter(|one| made_at(one) <= moment);
+    // An author's clock may be behind its parent's, so whole lines count as superseded.
+    let superseded = ancestors(history, then());
+    let live: Vec<_> = then().filter(|one| !superseded.contains(&one.version.id)).collect();
+    let is_complete = history.iter().any(|one| one.parents.is_empty());
+    (!live.is_empty() || is_complete).then_some(live)
+}
+
+/// The nearest ancestors of `from` that `is_sound` accepts, or `None` if one is no longer kept.
+pub fn last_sound<'a>(
+    history: &'a [Revision],
+    from: &'a Revision,
+    is_sound: impl Fn(&Revision) -> bool,
+) -> Option<Vec<&'a Revision>> {
+    let (mut found, mut seen, mut next) = (Vec::new(), BTreeSet::new(), from.parents.clone());
+    while let Some(id) = next.pop() {
+        let parent = history.iter().find(|one| one.version.id == id)?;
+        match (seen.insert(id), is_sound(parent)) {
+            (false, _) => {}
+            (true, true) => found.push(parent),
+            (true, false) => next.extend(&parent.parents),
+        }
+    }
+    Some(found)
+}
+
+/// Everything that these versions supersede, directly or not.
+pub fn ancestors<'a>(
+    history: &[Revision],
+    from: impl IntoIterator<Item = &'a Revision>,
+) -> BTreeSet<cranny_format::VersionId> {
+    let by_id: std::collections::BTreeMap<_, _> =
+        history.iter().map(|one| (one.version.id, one)).collect();
+    let mut next: Vec<_> = from.into_iter().flat_map(|one| &one.parents).copied().collect();
+    let mut all = BTreeSet::new();
+    while let Some(id) = next.pop() {
+        if all.insert(id) {
+            next.extend(by_id.get(&id).into_iter().flat_map(|one| &one.parents));
+        }
+    }
+    all
+}
+
+/// What a version makes of its document, apart from its time.
+pub fn shape(version: &Revision) -> (Option<&DocPath>, Option<(Hash, u16)>) {
+    (version.path.as_ref(), version.file.map(|file| (file.hash, file.attributes.mode)))
+}

@@ -1,0 +1,13 @@
+//! Earlier versions: listing them, bringing them back, and undoing a lost device's changes.
+//!
+//! Going back never rewrites the past. It saves new versions with old contents, so it can itself be
+//! undone.
+
+mod exposure;
+pub mod lineage;
+mod restore;
+mod rewrite;
+
+pub use exposure::{Exposure, Fate, Suspects, Tampered};
+pub use restore::Rewind;
+pub use rewrite::Restored;

@@ -1,0 +1,89 @@
+//! Saving earlier states as new versions.
+
+use std::sync::Arc;
+
+use cranny_engine::{Batch, Change, Revision, Target, VersionRef};
+use cranny_format::DocPath;
+use serde::{Deserialize, Serialize};
+
+use crate::{Folder, Result, SkipReason, Skipped, content, job::group, limits::ROUND_PATHS_MAX};
+
+/// What going back did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    /// The paths that have their earlier state again.
+    pub restored: Vec<DocPath>,
+    /// The paths that were deleted. History keeps what they held.
+    pub removed: Vec<DocPath>,
+    /// The paths that could not be brought back.
+    pub failed: Vec<Skipped>,
+}
+
+/// One new version.
+pub struct Rewrite {
+    /// The versions that it supersedes.
+    pub base: Vec<VersionRef>,
+    /// Where it goes, or what it deletes.
+    pub path: DocPath,
+    /// The version whose state it takes, or `None` to delete.
+    pub like: Option<Revision>,
+}
+
+impl Restored {
+    /// Notes a path whose earlier state is past the history period.
+    pub(super) fn note_expired(&mut self, path: &DocPath) {
+        let reason = SkipReason::Failed("its earlier version is no longer kept".into());
+        self.failed.push(Skipped { path: path.to_string(), reason });
+    }
+}
+
+impl Folder {
+    /// Saves the rewrites, and brings the followed ones to the disk. The caller holds a driver.
+    pub(super) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
+        let tree = Arc::new(self.0.open_tree()?);
+        let size = |one: &Rewrite| {
+            one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)
+        };
+        let groups = group(all, size);
+        for batch in groups.iter().flat_map(|(group, _)| group.chunks(ROUND_PATHS_MAX)) {
+            let files = batch.iter().flat_map(|one| &one.like).filter(|like| like.file.is_some());
+            let sources = content::sources(&self.0, &tree, &files.collect::<Vec<_>>()).await?;
+            let mut sources = sources.into_iter();
+            let (mut changes, mut attempted) = (Vec::new(), Vec::new());
+            let mut fail = |one: &Rewrite, error: crate::Error| {
+                let reason = SkipReason::Failed(error.to_string());
+                done.failed.push(Skipped { path: one.path.to_string(), reason });
+            };
+            for one in batch {
+                let path = one.path.clone();
+                let target = match one.like.as_ref().map(|like| like.file) {
+                    None => Target::Deleted,
+                    Some(None) => Target::Folder(path),
+                    Some(Some(file)) => match sources.next().expect("a source for each file") {
+                        Ok(source) => Target::File { path, attributes: file.attributes, source },
+                        Err(error) if error.is_transient() || error.is_fatal() => {
+                            return Err(error);
+                        }
+                        Err(error) => {
+                            fail(one, error);
+                            continue;
+                        }
+                    },
+                };
+                changes.push(Change { base: one.base.clone(), target });
+                attempted.push(one);
+            }
+            let outcomes = self.0.space.save(changes, |_| Batch::new()).await?;
+            for (one, outcome) in attempted.into_iter().zip(outcomes) {
+                match (outcome, &one.like) {
+                    (Ok(_), Some(_)) => done.restored.push(one.path.clone()),
+                    (Ok(_), None) => done.removed.push(one.path.clone()),
+                    (Err(error), _) => fail(one, error.into()),
+                }
+            }
+        }
+        done.restored.sort();
+        done.removed.sort();
+        self.settle().await.map(|()| done)
+    }
+}

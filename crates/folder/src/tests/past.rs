@@ -1,0 +1,160 @@
+//! History, restoring, a lost device's exposure, and travel.
+
+use super::*;
+use crate::{Cleared, Error, Fate, Rewind, Suspects};
+
+/// The present second, with a gap on either side.
+async fn moment(desk: &Desk) -> u64 {
+    desk.world.sleep(Duration::from_secs(5)).await;
+    let now = desk.space().runtime().wall().as_secs();
+    desk.world.sleep(Duration::from_secs(5)).await;
+    now
+}
+
+#[test]
+fn an_earlier_version_comes_back_and_unsaved_work_enters_history() {
+    with_two(async |a, b| {
+        a.write("draft", "first");
+        a.sync().await;
+        a.rename("draft", "story");
+        a.sync().await;
+        a.write("story", "unsaved");
+        let history = a.history(&path("story"), false).await.unwrap();
+        assert_eq!(history[1].path, Some(path("draft")));
+        assert!(matches!(a.restore(&path("story"), Some("zz")).await, Err(Error::Invalid(_))));
+
+        let first = history[1].version.id.to_string();
+        a.restore(&path("story"), Some(&first[..8])).await.unwrap();
+        b.sync().await;
+        assert_eq!([a.contents(), b.contents()], [["first"], ["first"]]);
+        let history = b.history(&path("story"), false).await.unwrap();
+        assert_eq!(b.space().read(history[1].version).await.unwrap(), b"unsaved");
+    });
+}
+
+#[test]
+fn a_deleted_file_comes_back_even_where_it_is_not_followed() {
+    with_two(async |a, _| {
+        let names = a.invite(Role::Writer, Selection::names_only()).await;
+        a.write("story", "last");
+        a.sync().await;
+        let doc = a.doc("story");
+        a.remove("story");
+        a.sync().await;
+        names.restore(&path("story"), None).await.unwrap();
+        a.sync().await;
+        assert_eq!([a.contents(), names.contents()], [["last"], ["last"]]);
+        assert_eq!(a.doc("story"), doc);
+    });
+}
+
+#[test]
+fn a_folder_returns_to_a_moment() {
+    with_two(async |a, b| {
+        let names =
+            ["desk/edited", "desk/moved", "desk/deleted", "desk/replaced", "desk/same", "other"];
+        names.iter().for_each(|name| a.write(name, name));
+        sync_all(&[a, b]).await;
+        let (mut then, moment) = (a.tree(), moment(a).await);
+        b.write("desk/edited", "later");
+        b.rename("desk/moved", "elsewhere");
+        b.remove("desk/deleted");
+        b.remove("desk/replaced");
+        b.sync().await;
+        ["desk/replaced", "desk/newer", "other"].iter().for_each(|name| b.write(name, "later"));
+        b.sync().await;
+
+        let rewind = Rewind { scope: Some(path("desk")), moment, remove_newer: false };
+        assert_eq!(a.rewind(rewind.clone()).await.unwrap().restored.len(), 4);
+        then.extend([("other".into(), "later".into()), ("desk/newer".into(), "later".into())]);
+        assert_eq!(a.tree(), then);
+
+        let done = a.rewind(Rewind { remove_newer: true, ..rewind.clone() }).await.unwrap();
+        assert_eq!((done.restored, done.removed), (vec![], vec![path("desk/newer")]));
+        b.sync().await;
+        assert_eq!(b.tree(), a.tree());
+        assert!(a.rewind(Rewind { moment: 1, remove_newer: true, ..rewind }).await.is_err());
+    });
+}
+
+#[test]
+fn a_lost_device_is_assessed_and_its_changes_undone() {
+    with_two(async |a, _| {
+        let lost = a.invite(Role::Writer, Selection::only([path("desk")])).await;
+        let names = ["edited", "moved", "deleted", "built-on", "contested"];
+        names.iter().for_each(|name| a.write(&format!("desk/{name}"), format!("\0{name}")));
+        a.write("archive/fetched", "1");
+        a.write("archive/safe", "2");
+        sync_all(&[a, &lost]).await;
+        lost.get(&path("archive/fetched")).await.unwrap();
+        lost.write("desk/honest", "3");
+        sync_all(&[&lost, a]).await;
+        let (mut expected, since) = (a.tree(), moment(a).await);
+
+        lost.machine.set_wall_offset(-86_400);
+        for name in ["edited", "built-on", "contested", "planted"] {
+            lost.write(&format!("desk/{name}"), "\0forged");
+        }
+        lost.rename("desk/moved", "desk/hidden");
+        lost.remove("desk/deleted");
+        lost.sync().await;
+        for name in ["desk/contested", "desk/built-on"] {
+            a.write(name, "\0ours");
+            expected.insert(name.into(), "\0ours".into());
+            a.sync().await;
+        }
+
+        let suspects = Suspects { device: lost.space().device(), since, trust_its_clock: false };
+        let exposure = a.exposure(suspects.clone()).await.unwrap();
+        assert_eq!(exposure.followed, [Some(path("archive/fetched")), Some(path("desk"))]);
+        assert_eq!(exposure.could_hold.len(), 8);
+        assert!(exposure.could_hold.iter().all(|(held, _)| *held != path("archive/safe")));
+        let fates = |exposure: crate::Exposure, fate| {
+            exposure.changed.iter().filter(|one| one.fate == fate).count()
+        };
+        assert_eq!(
+            (fates(exposure.clone(), Fate::Standing), fates(exposure, Fate::BuiltOn)),
+            (5, 1)
+        );
+
+        a.undo(suspects.clone()).await.unwrap();
+        assert_eq!(a.tree(), expected);
+        assert_eq!(fates(a.exposure(suspects.clone()).await.unwrap(), Fate::Undone), 5);
+        assert_eq!(a.undo(suspects).await.unwrap(), crate::Restored::default());
+    });
+}
+
+#[test]
+fn travel_saves_then_removes_everything_that_is_stored() {
+    with_two(async |a, b| {
+        a.write("desk/old", "1");
+        fs::create_dir(a.at("empty")).unwrap();
+        a.sync().await;
+        a.write("desk/unsaved", "2");
+        a.write("notes/story~", "an editor's backup");
+        let cleared = a.clear_for_travel().await.unwrap();
+        assert_eq!(cleared, Cleared { removed: 2, left: vec!["notes/story~".into()] });
+        assert_eq!(fs::read_dir(a.at("")).unwrap().count(), 1);
+        assert!(matches!(a.folder.sync().await, Err(Error::Paused(_))));
+        b.sync().await;
+        assert_eq!(b.names(), ["desk/old", "desk/unsaved", "empty/"]);
+    });
+}
+
+#[test]
+fn travel_removes_nothing_if_anything_is_not_stored() {
+    with_two(async |a, _| {
+        a.write("safe", "1");
+        a.sync().await;
+        a.write("lost", "2");
+        a.sync_and_lose_content().await;
+        assert!(
+            a.clear_for_travel()
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("lost is not safely stored")
+        );
+        assert_eq!(a.contents(), ["1", "2"]);
+    });
+}
