@@ -296,6 +296,8 @@ impl State {
         let Some(new) = new else { return };
         self.holdings.add(path, new, &self.selection);
         if let Some(origin) = new.conflict_of.clone().filter(|_| old.is_none()) {
+            // News names only the origin, so any that came while the copy was fetched missed it.
+            self.queue.mark([path.clone()]);
             let kind = ConflictKind::CopyOf(origin);
             self.emit(Event::Conflict(Conflict { path: path.clone(), kind }));
         }

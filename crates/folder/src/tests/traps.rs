@@ -442,12 +442,17 @@ fn lost_content_is_reported_and_spares_the_old_file() {
         a.write("story", "old");
         sync_all(&[a, b]).await;
 
+        // The two share a blob, which the engine cannot rebuild once one of them has changed.
         a.write("story", "new");
+        a.write("neighbour", "1");
         a.sync_and_lose_content().await;
+        a.remove("neighbour");
+        a.sync().await;
         b.sync().await;
         assert_eq!(b.skipped(), [("story".into(), SkipReason::Missing)]);
         assert_eq!(b.contents(), ["old"]);
-        assert_eq!(a.space().check(false).await.unwrap().damaged[0].0, path("story"));
+        let damaged = a.space().check(false).await.unwrap().damaged;
+        assert!(damaged.iter().any(|(damaged, _)| *damaged == path("story")));
 
         assert_eq!(a.mend(&a.space().check(true).await.unwrap()).await, Ok(1));
         sync_all(&[a, b]).await;
