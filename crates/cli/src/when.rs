@@ -16,6 +16,16 @@ pub enum When {
     At(u64),
 }
 
+impl When {
+    /// The moment in seconds from 1970.
+    pub fn seconds(self) -> u64 {
+        match self {
+            Self::Now => now(),
+            Self::At(seconds) => seconds,
+        }
+    }
+}
+
 /// Seconds from 1970.
 pub fn now() -> u64 {
     Timestamp::now().as_second().try_into().unwrap_or(0)

@@ -64,6 +64,14 @@ pub fn ago(moment: u64) -> String {
     }
 }
 
+/// A moment, given in seconds from 1970, in local time and as `--at` takes it.
+pub fn moment(moment: u64) -> String {
+    let time =
+        moment.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    let local = time.unwrap_or(jiff::Timestamp::MAX).to_zoned(jiff::tz::TimeZone::system());
+    local.strftime("%F %T").to_string()
+}
+
 /// `ana/laptop`, which is also how to name it on the command line.
 pub fn device(device: &DeviceInfo) -> String {
     safe(format_args!("{}/{}", device.profile.member, device.profile.device))

@@ -153,8 +153,8 @@ impl Folder {
         .await
     }
     /// Uploads again the damaged documents that a check found and that this device has a good copy
-    /// of, and counts them.
-    pub async fn mend(&self, check: &cranny_engine::Check) -> Result<u64> {
+    /// of, and returns their paths.
+    pub async fn mend(&self, check: &cranny_engine::Check) -> Result<Vec<DocPath>> {
         let _driver = self.0.driver();
         self.settle().await?;
         let mut paths = Vec::new();
@@ -163,6 +163,12 @@ impl Folder {
             paths.extend(record.filter(|record| record.version == *version).map(|_| path.clone()));
         }
         self.wish(&paths, Wish::Upload);
-        self.settle().await.map(|()| paths.len() as u64)
+        self.settle().await?;
+        let is_still_damaged = |path: &DocPath| {
+            let record = self.0.index.record(path).ok().flatten();
+            record.is_none_or(|record| check.damaged.contains(&(path.clone(), record.version)))
+        };
+        paths.retain(|path| !is_still_damaged(path));
+        Ok(paths)
     }
 }

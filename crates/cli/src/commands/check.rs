@@ -20,7 +20,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let checked = cx.retry(|| session.space.check(args.repair));
     let found = cx.showing(|| "Reading every copy".to_owned(), checked).await?;
-    let damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path).collect();
+    let mut damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path).collect();
+    if args.repair && !damaged.is_empty() {
+        for path in cx.retry(|| session.folder.mend(&found)).await? {
+            cx.explain(format!("Saved again from this device: {}", words::safe(&path)));
+            damaged.remove(&path);
+        }
+    }
     cx.say(
         json!({
             "objects": found.objects,

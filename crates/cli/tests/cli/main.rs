@@ -6,6 +6,7 @@ mod harness;
 mod keys;
 mod links;
 mod pairing;
+mod past;
 mod real_stores;
 mod relay;
 mod revoking;

@@ -23,8 +23,9 @@ async fn work(world: &World, seed: u64) {
         desks.push(desks[0].invite(Role::Writer, Selection::all()).await);
     }
     desks.iter().for_each(|desk| desk.start(Watch::Nudges));
-    // Every content that was written, and that no user has knowingly destroyed since.
-    let mut precious = BTreeSet::new();
+    // For each content, the most copies that a desk has held, and how many users have destroyed.
+    // Two concurrent renames make two copies, each of which must be destroyed on its own.
+    let mut ledger: BTreeMap<String, (usize, usize)> = BTreeMap::new();
     for step in 0..80 {
         let desk = &mut desks[rng.random_range(0..3)];
         let known = [NAMES.map(String::from).to_vec(), desk.names()].concat();
@@ -49,11 +50,14 @@ async fn work(world: &World, seed: u64) {
             }
         };
         let after = desk.contents();
-        // Two concurrent renames leave two copies, and different users may each destroy one.
-        let copies =
-            |all: &[String], content: &String| all.iter().filter(|one| *one == content).count();
-        precious.retain(|content| copies(&after, content) >= copies(&before, content));
-        precious.extend(after.into_iter().filter(|new| *new == format!("\0{step}")));
+        for content in
+            BTreeSet::from_iter(before.iter().chain(&after).filter(|one| !one.is_empty()))
+        {
+            let [was, is] =
+                [&before, &after].map(|all| all.iter().filter(|one| *one == content).count());
+            let (most, destroyed) = ledger.entry(content.clone()).or_default();
+            (*most, *destroyed) = (was.max(is).max(*most), *destroyed + was.saturating_sub(is));
+        }
         [name, other].iter().for_each(|name| desk.touch(&path(name.split('/').next().unwrap())));
         world.sleep(Duration::from_millis(rng.random_range(0..1500))).await;
     }
@@ -76,6 +80,7 @@ async fn work(world: &World, seed: u64) {
         assert_eq!(desk.tree(), desks[0].tree(), "seed {seed}");
     }
     let kept = desks[0].contents();
-    let lost: Vec<_> = precious.iter().filter(|content| !kept.contains(content)).collect();
+    let precious = ledger.iter().filter(|(_, (most, destroyed))| destroyed < most);
+    let lost: Vec<_> = precious.filter(|(content, _)| !kept.contains(content)).collect();
     assert!(lost.is_empty(), "seed {seed} lost {lost:?}");
 }

@@ -454,7 +454,7 @@ fn lost_content_is_reported_and_spares_the_old_file() {
         let damaged = a.space().check(false).await.unwrap().damaged;
         assert!(damaged.iter().any(|(damaged, _)| *damaged == path("story")));
 
-        assert_eq!(a.mend(&a.space().check(true).await.unwrap()).await, Ok(1));
+        assert_eq!(a.mend(&a.space().check(true).await.unwrap()).await, Ok(vec![path("story")]));
         sync_all(&[a, b]).await;
         assert_eq!(b.contents(), ["new"]);
     });

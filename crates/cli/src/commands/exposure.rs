@@ -1,0 +1,165 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_device::{Session, Target};
+use cranny_engine::DeviceInfo;
+use cranny_folder::{Exposure, Fate, Suspects, Tampered};
+use serde_json::json;
+
+use crate::{
+    context::Context,
+    failure::Failure,
+    when::{self, When},
+    words,
+};
+
+/// How many followed places are named without --list.
+const PLACES_NAMED_MAX: usize = 10;
+
+/// Report what a lost device could have held, and what it changed
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    lost: Lost,
+    /// When it went missing: 3h (ago), yesterday, 14:30 or 2027-01-31
+    #[arg(long, value_name = "WHEN", value_parser = when::moment)]
+    since: Option<When>,
+    /// Name every file that it could have held
+    #[arg(long)]
+    list: bool,
+}
+
+/// The options that `exposure` and `undo` share.
+#[derive(clap::Args)]
+pub struct Lost {
+    /// The device, as `cranny devices` names it
+    device: String,
+    /// Only in this space; may be repeated
+    #[arg(long = "space", value_name = "FOLDER")]
+    spaces: Vec<PathBuf>,
+    /// Date its changes by its own clock, not by when others first saw them. A thief can backdate
+    #[arg(long)]
+    trust_its_clock: bool,
+}
+
+impl Lost {
+    /// Each of the device's enrolments, with its space.
+    pub async fn find(&self, cx: &Context) -> Result<Vec<(Session, DeviceInfo)>> {
+        let mut sessions = Vec::new();
+        for slot in cx.chosen_slots(&self.spaces)? {
+            let session = cx.retry(|| cx.device().session(slot.id)).await?;
+            cx.catch_up(&session).await?;
+            sessions.push(session);
+        }
+        let me = cx.device().profile()?.tag;
+        let rosters: Vec<_> = sessions.iter().flat_map(|session| session.space.devices()).collect();
+        let target = Target::find(&self.device, &rosters, me)?.ok_or_else(|| {
+            Failure::error(format!("nobody called {:?} is in this device's spaces", self.device))
+                .hint("`cranny devices` lists them.")
+        })?;
+        let mut found = Vec::new();
+        for session in sessions {
+            let enrolments = target.select(&session.space.devices(), me)?;
+            found.extend(enrolments.into_iter().map(|device| (session.clone(), device)));
+        }
+        Ok(found)
+    }
+
+    /// Whose changes are in doubt. With no time given, none are.
+    pub fn suspects(&self, device: &DeviceInfo, since: Option<When>) -> Suspects {
+        let since = since.map_or(u64::MAX, When::seconds);
+        Suspects { device: device.id, since, trust_its_clock: self.trust_its_clock }
+    }
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    for (session, device) in args.lost.find(cx).await? {
+        let exposure = session.folder.exposure(args.lost.suspects(&device, args.since));
+        let exposure = cx.showing(|| "Reading the history".to_owned(), exposure).await?;
+        let roster = session.space.devices();
+        let enrolled: Vec<_> =
+            exposure.enrolled.iter().map(|id| words::device_in(&roster, *id)).collect();
+        let changes = exposure.changed.iter().map(|one| {
+            let Tampered { before, after, claimed_at, seen_at, fate } = one;
+            json!({"before": before, "after": after, "claimed_at": claimed_at, "seen_at": seen_at, "fate": fate_words(*fate).0})
+        });
+        let json = json!({
+            "folder": session.root().to_string_lossy(),
+            "device": words::device(&device),
+            "followed": Vec::from_iter(exposure.followed.iter().map(|path| path.as_ref().map_or("", |path| path.as_str()))),
+            "could_hold": Vec::from_iter(exposure.could_hold.iter().map(|(path, _)| path)),
+            "enrolled": enrolled,
+            "changed": Vec::from_iter(changes),
+        });
+        let mut lines =
+            vec![format!("{} in {}", words::device(&device), words::path(session.root()))];
+        lines.extend(held(&exposure, args.list));
+        lines.extend(
+            enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
+        );
+        match args.since {
+            Some(_) => lines.push(format!(
+                "  It changed {} since.",
+                words::count(exposure.changed.len(), "file")
+            )),
+            None => lines
+                .push("  Add --since WHEN to see what it changed after it went missing.".into()),
+        }
+        lines.extend(exposure.changed.iter().map(|one| format!("    {}", change(one))));
+        cx.say(json, lines.join("\n"));
+    }
+    cx.explain(
+        "This is what the device had told the space. It may have fetched more since, and whoever \
+         used it before its revocation was done could have fetched any file.",
+    );
+    Ok(())
+}
+
+/// One change in words.
+pub fn change(one: &Tampered) -> String {
+    let what = match (&one.before, &one.after) {
+        (Some(old), Some(new)) if old != new => format!("moved {old} to {new}"),
+        (Some(old), None) => format!("deleted {old}"),
+        (Some(_), Some(new)) => format!("edited {new}"),
+        (None, Some(new)) => format!("wrote {new}"),
+        (None, None) => "wrote a file and deleted it".to_owned(),
+    };
+    format!("{}  {} ({})", words::moment(one.claimed_at), words::safe(what), fate_words(one.fate).1)
+}
+
+fn held(exposure: &Exposure, list: bool) -> Vec<String> {
+    let shown = if list { usize::MAX } else { PLACES_NAMED_MAX };
+    let mut places: Vec<_> = exposure
+        .followed
+        .iter()
+        .take(shown)
+        .map(|path| path.as_ref().map_or("the whole space".to_owned(), words::safe))
+        .collect();
+    match exposure.followed.len() - places.len() {
+        0 if places.is_empty() => places.push("names only".to_owned()),
+        0 => {}
+        more => places.push(format!("and {more} more")),
+    }
+    let files = words::count(exposure.could_hold.len(), "file");
+    let size = words::size(exposure.could_hold.iter().map(|(_, size)| size).sum());
+    let mut lines = vec![
+        format!("  It followed or fetched: {}.", places.join(", ")),
+        format!(
+            "  Its disk could hold {files} ({size}){}",
+            if list { ":" } else { ". --list names them." }
+        ),
+    ];
+    let named = exposure.could_hold.iter().filter(|_| list);
+    lines.extend(named.map(|(path, _)| format!("    {}", words::safe(path))));
+    lines
+}
+
+/// A fate as JSON spells it, and in words.
+fn fate_words(fate: Fate) -> (&'static str, &'static str) {
+    match fate {
+        Fate::Standing => ("standing", "`cranny undo` takes it back"),
+        Fate::Undone => ("undone", "undone"),
+        Fate::BuiltOn => ("built-on", "someone has changed it since; look at its history"),
+        Fate::Permanent => ("permanent", "the earlier version is no longer kept"),
+    }
+}

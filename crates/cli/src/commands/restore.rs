@@ -1,0 +1,76 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cranny_folder::{Restored, Rewind};
+use serde_json::json;
+
+use super::sync::progress;
+use crate::{
+    context::Context,
+    failure::{Failure, Kind},
+    when::{self, When},
+    words,
+};
+
+/// Bring back an earlier version, a deleted file, or a folder as it was
+///
+/// With no option, a deleted file comes back as it last was. What is there now stays in the
+/// history, so a restore can itself be taken back.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file or, with --at, a folder or the whole space
+    path: PathBuf,
+    /// The version, as `cranny history` shows it
+    #[arg(long, value_name = "V", conflicts_with = "at")]
+    version: Option<String>,
+    /// The moment to go back to: 3h (ago), yesterday, 14:30 or 2027-01-31
+    #[arg(long, value_name = "WHEN", value_parser = when::moment)]
+    at: Option<When>,
+    /// Also delete the files that were added since
+    #[arg(long, requires = "at")]
+    remove_newer: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let (session, scope) = cx.locate(&args.path).await?;
+    let (folder, working) = (&session.folder, || progress(&session));
+    let done = match (args.at, scope) {
+        (Some(at), scope) => {
+            let rewind = Rewind { scope, moment: at.seconds(), remove_newer: args.remove_newer };
+            cx.showing(working, cx.retry(|| folder.rewind(rewind.clone()))).await?
+        }
+        (None, Some(path)) => {
+            cx.showing(working, cx.retry(|| folder.restore(&path, args.version.as_deref()))).await?
+        }
+        (None, None) => {
+            return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());
+        }
+    };
+    report(&done, cx)
+}
+
+/// Says what was brought back, and fails if something could not be.
+pub fn report(done: &Restored, cx: &Context) -> Result<()> {
+    for (change, paths) in [("restored", &done.restored), ("removed", &done.removed)] {
+        for path in paths {
+            let text = words::sentence(&format!("{change} {}", words::safe(path)));
+            cx.say(json!({"path": path, "change": change}), text);
+        }
+    }
+    for one in &done.failed {
+        let (path, reason) = (words::safe(&one.path), words::safe(&one.reason));
+        cx.say(
+            json!({"path": one.path, "change": "failed", "reason": one.reason.to_string()}),
+            format!("Could not restore {path}: {reason}."),
+        );
+    }
+    if *done == Restored::default() {
+        cx.explain("Nothing had to change.");
+    }
+    anyhow::ensure!(
+        done.failed.is_empty(),
+        "{} could not be restored",
+        words::count(done.failed.len(), "file")
+    );
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! History, restoring, and what a lost device held and changed.
+
+use serde_json::json;
+
+use crate::harness::World;
+
+#[test]
+fn history_lists_versions_and_restore_brings_one_back() {
+    let world = World::new();
+    let desk = world.founder();
+    for text in ["first", "second"] {
+        desk.write("news/story.txt", text);
+        desk.ok("sync");
+    }
+    let history = desk.json("history news/story.txt");
+    assert_eq!(Vec::from_iter(history.iter().map(|one| &one["size"])), [6, 5]);
+    desk.ok(&format!(
+        "restore news/story.txt --version {}",
+        history[1]["version"].as_str().unwrap()
+    ));
+    assert_eq!(desk.read("news/story.txt").unwrap(), "first");
+
+    std::fs::remove_file(desk.dir.join("news/story.txt")).unwrap();
+    desk.ok("restore news/story.txt");
+    assert_eq!(desk.read("news/story.txt").unwrap(), "first");
+    desk.exits(1, "restore news --at 30d");
+    desk.exits(2, "restore news");
+}
+
+#[test]
+fn a_lost_devices_changes_are_reported_and_undone() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.write("news/city/story.txt", "true");
+    desk.write("news/archive/source.txt", "secret");
+    desk.ok("sync");
+    desk.admit(&laptop, "news", "", "--only city");
+    laptop.ok("sync");
+    laptop.write("news/city/story.txt", "forged");
+    laptop.ok("sync");
+
+    let report = &desk.json("exposure laptop --since 1h")[0];
+    assert_eq!(report["followed"], json!(["city"]));
+    assert_eq!(report["could_hold"], json!(["city/story.txt"]));
+    assert_eq!(report["changed"][0]["fate"], "standing");
+    let undone = desk.json("undo laptop --since 1h");
+    assert_eq!(undone, [json!({"path": "city/story.txt", "change": "restored"})]);
+    assert_eq!(desk.read("news/city/story.txt").unwrap(), "true");
+    assert!(desk.ok("exposure laptop --since 1h").contains("edited city/story.txt (undone)"));
+}
