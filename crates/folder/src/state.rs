@@ -148,7 +148,9 @@ impl State {
         let survey_follows = self.surveys.contains(&None) || self.only_looked.is_some();
         for path in paths {
             let foreseen = own && self.foreseen.remove(path);
-            if !foreseen && !survey_follows && self.is_concerned_with(path) {
+            // A survey cannot see a file that is being fetched and that the space no longer shows.
+            let surveyed = survey_follows && !self.queue.is_claimed(path);
+            if !foreseen && !surveyed && self.is_concerned_with(path) {
                 marked.push(path.clone());
             }
         }
@@ -309,5 +311,20 @@ impl SkipReason {
     fn may_pass(&self) -> bool {
         use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash};
         matches!(self, DiskFull | Failed(_) | InTheWay | Missing | NameClash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn news_of_a_file_being_fetched_is_not_left_to_a_survey() {
+        let (mut state, path) = (State::new(Selection::all(), Vec::new()), "a".parse().unwrap());
+        assert!(state.queue.claim(&path));
+        state.surveys.insert(None);
+        state.hear(false, &[], std::slice::from_ref(&path));
+        state.queue.release([&path]);
+        assert_eq!(state.queue.take(), [path]);
     }
 }
