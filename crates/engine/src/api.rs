@@ -7,6 +7,7 @@ use cranny_format::{
     document::Attributes,
     enrolment::{Profile, Role},
     epoch::{EpochId, StoreSpec},
+    link::LinkId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -280,6 +281,8 @@ pub struct Revocation {
 /// A link to one document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkInfo {
+    /// The id of the keys that sign it.
+    pub id: LinkId,
     /// The document that it follows.
     pub doc: DocId,
     /// Who made it.

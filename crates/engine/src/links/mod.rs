@@ -105,7 +105,12 @@ impl Space {
         self.with(|state| {
             let describe = |row: &LinkRow| {
                 let (sharer, shared) = row.shared.as_ref()?;
-                Some(LinkInfo { doc: shared.doc, sharer: *sharer, stage: state.link_stage(row) })
+                Some(LinkInfo {
+                    id: shared.id,
+                    doc: shared.doc,
+                    sharer: *sharer,
+                    stage: state.link_stage(row),
+                })
             };
             state.links.all.values().filter_map(describe).collect()
         })

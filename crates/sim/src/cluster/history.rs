@@ -8,7 +8,11 @@ use std::{
 
 use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
-use cranny_format::{DeviceId, pickup::Anchor};
+use cranny_format::{
+    DeviceId, DocId,
+    link::{Link, LinkId},
+    pickup::Anchor,
+};
 
 use crate::MachineId;
 
@@ -30,6 +34,8 @@ pub(crate) struct History {
     pub cloned: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
+    /// The links that sharers were given, until a device reports them ended.
+    pub links: BTreeMap<LinkId, (DocId, Link)>,
     pub strikes: Vec<Strike>,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,

@@ -1,6 +1,7 @@
 //! A space of simulated devices, watched by a checker for each promise.
 
 pub(crate) mod history;
+mod links;
 mod node;
 pub(crate) mod thief;
 mod user;

@@ -2,6 +2,7 @@
 //! users were told, and the stores.
 
 pub(crate) mod delivery;
+pub(crate) mod links;
 pub(crate) mod retention;
 pub(crate) mod revocation;
 mod settle;
@@ -70,6 +71,7 @@ pub(crate) async fn watch(cluster: Cluster) {
             if let Some(space) = node.try_space() {
                 views::check_heads(node, &space);
                 revocation::check_reports(node, &space);
+                links::check_reports(node, &space);
                 let devices = space.devices();
                 let is_admin =
                     |info: &DeviceInfo| info.id == space.device() && info.role == Role::Admin;

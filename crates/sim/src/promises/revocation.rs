@@ -138,7 +138,7 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
 }
 
 /// Whether a stated limit covers a copy that the thief was served.
-fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
+pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let store = node.world().store(store_index(served));
     let (writes, history) = (writes_to(node.world(), store.index(), served.name), node.history());
     let Some(put) = writes.iter().rfind(|write| write.request.verb == Verb::Put) else {

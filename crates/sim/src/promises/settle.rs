@@ -58,6 +58,7 @@ impl Cluster {
         let opened = retention::check_everything_opens(witness, self.setup().history);
         let finished = tokio::time::timeout(SETTLE_TIME_MAX, opened).await.is_ok();
         demand!(Progress, finished, "{witness} cannot read in a healthy world");
+        super::links::check_settled(self, witness).await;
         members
     }
 

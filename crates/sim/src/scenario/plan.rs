@@ -51,6 +51,7 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Fault(Fault::Wipe), 0.2, 2),
     (Step::Fault(Fault::RollBack), 0.2, 4),
     (Step::Fault(Fault::Corrupt), 0.15, 2),
+    (Step::Work(Work::Link), 0.2, 8),
 ];
 
 pub(super) struct Plan {

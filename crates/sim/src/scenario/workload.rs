@@ -23,6 +23,8 @@ pub(super) enum Work {
     Sync,
     Compact,
     Repair,
+    /// Makes, opens or ends a link.
+    Link,
 }
 
 impl Run {
@@ -60,6 +62,19 @@ impl Run {
             Work::Sync => self.attempt(async move { node.sync().await }),
             Work::Compact => {
                 self.attempt(async move { node.call(async |space| space.compact().await).await });
+            }
+            Work::Link => {
+                let (cluster, path, act) =
+                    (self.cluster.clone(), entry?.path, self.rng.random_range(0..4));
+                let links: Vec<_> = cluster.history().links.values().cloned().collect();
+                let link = links.choose(&mut self.rng).cloned();
+                self.attempt(async move {
+                    match (act, link) {
+                        (0, Some((_, link))) => cluster.open_link(&link).await.map(drop),
+                        (1, Some(_)) => node.unshare(path.as_str()).await,
+                        _ => node.share(path.as_str()).await.map(drop),
+                    }
+                });
             }
             Work::Repair => {
                 self.attempt(async move { node.call(async |space| space.check(true).await).await });

@@ -246,6 +246,11 @@ impl SimStore {
         self.with(|state| state.objects.get(&name).cloned())
     }
 
+    /// Whether a get of this name could be served an object now, stale or not.
+    pub fn may_serve(&self, name: Name) -> bool {
+        self.with(|state| state.servable(self.world.now(), name)).is_some()
+    }
+
     /// Sets or removes an object directly, with no request.
     pub fn poke(&self, name: Name, value: Option<Bytes>) {
         let now = self.world.now();

@@ -1,5 +1,9 @@
 //! The engine's tests on virtual time, gathered in one binary.
 
+mod back_doors;
+mod hostile;
+mod links;
+mod merge;
 mod world;
 
 use std::time::Duration;

@@ -1,0 +1,98 @@
+//! A link shows only its own document, follows it, and is gone when it is reported ended.
+
+use std::time::Duration;
+
+use cranny_crack::{Kind, Served};
+use cranny_engine::{LinkStage, Result, Space};
+use cranny_format::{DocId, link::Link};
+
+use super::{
+    demand,
+    revocation::{Excuse, is_excused},
+};
+use crate::{Cluster, Node};
+
+/// Far longer than the last keeper in a healthy world waits for its turn.
+const RENEWAL_TIME_MAX: Duration = Duration::from_secs(300);
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
+/// Checks each link that a device reports ended, the first time that any does.
+pub(crate) fn check_reports(node: &Node, space: &Space) {
+    for info in space.links().into_iter().filter(|info| info.stage == LinkStage::Ended) {
+        let Some((_, link)) = node.history().links.remove(&info.id) else { continue };
+        let specs = link.stores.iter();
+        for store in node
+            .world()
+            .stores()
+            .into_iter()
+            .filter(|it| specs.clone().any(|s| s.id == it.spec().id))
+        {
+            for name in link.key.places().map(|place| place.name) {
+                let served = Served {
+                    store: store.spec().id,
+                    name,
+                    kind: Kind::Link,
+                    opened: true,
+                    fresh: true,
+                };
+                demand!(
+                    Revocation,
+                    !store.may_serve(name) || is_excused(node, &served, Excuse::UntilSweep),
+                    "{node} reports a link ended, but its holder can fetch {served:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Checks that what a link gave is some version of its document.
+pub(crate) fn check_opened(cluster: &Cluster, link: &Link, answer: &Result<Vec<u8>>) {
+    let history = cluster.history();
+    let (Some((doc, _)), Ok(bytes)) = (history.links.get(&link.signer.id()), answer) else {
+        return;
+    };
+    let mut versions = history.writes.iter().filter(|(version, _)| version.doc == *doc);
+    let is_one = versions.any(|(_, write)| write.bytes.as_deref() == Some(bytes));
+    demand!(Views, is_one, "a link shows bytes that its document never had");
+}
+
+/// Checks that, in a healthy world, each link comes to show its document or to end.
+pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
+    let deadline = cluster.world().now() + RENEWAL_TIME_MAX;
+    let links: Vec<_> = cluster.history().links.values().cloned().collect();
+    for (doc, link) in links {
+        while !is_settled(cluster, witness, doc, &link).await {
+            let links = witness.space().links();
+            demand!(
+                Progress,
+                cluster.world().now() < deadline,
+                "a link of {doc:?} lags: {links:?}"
+            );
+            cluster.world().sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) -> bool {
+    let space = witness.space();
+    let stage =
+        space.links().into_iter().find(|info| info.id == link.signer.id()).map(|it| it.stage);
+    // Nothing mends a link's copy until the next edit or `share`, and a vandal can erase its record.
+    let spoiled = cluster.world().stores().iter().any(|store| store.damage().lost_at.is_some())
+        || !cluster.history().strikes.is_empty();
+    match stage {
+        Some(LinkStage::Ended) => true,
+        Some(LinkStage::Ending) => false,
+        _ if spoiled => true,
+        None => false,
+        Some(LinkStage::Open) => {
+            let live = space.history(doc).unwrap_or_default().into_iter();
+            let files = live.filter(|revision| revision.live && revision.file.is_some());
+            let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
+            match cluster.open_link(link).await {
+                Ok(bytes) => files.iter().any(|file| **file == bytes),
+                Err(_) => files.is_empty(),
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! A thief uses a stolen admin, before anyone revokes it, to leave a way back in.
+//!
+//! Whatever they did, nothing that is saved after `done` may be theirs to read.
+
+use std::time::Duration;
+
+use cranny_crack::Loot;
+use cranny_engine::Stage;
+use cranny_format::{
+    Signed,
+    enrolment::{Consent, Role},
+    envelope::wrap,
+    epoch::{Epoch, EpochId, Grant, Offer},
+    keys::{DeviceKeys, Secret},
+    names::EpochKey,
+    pickup::WardenKey,
+};
+use cranny_sim::{Cluster, Node, Setup, World, simulate};
+use rand::{SeedableRng, rngs::StdRng};
+
+const A_WHILE: Duration = Duration::from_secs(40);
+
+struct Scene {
+    world: World,
+    cluster: Cluster,
+    admin: Node,
+    stolen: Node,
+    /// Keys that the thief made, and that no revocation names.
+    spare: DeviceKeys,
+    /// The keys of the epochs that the thief issued.
+    rogue_keys: Vec<EpochKey>,
+    rng: StdRng,
+}
+
+fn theft(test: impl AsyncFnOnce(&mut Scene)) {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, Setup::default()).await;
+        let (admin, mut rng) = (cluster.node(0), StdRng::seed_from_u64(1));
+        let stolen = cluster.join(&admin, Role::Admin).await;
+        world.sleep(A_WHILE).await;
+        stolen.steal_keys().unwrap();
+        stolen.crash();
+        let spare = DeviceKeys::new(Secret::random(&mut rng));
+        test(&mut Scene { world, cluster, admin, stolen, spare, rogue_keys: Vec::new(), rng })
+            .await;
+    });
+}
+
+fn keys(node: &Node) -> DeviceKeys {
+    node.steal_keys().as_ref().and_then(Loot::device_keys).unwrap()
+}
+
+impl Scene {
+    /// The record of the epoch that the honest admin writes in.
+    fn top(&self) -> Epoch {
+        let (loot, store) = (self.admin.steal_keys().unwrap(), self.cluster.store(0));
+        let commits = loot.epoch_keys().map(EpochKey::commit);
+        let commits =
+            commits.filter_map(|place| place.open::<Signed<Epoch>>(store.peek(place.name)?).ok());
+        let mut epochs = commits.map(|signed| signed.unverified().unwrap());
+        epochs.find(|epoch| epoch.id() == self.admin.space().status().epoch).unwrap()
+    }
+
+    /// Issues the epoch after `parent`, as `change` leaves it, and grants it to the honest admin.
+    fn issue(
+        &mut self,
+        issuer: &DeviceKeys,
+        parent: &Epoch,
+        change: impl FnOnce(&mut Epoch),
+    ) -> Epoch {
+        let (mut epoch, key) = (parent.clone(), EpochKey(Secret::random(&mut self.rng)));
+        epoch.ancestors.push(parent.stratum.clone());
+        epoch.stratum.parents = vec![parent.id()];
+        epoch.stratum.id = EpochId::new(&key, &epoch.stratum.parents);
+        epoch.stratum.key = key.clone();
+        epoch.issuer = issuer.id();
+        *epoch.rotations.entry(issuer.id()).or_default() += 1;
+        change(&mut epoch);
+
+        let (space, victim, number) =
+            (epoch.settings.space, keys(&self.admin), epoch.rotations[&issuer.id()]);
+        let commit = key.commit().seal(&Signed::new(&epoch, space, issuer), &mut self.rng);
+        let Epoch { admins, rotations, stores: homes, .. } = epoch.clone();
+        let offer = Some(Offer { key: key.clone(), admins, rotations, homes, warden: None });
+        let grant = Signed::new(&Grant { to: victim.id(), number, offer }, space, issuer);
+        let name = issuer.pair(&victim.identity()).grant(space, issuer.id(), number);
+        let grant = wrap(&victim.wrap_key(), name, &grant, &mut self.rng).unwrap();
+        for store in self.world.stores() {
+            store.poke(key.commit().name, Some(commit.clone()));
+            store.poke(name, Some(grant.clone()));
+        }
+        self.rogue_keys.push(key);
+        epoch
+    }
+
+    /// Revokes the stolen admin, and returns the epoch that is written in after `done`.
+    async fn revoke(&self) -> Epoch {
+        self.world.sleep(A_WHILE).await;
+        self.admin.revoke_all(std::slice::from_ref(&self.stolen), Some(0)).await.unwrap();
+        self.admin.reach(&self.stolen, Stage::Done).await;
+        self.admin.write("after.txt", "a new source").await.unwrap();
+        let top = self.top();
+        assert!(!self.rogue_keys.contains(&top.stratum.key), "the space is under the thief's key");
+        top
+    }
+}
+
+#[test]
+fn a_thiefs_plain_rotation_is_followed_and_then_left() {
+    theft(async |scene| {
+        let rogue = scene.issue(&keys(&scene.stolen), &scene.top(), |_| {});
+        let top = scene.revoke().await;
+        assert!(top.ancestors.iter().any(|stratum| stratum.id == rogue.id()));
+    });
+}
+
+#[test]
+fn a_thief_cannot_become_the_recovery_kit() {
+    theft(async |scene| {
+        let (before, kit) = (scene.top(), (scene.spare.identity(), scene.spare.wrap_key()));
+        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.settings.kit = kit);
+        assert!(scene.revoke().await.settings == before.settings, "new keys go to the thief's kit");
+    });
+}
+
+#[test]
+fn a_thief_cannot_hide_later_pickups_from_the_admins() {
+    theft(async |scene| {
+        let (before, warden) = (scene.top(), WardenKey::of(scene.spare.root()));
+        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.settings.warden = warden);
+        assert!(
+            scene.revoke().await.settings == before.settings,
+            "tickets are sealed to the thief"
+        );
+    });
+}
+
+#[test]
+fn a_thief_cannot_enrol_a_device_that_has_no_sponsor() {
+    theft(async |scene| {
+        let (before, spare) = (scene.top(), scene.spare.clone());
+        let mut root = before.roots[0].clone();
+        (root.identity, root.wrap_key) = (spare.identity(), spare.wrap_key());
+        root.consent = Signed::new(&Consent(None), before.settings.space, &spare);
+        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.roots.push(root));
+        assert!(!scene.revoke().await.recipients.contains(&spare.id()), "the thief gets new keys");
+    });
+}
+
+#[test]
+fn a_thief_cannot_rule_through_an_admin_that_was_never_enrolled() {
+    theft(async |scene| {
+        let (ghost, stolen) = (scene.spare.clone(), keys(&scene.stolen));
+        let mut epoch =
+            scene.issue(&stolen, &scene.top(), |epoch| epoch.admins.push(ghost.identity()));
+        // The ghost revokes the stolen device itself, so that its own epochs look safe.
+        let mut haunt = |scene: &mut Scene| {
+            epoch = scene.issue(&ghost, &epoch, |epoch| {
+                epoch.admins.retain(|admin| *admin != stolen.identity());
+                epoch.revocations.insert(stolen.id(), [].into());
+                epoch.stratum.excluded.insert(stolen.id());
+            });
+        };
+        for round in 0..60 {
+            haunt(scene);
+            scene.world.sleep(Duration::from_secs(1)).await;
+            scene.admin.write(&format!("{round}.txt"), "a new source").await.unwrap();
+        }
+        scene.revoke().await;
+        let first_entry = |key: &EpochKey| key.log(scene.admin.id(), 0).name;
+        let ghosts: Vec<_> = scene.rogue_keys[1..].iter().map(first_entry).collect();
+        let wrote_there = scene.world.with_log(|log| {
+            log.iter().any(|it| {
+                it.request.verb == cranny_sim::Verb::Put && ghosts.contains(&it.request.name)
+            })
+        });
+        assert!(!wrote_there, "the admin wrote under the ghost's key");
+    });
+}
