@@ -25,7 +25,7 @@ fn main() -> io::Result<()> {
             encode(&(2u8, epoch())),
             encode(&(3u8, welcome)),
             encode(&(4u8, log_entry())),
-            encode(&(5u8, signer, Signed::new(&grant, SPACE, &admin()))),
+            encode(&(5u8, signer, Signed::new(&grant, space(), &admin()))),
             encode(&(6u8, "desk/scoop.txt")),
             encode(&(7u8, grant)),
         ],
@@ -46,7 +46,7 @@ fn main() -> io::Result<()> {
 
     write("shares", [encode(&Share::split(&secret("laptop"), 3, &mut rng()))])?;
 
-    let kit = Kit { space: SPACE, secret: secret("kit"), founder: signer, homes: vec![store()] };
+    let kit = Kit { space: space(), secret: secret("kit"), founder: signer, homes: vec![store()] };
     let link = Link { key: ticket().link_key(), signer, stores: vec![store()] };
     write("codes", [kit.to_string().into(), link.to_string().into(), encode(&kit), encode(&link)])
 }

@@ -9,9 +9,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Signable, SpaceId, StoreId,
+    DeviceId, Hash, Signable, Signed, SpaceId, StoreId, encode,
     enrolment::{Enrolment, Role},
-    keys::{ContentKey, Identity, Secret, WrapKey},
+    keys::{ContentKey, DeviceKeys, Identity, Secret, WrapKey},
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
@@ -53,7 +53,14 @@ pub struct Epoch {
     pub strong_credentials: Vec<StrongCredential>,
     /// The space's settings.
     pub settings: Settings,
+    /// The recovery kit's word for the settings and for each root.
+    pub endorsements: Vec<Signed<Endorsement>>,
 }
+
+/// The hash of something that no admin may change. A stolen admin could otherwise name a kit or a
+/// root of the thief's own, which would outlast its revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement(pub Hash);
 
 /// What is needed to find and open the objects of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +94,7 @@ pub type Revocations = BTreeMap<DeviceId, BTreeSet<DeviceId>>;
 /// The settings of a space.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// The space.
+    /// The space, whose id derives from the kit's identity.
     pub space: SpaceId,
     /// The key for content hashes.
     pub content_key: ContentKey,
@@ -181,6 +188,17 @@ impl EpochId {
     }
 }
 
+impl Endorsement {
+    /// Has the kit endorse its space's settings, or a root.
+    pub fn sign(record: &impl Serialize, kit: &DeviceKeys) -> Signed<Self> {
+        Signed::new(&Self::of(record), kit.identity().space(), kit)
+    }
+
+    fn of(record: &impl Serialize) -> Self {
+        Self(Hash::of(&encode(record)))
+    }
+}
+
 impl Epoch {
     /// The epoch's id.
     pub fn id(&self) -> EpochId {
@@ -192,12 +210,13 @@ impl Epoch {
         self.ancestors.iter().chain([&self.stratum])
     }
 
-    /// Whether every id matches its key, every parent and store is described, and every wait is
-    /// within the format's limits.
+    /// Whether the kit endorses it, every id matches its key, every parent and store is described,
+    /// and every wait is within the format's limits.
     pub fn is_valid(&self) -> bool {
         let epochs: BTreeSet<_> = self.ancestors.iter().map(|stratum| stratum.id).collect();
         let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
-        self.settings.lease <= LEASE_MAX
+        self.is_endorsed()
+            && self.settings.lease <= LEASE_MAX
             && self.stores.iter().all(|store| store.staleness <= WAIT_MAX)
             && self.strata().all(|stratum| {
                 stratum.id == EpochId::new(&stratum.key, &stratum.parents)
@@ -207,6 +226,15 @@ impl Epoch {
                     && !stratum.stores.is_empty()
                     && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
             })
+    }
+
+    fn is_endorsed(&self) -> bool {
+        let Settings { space, kit: (kit, _), .. } = &self.settings;
+        let mut needed =
+            self.roots.iter().map(Endorsement::of).chain([Endorsement::of(&self.settings)]);
+        let given = self.endorsements.iter().map(|signed| Some(signed.open(*space, kit).ok()?.0));
+        let given = given.collect::<Option<BTreeSet<_>>>().unwrap_or_default();
+        *space == kit.space() && needed.all(|needed| given.contains(&needed.0))
     }
 }
 
@@ -220,6 +248,10 @@ impl fmt::Debug for StrongCredential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "StrongCredential({:?}, denied to {:?})", self.store, self.denied)
     }
+}
+
+impl Signable for Endorsement {
+    const KIND: &'static str = "endorsement";
 }
 
 impl Signable for Epoch {

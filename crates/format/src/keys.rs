@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize, Serializer};
 use x25519_dalek::StaticSecret;
 use zeroize::Zeroize;
 
-use crate::{DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, arena::Slot, encode};
+use crate::{
+    DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, SpaceId, arena::Slot, encode,
+};
 
 /// 32 secret bytes in locked memory. Clones share one copy, which is wiped when the last is dropped.
 #[derive(Clone, Deserialize)]
@@ -183,6 +185,11 @@ impl Identity {
     /// The id of the device that holds these keys.
     pub fn id(&self) -> DeviceId {
         DeviceId::from_digest(&blake3::derive_key("cranny device id", &encode(self)))
+    }
+
+    /// The id of the space whose recovery kit holds these keys.
+    pub fn space(&self) -> SpaceId {
+        SpaceId::from_digest(&blake3::derive_key("cranny space id", &encode(self)))
     }
 
     pub(crate) fn verify(&self, message: &[u8], signature: &[u8]) -> Result<(), FormatError> {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    Signed, SpaceId,
+    Signed,
     code::Kit,
     enrolment::{Consent, Enrolment, Profile, Request, Role},
-    epoch::{Epoch, EpochId, Settings, Stratum},
+    epoch::{Endorsement, Epoch, EpochId, Settings, Stratum},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     limits::HOMES_MAX,
     names::EpochKey,
@@ -30,7 +30,7 @@ impl Space {
         let (warden, member_key, key) = (secret(), MemberKey(secret()), EpochKey(secret()));
         let settings = Settings {
             content_key: ContentKey(secret()),
-            space: SpaceId::random(&mut rng),
+            space: kit_keys.identity().space(),
             warden: WardenKey::of(&warden),
             kit: (kit_keys.identity(), kit_keys.wrap_key()),
             lease: new.lease,
@@ -63,6 +63,7 @@ impl Space {
                 &new.stores,
                 &BTreeSet::new(),
             ),
+            endorsements: vec![Endorsement::sign(&settings, &kit_keys)],
             stores: new.stores,
             settings,
         };
@@ -78,7 +79,9 @@ impl Space {
         let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
         let visible = reach.now() + epoch.stratum.staleness;
         let request = request(&keys, profile, &anchor, None);
-        epoch.roots.push(enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?);
+        let root = enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?;
+        epoch.endorsements.push(Endorsement::sign(&root, &kit_keys));
+        epoch.roots.push(root);
         let (db, wall) = (env.disk.open(&keys.database_key())?, env.runtime.wall().as_secs());
         Self::initialise(
             &db,

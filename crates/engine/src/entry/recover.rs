@@ -6,6 +6,7 @@
 use cranny_format::{
     code::Kit,
     enrolment::{Profile, Role},
+    epoch::Endorsement,
     keys::{DeviceKeys, MemberKey, Secret},
 };
 
@@ -60,6 +61,7 @@ impl Space {
             &epoch,
             &mut rng,
         )?;
+        epoch.endorsements.push(Endorsement::sign(&root, &as_kit.keys));
         epoch.roots.push(root);
         epoch.admins.push(keys.identity());
         as_kit.begin_rotation(epoch).await?;

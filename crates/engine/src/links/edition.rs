@@ -42,9 +42,11 @@ impl Space {
         if let Some(head) = head {
             let row = self.version_row(VersionRef { doc: kept.doc, id: head.version })?;
             // A version that has not reached this device yet is newer than any that has.
-            if head.version == present.version.id || row.body.is_none() && !row.dropped {
-                return self
-                    .edit_link(kept.id, |row| row.shown = Some((present.version.id, head.number)));
+            let is_ahead = row.body.is_none() && !row.dropped;
+            if head.version == present.version.id || is_ahead {
+                // The edition that is ahead must still count as news when its version arrives.
+                let shown = (present.version.id, head.number - u64::from(is_ahead));
+                return self.edit_link(kept.id, |row| row.shown = Some(shown));
             }
         }
         self.put_edition(kept.doc, &ticket).await

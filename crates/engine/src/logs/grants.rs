@@ -164,6 +164,8 @@ impl State {
     pub(super) fn leads(&self) -> BTreeSet<Lead> {
         let counts = self.rotation_counts();
         let open = self.open_records();
+        // Otherwise admins that were never enrolled could keep each other heard for ever.
+        let open = open.filter(|e| self.roster.knows_issuer(e) || !self.standing.top_is_vouched);
         let issuers =
             open.flat_map(|epoch| &epoch.admins).chain([&self.standing.top.settings.kit.0]);
         let mut leads = BTreeSet::new();

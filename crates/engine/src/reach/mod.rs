@@ -14,11 +14,11 @@ use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
     epoch::{StoreSpec, StoreState},
-    limits::SMALL_RECORD_BYTES_MAX,
+    limits::{RECORD_BYTES_MAX, SMALL_RECORD_BYTES_MAX},
     pickup::Anchor,
 };
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
 pub(crate) use self::quorum::{Found, Need, Rest};
 use crate::{
@@ -29,6 +29,11 @@ use crate::{
 /// How long a store that failed or dawdled is asked last.
 const SHUN_FOR: Duration = Duration::from_secs(15);
 
+/// Hundreds of control objects are read at once, and a hostile store can make each as large as the
+/// format allows. So those above this size are read only [`LARGE_READS_AT_ONCE`] at a time.
+const USUAL_RECORD_BYTES: usize = 512 << 10;
+const LARGE_READS_AT_ONCE: usize = 4;
+
 /// The stores of one space as one device sees them. Clones share everything.
 #[derive(Clone)]
 pub(crate) struct Reach(Arc<Shared>);
@@ -38,6 +43,7 @@ pub(crate) struct Shared {
     stores: Mutex<BTreeMap<StoreId, Known>>,
     lease: Mutex<lease::Lease>,
     renewal: SingleFlight,
+    large_reads: Semaphore,
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
     pub changed: Signal<u64>,
@@ -71,6 +77,7 @@ impl Reach {
             env,
             stores: Mutex::default(),
             renewal: SingleFlight::default(),
+            large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
             changed: Signal::new(0),
             trailing: Signal::new(0),
@@ -154,6 +161,26 @@ impl Reach {
             }
         })
         .await
+    }
+
+    /// Fetches a control object from one store. A large one is asked for again once the caller has
+    /// taken a turn, which it keeps in `room`.
+    async fn get_record<'a>(
+        &'a self,
+        store: StoreId,
+        name: Name,
+        traffic: Traffic,
+        room: &OnceCell<SemaphorePermit<'a>>,
+    ) -> Result<Option<Bytes>> {
+        let usual = async { Ok(self.client(store)?.get(name, USUAL_RECORD_BYTES, traffic).await) };
+        match self.under_lease(usual).await? {
+            Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
+                let turn = async || self.large_reads.acquire().await.expect("it is never closed");
+                room.get_or_init(turn).await;
+                self.get(store, name, RECORD_BYTES_MAX, traffic).await
+            }
+            result => self.record(store, result),
+        }
     }
 
     /// Fetches from one store. An oversized object counts as tampering, and so as absent.

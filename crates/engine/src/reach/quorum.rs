@@ -3,11 +3,10 @@
 use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
-    limits::RECORD_BYTES_MAX,
     pickup::{read_quorum, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::sync::oneshot;
+use tokio::sync::{OnceCell, oneshot};
 
 use super::Reach;
 use crate::{Error, Result, Traffic, tasks::concurrently};
@@ -127,7 +126,8 @@ impl Reach {
         open: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Found<T>> {
         self.hold_lease().await?;
-        let ask = |store| self.get(store, name, RECORD_BYTES_MAX, traffic);
+        let room = OnceCell::new();
+        let ask = |store| self.get_record(store, name, traffic, &room);
         let Survey { found, lacking, error } = self.survey(homes, need, ask).await;
         error.map_or(Ok(()), Err)?;
         let mut result =

@@ -108,10 +108,15 @@ impl State {
             }
             other => other.is_membership(),
         };
-        let vouched = record.facts.iter().filter(|fact| !fact.is_membership() && fact.is_valid());
-        for fact in proven.iter().flatten().filter(is_proven).chain(vouched) {
-            self.apply(update, origin, fact)?;
+        let mut vouched =
+            record.facts.iter().filter(|fact| !fact.is_membership() && fact.is_valid());
+        // An enrolment that is news was made since this device was last up to date. A stolen admin
+        // that could claim otherwise would have its accomplice spared by a revocation.
+        let recent = Origin { seen_at: seen_at.max(update.informed_at).min(update.wall), ..origin };
+        for fact in proven.iter().flatten().filter(is_proven) {
+            self.apply(update, recent, fact)?;
         }
+        vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
         if !is_restated(record) {
             self.raise_from_archive(update, author, head, origin.seen_at);
         }

@@ -9,7 +9,7 @@ use std::{
 use cranny_format::{
     DeviceId, MemberId,
     enrolment::{Enrolment, Profile, Role},
-    epoch::{EpochId, Revocations, Stratum},
+    epoch::{Epoch, EpochId, Revocations, Stratum},
     keys::Identity,
     limits::LEASE_MAX,
     pickup::SealedTicket,
@@ -72,9 +72,7 @@ impl Roster {
         seen_at: u64,
     ) -> Result<()> {
         let id = enrolment.identity.id();
-        if let Some(device) = self.devices.get_mut(&id) {
-            device.seen_at = device.seen_at.min(seen_at);
-            tx.put(Table::Device.key(id), &(id, &*device));
+        if self.devices.contains_key(&id) {
             return Ok(());
         }
         // An archive may give a device's later tickets before its enrolment.
@@ -126,6 +124,14 @@ impl Roster {
         let all = self.requests.entry(author).or_default();
         accumulate(all, revocations);
         tx.put(Table::Request.key(author), &(author, &*all));
+    }
+
+    /// Whether an epoch comes from the kit or from a device that is known to have been enrolled.
+    ///
+    /// A stolen admin can list any keys as an admin's. No revocation would name them, so nothing is
+    /// written in their epochs.
+    pub fn knows_issuer(&self, epoch: &Epoch) -> bool {
+        self.devices.contains_key(&epoch.issuer) || epoch.issuer == epoch.settings.kit.0.id()
     }
 
     /// A device's role in an epoch.

@@ -30,6 +30,8 @@ pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
 pub(crate) struct Standing {
     /// The epoch to write in.
     pub top: Arc<Epoch>,
+    /// Whether its issuer is known to have been enrolled.
+    pub top_is_vouched: bool,
     /// The epochs that the next rotation must follow, lowest first.
     pub tips: Vec<Arc<Epoch>>,
     /// Those of them whose issuer no other contests.
@@ -75,7 +77,10 @@ impl Standing {
         let shunned = epochs.strata.keys().filter(|id| !lineage.contains(id)).copied().collect();
 
         let uncontested = |tip: &&Arc<Epoch>| !tips.iter().any(|other| contests(other, tip));
-        let trusted: Vec<_> = tips.iter().filter(uncontested).cloned().collect();
+        let mut trusted: Vec<_> = tips.iter().filter(uncontested).cloned().collect();
+        if trusted.iter().any(|tip| roster.knows_issuer(tip)) {
+            trusted.retain(|tip| roster.knows_issuer(tip));
+        }
         let frozen = trusted.is_empty();
         let choices = if frozen { &tips } else { &trusted };
         let highest = choices.last().expect("a space has an epoch");
@@ -102,6 +107,7 @@ impl Standing {
         let staleness = open.iter().map(|id| epochs.strata[id].staleness).max().unwrap_or_default();
         Self {
             epoch_lease: epoch_lease(roster),
+            top_is_vouched: roster.knows_issuer(&top),
             top,
             tips,
             trusted,
@@ -118,9 +124,9 @@ impl Standing {
         }
     }
 
-    /// Whether no revoked device holds the key of the epoch to write in.
+    /// Whether no revoked or unknown device holds the key of the epoch to write in.
     pub fn is_clean(&self) -> bool {
-        !self.frozen && self.revoked.is_subset(&self.top.stratum.excluded)
+        !self.frozen && self.top_is_vouched && self.revoked.is_subset(&self.top.stratum.excluded)
     }
 
     /// Whether one clean epoch is all that is open.

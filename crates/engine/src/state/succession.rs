@@ -22,14 +22,12 @@ use crate::{Error, Result, credentials::carry};
 impl State {
     /// Takes in a committed epoch.
     pub fn adopt(&mut self, update: &mut Update, epoch: Epoch) -> Result<()> {
+        // The kit has endorsed these, whoever issued the epoch.
+        for root in &epoch.roots {
+            self.roster.enrol(&mut update.tx, root, None, update.wall)?;
+        }
         if self.epochs.adopt(&mut update.tx, epoch) {
             self.reconsider(update);
-        }
-        // Only a trusted epoch can bring in a device that has no sponsor.
-        for tip in self.standing.trusted.clone().iter().filter(|_| update.standing_changed) {
-            for root in &tip.roots {
-                self.roster.enrol(&mut update.tx, root, None, update.wall)?;
-            }
         }
         Ok(())
     }
@@ -122,6 +120,8 @@ impl State {
         *rotations.entry(self.me).or_insert(0) += 1;
         let is_admin = |id: &&DeviceId| self.roster.role(**id, &stratum) == Some(Role::Admin);
         let roots = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.roots);
+        let endorsements = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.endorsements);
+        let endorsements: BTreeMap<_, _> = endorsements.map(|it| (it.hash(), it.clone())).collect();
         let [before, stores] =
             [&standing.stores, &stores].map(|all| Vec::from_iter(all.values().cloned()));
         Ok(Epoch {
@@ -148,6 +148,7 @@ impl State {
                 .collect(),
             stores,
             settings: top.settings.clone(),
+            endorsements: endorsements.into_values().collect(),
             stratum,
         })
     }

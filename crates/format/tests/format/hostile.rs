@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cranny_format::{
-    DocPath, FormatError, Signed, SpaceId,
+    DocPath, FormatError, Hash, Signed, SpaceId,
     code::Invite,
     decode, encode,
     envelope::{sealed_size, unwrap, wrap},
-    epoch::Epoch,
+    epoch::{Endorsement, Epoch},
     limits::{CODE_BYTES_MAX, LEASE_MAX},
     manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
@@ -40,12 +40,12 @@ fn a_wrap_opens_for_no_other_device_or_name() {
 
 #[test]
 fn a_signature_holds_for_no_other_signer_space_or_kind() {
-    let (signed, signer) = (Signed::new(&manifest(), SPACE, &admin()), admin().identity());
-    assert_eq!(signed.verify(SPACE, &signer), Ok(()));
-    assert_eq!(signed.verify(SPACE, &laptop().identity()), Err(FormatError::Forged));
+    let (signed, signer) = (Signed::new(&manifest(), space(), &admin()), admin().identity());
+    assert_eq!(signed.verify(space(), &signer), Ok(()));
+    assert_eq!(signed.verify(space(), &laptop().identity()), Err(FormatError::Forged));
     assert_eq!(signed.verify(SpaceId([9; 16]), &signer), Err(FormatError::Forged));
     let recast: Signed<Epoch> = decode(&encode(&signed)).unwrap();
-    assert_eq!(recast.verify(SPACE, &signer), Err(FormatError::Forged));
+    assert_eq!(recast.verify(space(), &signer), Err(FormatError::Forged));
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_weak_key_that_would_pass_any_message_signs_nothing() {
     signer.signing = neutral;
     let forged = encode(&(encode(&manifest()), [neutral, [0; 32]].concat()));
     let signed: Signed<Manifest> = decode(&forged).unwrap();
-    assert_eq!(signed.verify(SPACE, &signer), Err(FormatError::Forged));
+    assert_eq!(signed.verify(space(), &signer), Err(FormatError::Forged));
 }
 
 #[test]
@@ -108,4 +108,24 @@ fn trailing_bytes_are_refused() {
 fn an_overlong_code_is_refused_unread() {
     let text = "cranny-invite-".repeat(CODE_BYTES_MAX);
     assert_eq!(text.parse::<Invite>(), Err(FormatError::TooLarge));
+}
+
+#[test]
+fn only_the_kit_can_change_the_settings_or_add_a_root() {
+    let changes: [fn(&mut Epoch); 4] = [
+        |epoch| epoch.settings.history = Duration::ZERO,
+        |epoch| epoch.roots[0].wrap_key = admin().wrap_key(),
+        |epoch| epoch.endorsements.clear(),
+        |epoch| {
+            epoch.settings.kit = (admin().identity(), admin().wrap_key());
+            let sign = |hash| Signed::new(&Endorsement(hash), space(), &admin());
+            let hashes = [encode(&epoch.settings), encode(&epoch.roots[0])].map(|it| Hash::of(&it));
+            epoch.endorsements = hashes.map(sign).into();
+        },
+    ];
+    for change in changes {
+        let mut epoch = epoch();
+        change(&mut epoch);
+        assert!(!epoch.is_valid());
+    }
 }

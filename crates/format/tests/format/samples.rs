@@ -7,7 +7,10 @@ use cranny_format::{
     checkpoint::{Closing, Head, Layer, Page, Record},
     document::{Attributes, Body, Chunk, Content, Node, Upload, UploadId, Version},
     enrolment::{Consent, Enrolment, Profile, Role},
-    epoch::{Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
+    epoch::{
+        Endorsement, Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum,
+        StrongCredential,
+    },
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     link::Shared,
     manifest::{Fact, Job, LogEntry, Manifest, Vector},
@@ -17,7 +20,6 @@ use cranny_format::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-pub const SPACE: SpaceId = SpaceId([1; 16]);
 pub const STORE: StoreId = StoreId([2; 4]);
 pub const UPLOAD: UploadId = UploadId { nonce: [3; 12], shift: 20 };
 pub const DOC: DocId = DocId([4; 12]);
@@ -40,6 +42,14 @@ pub fn admin() -> DeviceKeys {
 
 pub fn laptop() -> DeviceKeys {
     DeviceKeys::new(secret("laptop"))
+}
+
+pub fn kit() -> DeviceKeys {
+    DeviceKeys::new(secret("kit"))
+}
+
+pub fn space() -> SpaceId {
+    kit().identity().space()
 }
 
 pub fn member_key() -> MemberKey {
@@ -88,7 +98,7 @@ pub fn vector() -> Vector {
 }
 
 pub fn consent() -> Signed<Consent> {
-    Signed::new(&Consent(Some(admin().id())), SPACE, &laptop())
+    Signed::new(&Consent(Some(admin().id())), space(), &laptop())
 }
 
 pub fn enrolment() -> Enrolment {
@@ -107,8 +117,16 @@ pub fn enrolment() -> Enrolment {
 }
 
 pub fn epoch() -> Epoch {
-    let kit = DeviceKeys::new(secret("kit"));
+    let kit = kit();
     let first = first_stratum();
+    let settings = Settings {
+        space: space(),
+        content_key: content_key(),
+        warden: WardenKey::of(&secret("warden")),
+        kit: (kit.identity(), kit.wrap_key()),
+        lease: LEASE,
+        history: Duration::from_secs(30 * 24 * 3600),
+    };
     Epoch {
         stratum: Stratum {
             id: epoch_id(),
@@ -133,14 +151,11 @@ pub fn epoch() -> Epoch {
             denied: [kit.id()].into(),
         }],
         stores: vec![store()],
-        settings: Settings {
-            space: SPACE,
-            content_key: content_key(),
-            warden: WardenKey::of(&secret("warden")),
-            kit: (kit.identity(), kit.wrap_key()),
-            lease: LEASE,
-            history: Duration::from_secs(30 * 24 * 3600),
-        },
+        endorsements: vec![
+            Endorsement::sign(&settings, &kit),
+            Endorsement::sign(&enrolment(), &kit),
+        ],
+        settings,
     }
 }
 
@@ -224,8 +239,8 @@ pub fn manifest() -> Manifest {
 pub fn log_entry() -> LogEntry {
     let carried = Manifest { facts: Vec::new(), closing: None, ..manifest() };
     LogEntry {
-        manifest: Signed::new(&manifest(), SPACE, &admin()),
-        carried: vec![Signed::new(&carried, SPACE, &admin())],
+        manifest: Signed::new(&manifest(), space(), &admin()),
+        carried: vec![Signed::new(&carried, space(), &admin())],
     }
 }
 

@@ -77,12 +77,12 @@ fn thaw_plain<T: Serialize + DeserializeOwned>(vector: &str, record: &T) -> T {
 }
 
 fn signed<T: Signable>(record: &T) -> Signed<T> {
-    Signed::new(record, SPACE, &admin())
+    Signed::new(record, space(), &admin())
 }
 
 fn invite() -> Invite {
     let (secret, sponsor) = (secret("invite"), admin().id());
-    Invite { space: SPACE, secret, sponsor, homes: vec![store()], lease: LEASE, expires: 1 << 31 }
+    Invite { space: space(), secret, sponsor, homes: vec![store()], lease: LEASE, expires: 1 << 31 }
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn pickup() {
 #[test]
 fn anchor_and_ticket() {
     let (unwrap_key, homes, joining) = (secret("unwrap"), vec![store()], Some(invite()));
-    let anchor = Anchor { space: SPACE, unwrap_key, ticket: ticket(), homes, joining };
+    let anchor = Anchor { space: space(), unwrap_key, ticket: ticket(), homes, joining };
     assert_eq!(thaw_plain("anchor", &anchor), anchor);
 
     let sealed: SealedTicket = thaw_plain("sealed-ticket", &sealed_ticket());
@@ -114,19 +114,19 @@ fn anchor_and_ticket() {
 
 #[test]
 fn grant() {
-    let name = admin().pair(&laptop().identity()).grant(SPACE, admin().id(), 2);
-    assert_eq!(name, laptop().pair(&admin().identity()).grant(SPACE, admin().id(), 2));
+    let name = admin().pair(&laptop().identity()).grant(space(), admin().id(), 2);
+    assert_eq!(name, laptop().pair(&admin().identity()).grant(space(), admin().id(), 2));
     let grant = Grant { to: laptop().id(), number: 2, offer: Some(offer()) };
     let fresh = wrap(&laptop().wrap_key(), name, &signed(&grant), &mut rng()).unwrap();
     let bytes = frozen_object("grant", name, &fresh);
     let opened: Signed<Grant> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
-    assert_eq!(opened.open(SPACE, &admin().identity()), Ok(grant));
+    assert_eq!(opened.open(space(), &admin().identity()), Ok(grant));
 }
 
 #[test]
 fn commit_and_draft() {
     let commit = thaw("commit", &epoch_key().commit(), &signed(&epoch()));
-    assert_eq!(commit.open(SPACE, &admin().identity()), Ok(epoch()));
+    assert_eq!(commit.open(space(), &admin().identity()), Ok(epoch()));
     check_sealed("draft", &admin().draft(2), epoch());
     assert!(epoch().is_valid());
 }
@@ -135,7 +135,7 @@ fn commit_and_draft() {
 fn log_and_archive() {
     let entry = thaw("log-entry", &epoch_key().log(admin().id(), 0), &log_entry());
     assert_eq!(entry, log_entry());
-    assert_eq!(entry.manifest.open(SPACE, &admin().identity()), Ok(manifest()));
+    assert_eq!(entry.manifest.open(space(), &admin().identity()), Ok(manifest()));
     assert!(manifest().is_valid());
     assert_eq!(thaw_plain("archive-page", &archive_page()), archive_page());
 }
@@ -170,7 +170,7 @@ fn request_and_answer() {
     let answer = Answer { sponsor: admin().identity(), admitted: to, welcome: wrapped };
     let answer = thaw("answer", &place, &answer);
     let opened: Signed<Welcome> = unwrap(&laptop(), place.name, &answer.welcome).unwrap();
-    assert_eq!(opened.open(SPACE, &answer.sponsor), Ok(welcome));
+    assert_eq!(opened.open(space(), &answer.sponsor), Ok(welcome));
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn link() {
 fn codes() {
     assert_eq!(frozen("invite", &invite().to_string()).parse(), Ok(invite()));
     let (secret, founder) = (secret("kit"), admin().identity());
-    let kit = Kit { space: SPACE, secret, founder, homes: vec![store()] };
+    let kit = Kit { space: space(), secret, founder, homes: vec![store()] };
     assert_eq!(frozen("kit", &kit.to_string()).parse(), Ok(kit.clone()));
 
     let shouted = kit.to_string().to_uppercase().replace('O', "0").into_bytes();

@@ -19,7 +19,7 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
 };
-use cranny_sim::{Backup, Cluster, Node, Setup, World, simulate};
+use cranny_sim::{Action, Backup, Cluster, Node, Setup, World, simulate};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const PATH: &str = "sources/the-whistleblower.txt";
@@ -322,6 +322,7 @@ fn a_name_or_a_time_cannot_be_changed_even_with_the_epoch_key() {
             scene.tamper(|_| {});
 
             scene.reader.start();
+            scene.reader.opened().await.unwrap();
             assert_eq!(scene.paths(&scene.reader).await, [PATH]);
         });
     }
@@ -390,6 +391,7 @@ fn a_tampered_pickup_opens_nothing_and_destroys_nothing() {
 
             scene.world.stores().iter().zip(honest).for_each(|(store, disk)| store.restore(disk));
             scene.reader.start();
+            scene.reader.opened().await.unwrap();
             assert_eq!(scene.reader.read(PATH).await.unwrap(), TEXT);
         });
     }
@@ -407,6 +409,7 @@ fn stores_that_roll_back_move_no_view_back() {
         scene.world.stores().iter().zip(earlier).for_each(|(store, disk)| store.restore(disk));
 
         scene.reader.start();
+        scene.reader.opened().await.unwrap();
         scene.reader.call(async |space| space.refresh().await).await.unwrap();
         assert!(scene.reader.entry(PATH).is_none() && scene.reader.entry("later.txt").is_some());
     });
@@ -443,5 +446,40 @@ fn blob_sizes_do_not_tell_apart_files_of_about_one_size() {
             patterns.insert(sizes);
         }
         assert_eq!(patterns.len(), 1, "{patterns:?}");
+    });
+}
+
+#[test]
+fn huge_garbage_at_every_name_is_read_a_few_at_a_time() {
+    attack(async |scene| {
+        let mut silent = Vec::new();
+        for _ in 0..12 {
+            let node = scene.cluster.join(&scene.admin, Role::ReadOnly).await;
+            node.crash();
+            silent.push(node);
+        }
+        scene.reader.start_idle();
+        scene.reader.opened().await.unwrap();
+        let (key, garbage) = (scene.leak().1, Bytes::from(vec![1; 1 << 20]));
+        let next = |node: &Node| {
+            key.log(node.id(), scene.admin.space().heads().get(&node.id()).map_or(0, |n| *n))
+        };
+        let names: BTreeSet<_> = silent.iter().map(|node| next(node).name).collect();
+        scene.admin.crash();
+        names.iter().for_each(|name| scene.plant(*name, garbage.clone()));
+        scene.world.sleep(Duration::from_secs(2)).await;
+
+        // The first get of each name allows little. Those that allow more are held, and counted.
+        let mut asked = BTreeSet::new();
+        let large = scene.world.rule(Action::Hold, move |request| {
+            names.contains(&request.name) && !asked.insert((request.store, request.name))
+        });
+        let reader = scene.reader.clone();
+        scene.world.spawn(async move { drop(reader.sync().await) });
+        scene.world.sleep(Duration::from_secs(3)).await;
+        let in_flight: BTreeSet<_> = large.caught().iter().map(|request| request.name).collect();
+        assert_eq!(in_flight.len(), 4);
+        large.release();
+        assert_eq!(scene.paths(&scene.reader).await, [PATH]);
     });
 }
