@@ -179,7 +179,7 @@ impl Manifest {
 impl Fact {
     /// Whether this bears on who holds keys. An archive must keep its author's signature.
     pub fn is_membership(&self) -> bool {
-        matches!(self, Self::Enrol(_) | Self::Pickup { .. } | Self::Revoke(_))
+        matches!(self, Self::Enrol(_) | Self::Pickup { .. } | Self::Revoke(_) | Self::Share(_))
     }
 
     /// The least role that may state this. Enrolments and revocations are also checked against the

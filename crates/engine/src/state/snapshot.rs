@@ -19,7 +19,7 @@ use super::{
     uploads::UploadRow,
 };
 use crate::{
-    Db, Result,
+    Db, LinkStage, Result,
     tables::{self, Table},
 };
 
@@ -85,6 +85,10 @@ impl State {
                 0,
                 vec![if job.cleared { Fact::Cleared { below, moves } } else { progress }],
             ));
+        }
+        for (&link, row) in self.links.all.iter().filter(|(_, row)| row.stage != LinkStage::Open) {
+            let finished = row.stage == LinkStage::Ended;
+            small.push(by(me, 0, vec![Fact::Unshare { link, finished }]));
         }
         let drops = tables::rows(db, Table::Version.key(())).filter_map(move |row| {
             let restate = |(key, value): crate::Row| {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_crack::Needles;
+use cranny_crack::{Needles, Vandalism};
 use cranny_engine::{Error, LinkStage, Stage};
 use cranny_format::{
     Hash, Name, Signed, SpaceId,
@@ -289,5 +289,31 @@ fn no_link_carries_a_credential_that_can_list_or_undelete() {
         }
         scene.world.sleep(A_WHILE).await;
         assert!(matches!(scene.admin.share("other.txt").await, Err(Error::Forbidden(_))));
+    });
+}
+
+#[test]
+fn a_rewritten_archive_keeps_open_links_open_and_ended_ones_ended() {
+    with_link(async |scene| {
+        scene.sharer.write("other.txt", "other").await.unwrap();
+        scene.sharer.share("other.txt").await.unwrap();
+        scene.sharer.unshare(PATH).await.unwrap();
+        assert!(scene.ended(&scene.sharer, A_WHILE).await);
+        // Without its archive, the space must be restated from the admin's database.
+        let before = scene.admin.space().status().epoch;
+        scene.admin.space().set_role(scene.colleague.id(), Role::ReadOnly).unwrap();
+        scene.world.sleep(A_WHILE).await;
+        assert_ne!(scene.admin.space().status().epoch, before);
+        let plan = Vandalism { seed: 1, share: 1.0, blobs: true, pickups: false };
+        scene.colleague.vandalise(plan).await;
+        scene.admin.revoke(&scene.colleague).await.unwrap();
+        scene.admin.reach(&scene.colleague, Stage::Done).await;
+        assert!(scene.cluster.rare_paths().contains_key("the archive was rewritten"));
+
+        let newcomer = scene.cluster.join(&scene.admin, Role::ReadOnly).await;
+        let links = newcomer.space().links();
+        let stages: BTreeSet<_> = links.iter().map(|link| link.stage).collect();
+        assert_eq!(stages, [LinkStage::Open, LinkStage::Ended].into());
+        assert_eq!(links, scene.admin.space().links());
     });
 }
