@@ -91,7 +91,8 @@ impl From<&EngineError> for Failure {
         match error {
             EngineError::Unavailable { cause, .. } => failure.hint(match cause.kind {
                 StoreErrorKind::Full => "Nothing is lost. Make room on that store, or add another.",
-                StoreErrorKind::Refused => "Nothing is lost. Check that store's credential.",
+                StoreErrorKind::Refused => "Nothing is lost. If that store's credential has changed, put the new one in the \
+                     environment and run `cranny store login URL`.",
                 _ => "Nothing is lost. Check the connection and try again.",
             }),
             EngineError::Revoked => Self::new(Kind::Revoked, error)

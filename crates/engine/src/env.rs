@@ -44,12 +44,6 @@ impl Env {
         }
     }
 
-    /// A client for a store, under this device's own credential if it has one.
-    pub fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        let credential = self.own_credentials.get(&spec.url).unwrap_or(&spec.credential).clone();
-        self.connector.connect(&StoreSpec { credential, ..spec.clone() })
-    }
-
     /// Whether a safeguard is in place. Outside test builds, always.
     #[cfg_attr(not(feature = "sabotage"), allow(unused_variables))]
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {

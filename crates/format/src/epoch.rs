@@ -238,6 +238,13 @@ impl Epoch {
     }
 }
 
+impl StoreSpec {
+    /// The same store under a device's own credential, if `own` has one for its URL.
+    pub fn with_own(&self, own: &BTreeMap<String, String>) -> Self {
+        Self { credential: own.get(&self.url).unwrap_or(&self.credential).clone(), ..self.clone() }
+    }
+}
+
 impl fmt::Debug for StoreSpec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "StoreSpec({}, {:?})", self.url, self.state)

@@ -76,7 +76,7 @@ impl Device {
         let sessions = self.open_sessions();
         for carrier in &sessions {
             for link in links(carrier)? {
-                let mailbox = Mailbox::new(&*self.options().connector, &self.homes(carrier)?);
+                let mailbox = Mailbox::new(self, &self.homes(carrier)?);
                 if sessions.iter().any(|session| is_revoked(session, link.peer)) {
                     self.end_link(carrier, &link, &mailbox).await?;
                     continue;

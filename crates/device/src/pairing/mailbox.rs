@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cranny_engine::{Connector, Error, Result, Store, StoreError, Traffic};
+use cranny_engine::{Error, Result, Store, StoreError, Traffic};
 use cranny_format::{envelope::Place, epoch::StoreSpec, pickup::write_quorum};
 use futures::future::join_all;
+
+use crate::Device;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Room for invites to a thousand spaces.
@@ -15,8 +17,15 @@ const LETTER_BYTES_MAX: usize = 1 << 20;
 pub(super) struct Mailbox(Vec<(String, Arc<dyn Store>)>);
 
 impl Mailbox {
-    pub(super) fn new(connector: &dyn Connector, stores: &[StoreSpec]) -> Self {
-        Self(stores.iter().map(|spec| (spec.url.clone(), connector.connect(spec))).collect())
+    pub(super) fn new(device: &Device, stores: &[StoreSpec]) -> Self {
+        let (connector, own) =
+            (&device.options().connector, device.own_credentials().unwrap_or_default());
+        Self(
+            stores
+                .iter()
+                .map(|spec| (spec.url.clone(), connector.connect(&spec.with_own(&own))))
+                .collect(),
+        )
     }
 
     pub(super) async fn put(&self, place: &Place, record: &impl Serialize) -> Result<()> {

@@ -228,7 +228,7 @@ impl PairCode {
     }
 
     fn mailbox(&self, device: &Device) -> Mailbox {
-        Mailbox::new(&*device.options().connector, std::slice::from_ref(&self.store))
+        Mailbox::new(device, std::slice::from_ref(&self.store))
     }
 }
 

@@ -293,7 +293,9 @@ impl Reach {
         self.check_running()?;
         let mut stores = self.stores.lock();
         let known = stores.get_mut(&store).ok_or(Error::Waiting("a store is not described yet"))?;
-        Ok(known.client.get_or_insert_with(|| self.env.connect(&known.spec)).clone())
+        let connect =
+            || self.env.connector.connect(&known.spec.with_own(&self.env.own_credentials));
+        Ok(known.client.get_or_insert_with(connect).clone())
     }
 
     fn url(&self, store: StoreId) -> String {

@@ -55,10 +55,8 @@ async fn check_space(
     let own = cx.device().own_credentials()?;
     let mut stores = session.space.stores();
     stores.retain(|store| store.state == StoreState::Active);
-    let trials = stores.iter().map(|store| {
-        let credential = own.get(&store.url).unwrap_or(&store.credential).clone();
-        (StoreSpec { credential, ..store.clone() }, staleness.or(Some(store.staleness)))
-    });
+    let trials =
+        stores.iter().map(|store| (store.with_own(&own), staleness.or(Some(store.staleness))));
     let outcomes = try_stores(trials.collect::<Vec<_>>(), cx).await;
     let (mut failures, mut has_changed) = (Vec::new(), false);
     for (old, outcome) in stores.into_iter().zip(outcomes) {
