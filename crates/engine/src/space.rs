@@ -72,6 +72,8 @@ pub(crate) struct Session {
     /// Whether this device has read its own log to the end.
     pub settled: bool,
     pub caught_up: bool,
+    /// When the latest reading of every open log began.
+    pub caught_up_from: Option<Duration>,
     /// Everything saved before this moment has been read.
     pub covered: Option<Duration>,
     /// When the latest successful look for new grants was sent.

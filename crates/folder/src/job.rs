@@ -21,7 +21,7 @@ use crate::{
 
 /// How many light, middling and huge jobs may run at once. Each size has its own places, so a
 /// large transfer never keeps a smaller one waiting.
-const RUNNING_MAX: [usize; 3] = [8, 4, 2];
+const RUNNING_MAX: [usize; 3] = [8, 4, 4];
 
 /// Work on paths that nothing else touches meanwhile.
 pub struct Job {

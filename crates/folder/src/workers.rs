@@ -9,6 +9,10 @@ use crate::Result;
 /// Fewer items than this are handled in turn, so that a small folder never starts a thread pool.
 const PARALLEL_ITEMS_MIN: usize = 16;
 
+/// About how many threads share one list. More would only queue for the locks of the database and
+/// of the file system.
+const WAYS: usize = 4;
+
 /// Runs blocking work through the runtime.
 pub async fn offload<T: Send + 'static>(
     runtime: &dyn Runtime,
@@ -19,11 +23,11 @@ pub async fn offload<T: Send + 'static>(
     receiver.await.unwrap_or(Err(cranny_engine::Error::Closed.into()))
 }
 
-/// Maps items in order, on all cores if there are many.
+/// Maps items in order, on several cores if there are many.
 pub fn map_all<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
     if items.len() < PARALLEL_ITEMS_MIN {
         items.iter().map(map).collect()
     } else {
-        items.par_iter().map(map).collect()
+        items.par_iter().with_min_len(items.len() / WAYS).map(map).collect()
     }
 }

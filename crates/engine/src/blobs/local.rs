@@ -32,6 +32,15 @@ impl Recipes {
         self.end.is_none_or(|end| batch < end)
     }
 
+    /// Whether local files hold some of a blob.
+    pub fn knows(&self, blob: BlobId) -> bool {
+        self.extents_of(blob).is_some()
+    }
+
+    fn extents_of(&self, blob: BlobId) -> Option<&Vec<Extent>> {
+        self.batches.values().find_map(|batch| batch.get(&blob))
+    }
+
     fn add(&mut self, batch: u16, blob: BlobId, extent: Extent) {
         if !self.covers(batch) {
             return;
@@ -96,7 +105,7 @@ impl Space {
         row: &UploadRow,
         blob: BlobId,
     ) -> Option<Bytes> {
-        let extents = recipes.batches.values().find_map(|batch| batch.get(&blob))?.clone();
+        let extents = recipes.extents_of(blob)?.clone();
         let (size, hash) = row.blob_size(blob.index).zip(row.hash(blob.index))?;
         let (files, key) = (recipes.files.clone()?, self.content_key());
         let is_last = row.hash(blob.index + 1).is_none();

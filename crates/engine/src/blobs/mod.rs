@@ -34,7 +34,7 @@ type Lender = dyn Fn() -> Option<Arc<dyn LocalFiles>> + Send + Sync;
 
 /// What one run keeps about moving blobs.
 pub(crate) struct Freight {
-    budget: Budget,
+    pub budget: Budget,
     lender: Mutex<Option<Arc<Lender>>>,
     throttle: throttle::Throttle,
     hedges: Semaphore,

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Beyond this, a put waits for its last piece, so that a slow store cannot fill memory.
-const TRAILING_BYTES_MAX: usize = 48 << 20;
+const TRAILING_BYTES_MAX: usize = 32 << 20;
 /// The least time that a store may lag behind the others before a stand-in is tried too.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a write waits for an admin to change the keys before it counts as queued.

@@ -133,9 +133,7 @@ async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, ne
     let window = &blobs.budget().for_blobs();
     let mut recent = Recent::new();
     stream::iter(uses_by_blob(needs))
-        .then(
-            |(blob, uses)| async move { (window.admit(1 << blob.upload.shift).await, blob, uses) },
-        )
+        .then(|(blob, uses)| async move { (window.admit_blob(blob).await, blob, uses) })
         .boxed()
         .map(|(room, blob, Uses { files, needs })| async move {
             // A blob that only failed files would use is not worth fetching.

@@ -264,7 +264,7 @@ async fn put_all(
 ) -> Result<BTreeMap<BlobId, Put>> {
     let window = &blobs.budget().for_blobs();
     stream::poll_fn(|context| packed.poll_recv(context))
-        .then(|blob: Packed| async move { (window.admit(1 << blob.id.upload.shift).await, blob) })
+        .then(|blob: Packed| async move { (window.admit_blob(blob.id).await, blob) })
         .boxed()
         .map(|(room, Packed { id, parts })| async move {
             let key = key.clone();

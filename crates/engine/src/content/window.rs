@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use cranny_format::{
+    document::BlobId,
+    layout::{SHARDED_SHIFT_MIN, SHARDS},
+};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// The most blobs on their way at once, however small.
 pub(super) const BLOBS_AT_ONCE: usize = 128;
 
-/// The most bytes of blobs on their way at once. It fills 10 Gbit/s at a 40 ms round trip.
-const BLOB_BYTES: usize = 96 << 20;
+/// The most bytes of blobs on their way at once. It fills 10 Gbit/s when each takes 100 ms.
+const BLOB_BYTES: usize = 128 << 20;
 
-/// The most bytes of files that are read and not yet packed: a segment for each of a dozen cores.
-const STEP_BYTES: usize = 48 << 20;
+/// The most bytes of files that are read and not yet packed: a segment for each of ten cores.
+const STEP_BYTES: usize = 40 << 20;
 
 /// The memory that transfers share.
 pub(crate) struct Budget {
@@ -24,6 +28,8 @@ pub(crate) struct Budget {
 pub(crate) struct Window {
     shared: Arc<Semaphore>,
     own: Arc<Semaphore>,
+    /// Each transfer has one waiter in the shared queue, so they take turns.
+    turn: Mutex<()>,
 }
 
 /// A place in a window, which is given back when this is dropped.
@@ -37,17 +43,29 @@ impl Default for Budget {
 
 impl Budget {
     pub fn for_blobs(&self) -> Window {
-        Window { shared: self.blobs.clone(), own: Semaphore::new(1).into() }
+        Window::new(&self.blobs)
     }
 
     pub(super) fn for_steps(&self) -> Window {
-        Window { shared: self.steps.clone(), own: Semaphore::new(1).into() }
+        Window::new(&self.steps)
     }
 }
 
 impl Window {
+    fn new(shared: &Arc<Semaphore>) -> Self {
+        Self { shared: shared.clone(), own: Semaphore::new(1).into(), turn: Mutex::new(()) }
+    }
+
+    /// Waits for room for a blob. Those made for sharding count with their parity.
+    pub async fn admit_blob(&self, blob: BlobId) -> Room {
+        let shards =
+            if blob.upload.shift > SHARDED_SHIFT_MIN { SHARDS.kept } else { SHARDS.needed };
+        self.admit((blob.upload.blob_size() * shards / SHARDS.needed) as u64).await
+    }
+
     /// Waits for room for `bytes`, which are at most a blob's.
-    pub async fn admit(&self, bytes: u64) -> Room {
+    pub(super) async fn admit(&self, bytes: u64) -> Room {
+        let _turn = self.turn.lock().await;
         let bytes = bytes.max((BLOB_BYTES / BLOBS_AT_ONCE) as u64) as u32;
         let room = tokio::select! {
             biased;

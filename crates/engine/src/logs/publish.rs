@@ -77,11 +77,14 @@ impl Space {
         if self.with_session(|session| session.settled) {
             return Ok(());
         }
-        self.reach.hold_lease().await?;
-        self.clock().sleep_until(self.with_session(|session| session.quiet_at)).await;
-        self.recheck_epoch().await?;
-        self.look_for_closings().await?;
-        self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
+        // Catching up reads this device's log too, so one that began late enough will do.
+        if !self.with_session(|session| session.caught_up_from >= Some(session.quiet_at)) {
+            self.reach.hold_lease().await?;
+            self.clock().sleep_until(self.with_session(|session| session.quiet_at)).await;
+            self.recheck_epoch().await?;
+            self.look_for_closings().await?;
+            self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
+        }
         if self.with(|state| state.chains.waiting.iter().any(|(author, ..)| *author == self.me)) {
             self.catch_up().await?;
         }

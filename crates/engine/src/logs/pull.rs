@@ -62,7 +62,9 @@ impl Space {
         self.recheck_epoch().await?;
         self.look_for_closings().await?;
         self.scan_all(State::open_logs, Need::Quorum).await?;
-        self.mark_covered(began.saturating_sub(self.staleness()))
+        self.mark_covered(began.saturating_sub(self.staleness()))?;
+        self.with_session(|session| session.caught_up_from = Some(began));
+        Ok(())
     }
 
     /// Catches up unless that has happened in this run.
@@ -211,10 +213,13 @@ impl Space {
         // Without its high-water mark, a reader believes whichever entry a store shows it last.
         let start = if self.keeps(Safeguard::HighWaterMark) { start } else { 0 };
         let (mut entries, mut next, mut bytes) = (Vec::new(), start, 0);
+        // A device that has just started may be far behind. Among few logs, guessing costs little.
+        let few = self.with(|state| state.roster.devices.len()) <= READ_AHEAD_MAX as usize;
+        let growth = if few && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
         while bytes < BYTES_AT_ONCE {
             let largest = entries.last().map_or(0, |entry: &Verified| entry.entry.manifest.size());
             let room = (BYTES_AT_ONCE / largest.max(1)).max(1) as u64;
-            let window = next..next + (next - start).clamp(1, READ_AHEAD_MAX.min(room));
+            let window = next..next + ((next - start) * growth).clamp(1, READ_AHEAD_MAX.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))
             });

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::Recipes,
-    content::{Budget, Window},
+    content::Window,
     state::{State, jobs::JobState, uploads::UploadRow},
     tables::{self, Table},
 };
@@ -44,7 +44,6 @@ struct Round {
     space: Space,
     job: Job,
     recipes: Recipes,
-    /// Apart from that of saves and fetches, which a limited move would otherwise hold up.
     window: Window,
     /// The pieces of which some blob was made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
@@ -69,7 +68,7 @@ impl Space {
         let recipes = self.recipes_for(job, pieces).await?;
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
-        let (window, rebuilt) = (Budget::default().for_blobs(), Mutex::default());
+        let (window, rebuilt) = (self.freight.budget.for_blobs(), Mutex::default());
         let round =
             &Arc::new(Round { space: self.clone(), job: job.clone(), recipes, window, rebuilt });
 
@@ -162,11 +161,10 @@ impl Round {
                 };
                 let from: Vec<_> = space.with(holds);
                 if row.is_wanted(blob.index) {
-                    let _room = self.window.admit(row.blob_size(blob.index).unwrap_or(0)).await;
-                    if self.is_finished(piece) {
-                        return Ok(Deleted::new());
-                    }
                     self.move_blob(piece, &row, blob, &from).await?;
+                }
+                if self.is_finished(piece) {
+                    return Ok(Deleted::new());
                 }
                 from.into_iter().map(|epoch| self.old_sites(epoch, blob)).collect()
             }
@@ -196,28 +194,37 @@ impl Round {
         from: &[EpochId],
     ) -> Result<()> {
         let space = &self.space;
+        let (size, stores) =
+            (row.blob_size(blob.index).unwrap_or(0), space.top().stratum.stores.len());
+        let scheme = Scheme::of(stores, blob.upload.shift);
+        let up = size * scheme.kept.min(stores) as u64 / scheme.needed as u64;
+        let down = if self.recipes.knows(blob) { 0 } else { size };
+        // The limit is waited for first, so that a slow move holds no memory that saves could use.
+        space.spend_on_move(up + down).await;
+        let _room = self.window.admit_blob(blob).await;
+        if self.is_finished(piece) {
+            space.refund_move(up + down);
+            return Ok(());
+        }
         let local = space.rebuild(&self.recipes, row, blob).await;
         let is_local = local.is_some();
         let plain = match local {
             Some(plain) => plain,
             None => {
-                let size = row.blob_size(blob.index).unwrap_or(0);
-                space.spend_on_move(size).await;
+                if down < size {
+                    space.spend_on_move(size).await;
+                }
                 let newest_first = from.iter().rev().copied().collect();
                 match space.read_first(newest_first, row, blob, Traffic::Move).await {
                     Ok(Some((_, plain))) => plain,
                     nothing => {
-                        space.refund_move(size);
+                        space.refund_move(up + size);
                         return nothing.map(drop);
                     }
                 }
             }
         };
         let moved = plain.len() as u64;
-        let stores = space.top().stratum.stores.len();
-        let scheme = Scheme::of(stores, blob.upload.shift);
-        space.spend_on_move(moved * scheme.kept.min(stores) as u64 / scheme.needed as u64).await;
-
         let lease = space.hold_clean_epoch().await?;
         let target = &lease.epoch.stratum;
         let above = space.with(|state| state.epochs.ancestors(target.id));

@@ -72,6 +72,17 @@ pub fn flush_disk(_on: BorrowedFd<'_>) -> Result<()> {
     Err(Errno::NOSYS)
 }
 
+/// Starts writing part of a file to disk without waiting, so that a later flush has little to do.
+#[allow(unsafe_code, reason = "no safe binding has this call")]
+pub fn start_flush(_file: BorrowedFd<'_>, _offset: u64, _length: usize) {
+    // SAFETY: the call takes no pointer, and the descriptor is open while it is borrowed.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&_file);
+        libc::sync_file_range(descriptor, _offset as _, _length as _, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
 /// A name in an open directory.
 pub type Spot<'a> = (BorrowedFd<'a>, &'a str);
 

@@ -27,14 +27,20 @@ use rustix::{
 
 use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
-    platform::{self, rename_new, stat},
+    platform::{self, Node, rename_new, stat},
     quirks::check_room,
-    tree::{expect, is_dot},
+    tree::{expect, is_dot, open_directory},
 };
 use crate::{SkipReason, job::Meter};
 
 /// How many names are tried for a file that is set aside.
 const ASIDE_NAMES_MAX: u32 = 1000;
+
+/// Creating a file locks its directory, so a large download is spread over this many: the bays.
+const BAYS: u64 = 16;
+
+/// A write of this size goes on to the disk at once, while the next ones are being fetched.
+const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
 
 /// A user's file that now lies in the staging directory.
 pub struct Displaced {
@@ -49,6 +55,10 @@ pub struct Staged {
     /// The name in the staging directory, until the file is placed.
     name: Mutex<Option<String>>,
     file: Mutex<Option<Arc<File>>>,
+    /// A file takes one writer at a time, and the kernel makes the others spin.
+    writing: Mutex<()>,
+    /// Whether it may lie in a bay. One that will trade places with a user's file may not.
+    is_new: bool,
     attributes: Attributes,
     /// Whether to make it durable by itself, rather than with the whole disk.
     flush: bool,
@@ -65,6 +75,8 @@ impl Staged {
             name: Mutex::new(Some(tree.staging_name(replaces))),
             tree,
             file: Mutex::default(),
+            writing: Mutex::default(),
+            is_new: replaces.is_none(),
             attributes,
             flush: false,
             old: None,
@@ -147,12 +159,12 @@ impl Staged {
         if let Some(file) = &*file {
             return Ok(file.clone());
         }
-        let name = self.name.lock().clone().ok_or(Trouble::Changed)?;
+        let mut slot = self.name.lock();
+        let name = slot.as_mut().ok_or(Trouble::Changed)?;
         let opened = if self.stamp.get().is_some() {
-            self.tree.open_staged(&name)?
+            self.tree.open_staged(name)?
         } else {
-            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            fs::openat(&self.tree.staging, name, flags, Mode::RUSR | Mode::WUSR)?.into()
+            self.tree.create_staged(name, self.is_new && !self.flush)?
         };
         Ok(file.insert(opened.into()).clone())
     }
@@ -166,7 +178,16 @@ impl Staged {
 impl Sink for Staged {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.meter.add(bytes.len());
-        let write = |file: Arc<File>| check_room().and_then(|()| file.write_all_at(bytes, offset));
+        let write = |file: Arc<File>| {
+            check_room()?;
+            let turn = self.writing.lock();
+            file.write_all_at(bytes, offset)?;
+            drop(turn);
+            if bytes.len() >= EARLY_FLUSH_BYTES_MIN {
+                platform::start_flush(file.as_fd(), offset, bytes.len());
+            }
+            io::Result::Ok(())
+        };
         let written = self.open().and_then(|file| Ok(write(file)?));
         self.cause.note(written).inspect_err(|_| self.close())
     }
@@ -251,7 +272,11 @@ impl Tree {
             if is_dot(&entry) || name.contains(&format!("{:x}.", self.run)) {
                 continue;
             }
-            let stamp = stat(&self.staging, &name)?.stamp;
+            let Node { kind, stamp, .. } = stat(&self.staging, &name)?;
+            if kind == FileType::Directory {
+                self.discard_bay(&name)?;
+                continue;
+            }
             let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
             if was_displaced && !name.ends_with(&describe_displaced(&stamp)) {
                 self.set_aside_from((self.staging.as_fd(), &name), &rescued)?;
@@ -287,6 +312,38 @@ impl Tree {
 
     fn is_unwritten(&self, name: &str, since: &Stamp) -> bool {
         stat(&self.staging, name).is_ok_and(|node| node.stamp.is_unwritten_since(since))
+    }
+
+    /// Creates a staged file. With `in_bay` it goes in this thread's bay, and `name` says so.
+    fn create_staged(&self, name: &mut String, in_bay: bool) -> Result<File, Trouble> {
+        static THREADS: AtomicU64 = AtomicU64::new(0);
+        thread_local!(static BAY: u64 = THREADS.fetch_add(1, Ordering::Relaxed) % BAYS);
+
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let create = |name: &str| fs::openat(&self.staging, name, flags, Mode::RUSR | Mode::WUSR);
+        if !in_bay {
+            return Ok(create(name)?.into());
+        }
+        let bay = format!("{:x}.bay{}", self.run, BAY.with(|bay| *bay));
+        let path = format!("{bay}/{name}");
+        let file = create(&path).or_else(|_| {
+            let _ = fs::mkdirat(&self.staging, &bay, Mode::RWXU);
+            create(&path)
+        })?;
+        *name = path;
+        Ok(file.into())
+    }
+
+    /// A bay never holds a user's file.
+    fn discard_bay(&self, name: &str) -> Result<(), Trouble> {
+        let bay = open_directory(&self.staging, name)?;
+        for entry in Dir::read_from(&bay)? {
+            let entry = entry?;
+            if !is_dot(&entry) {
+                fs::unlinkat(&bay, entry.file_name(), AtFlags::empty())?;
+            }
+        }
+        Ok(fs::unlinkat(&self.staging, name, AtFlags::REMOVEDIR)?)
     }
 
     fn open_staged(&self, name: &str) -> Result<File, Trouble> {
