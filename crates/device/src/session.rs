@@ -1,6 +1,7 @@
 //! One open space with its folder.
 
 use std::{
+    num::NonZeroU64,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -26,6 +27,8 @@ pub(crate) enum Note {
     HeldGarbage = 0xF0,
     /// The links to paired devices that this space carries.
     Links = 0xF1,
+    /// The bandwidth limit on moves.
+    MoveLimit = 0xF8,
 }
 
 /// An open space. Clones refer to the same one.
@@ -101,6 +104,18 @@ impl Session {
     /// Keeps a fresh count for [`Self::held_garbage`], such as a compaction's.
     pub fn remember_held_garbage(&self, held: &[(DeviceId, u64)]) -> Result<()> {
         self.set_note(Note::HeldGarbage, &(self.space.runtime().wall(), held), false)
+    }
+
+    /// The most bytes a second that this device spends on moving the space's old data.
+    pub fn move_limit(&self) -> Result<Option<NonZeroU64>> {
+        Ok(self.note(Note::MoveLimit)?.flatten())
+    }
+
+    /// Changes that limit, now and for later runs.
+    pub fn set_move_limit(&self, limit: Option<NonZeroU64>) -> Result<()> {
+        self.set_note(Note::MoveLimit, &limit, true)?;
+        self.space.limit_moves(limit);
+        Ok(())
     }
 
     /// Upkeep for a space that stays open. It may block for seconds.

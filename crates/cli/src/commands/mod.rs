@@ -84,6 +84,7 @@ mod history;
 mod init;
 mod invite;
 mod join;
+mod limit;
 mod lock;
 mod ls;
 mod manual;
@@ -134,6 +135,7 @@ commands! {
         Lock => lock, Keyless;
         Unlock => unlock, Keyless;
         Store => store, Resumable;
+        Limit => limit, Once;
         Compact => compact, Resumable;
         Check => check, Resumable;
         Recover => recover, Once;
