@@ -3,6 +3,8 @@
 //! Each command is a file in [`commands`]. Most need the device's home directory, which one process
 //! holds at a time, so they run in that process and reach their user through the [`relay`].
 
+#[cfg(target_os = "linux")]
+mod allocator;
 mod commands;
 mod context;
 mod failure;

@@ -1,0 +1,107 @@
+//! Takes large buffers straight from the kernel, and gives them straight back.
+//!
+//! A transfer allocates blobs on one thread and frees them on another. General allocators then keep
+//! two or three times the live bytes in their per-thread pools, long after the transfer is over.
+
+#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    ptr::null_mut,
+};
+
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+
+/// The smallest chunk of a large file. Smaller blocks are reused well by the system's allocator.
+const LARGE_BYTES_MIN: usize = 512 << 10;
+
+/// A mapping is aligned to this on every system.
+const PAGE_BYTES: usize = 4 << 10;
+
+/// The kernel aligns a mapping for huge pages if its length is a multiple of theirs.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+struct Allocator;
+
+/// The length of a block's own mapping, if it gets one. Pages past the block are never touched.
+fn mapping_length(layout: Layout) -> Option<usize> {
+    let is_large = layout.size() >= LARGE_BYTES_MIN && layout.align() <= PAGE_BYTES;
+    is_large.then(|| layout.size().next_multiple_of(HUGE_PAGE_BYTES))
+}
+
+/// Maps zeroed memory, or returns null.
+fn map(length: usize, used: usize) -> *mut u8 {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the kernel chooses the address, so nothing is overwritten. The advice covers only the
+    // new mapping, and does not change its contents.
+    unsafe {
+        let Ok(start) = mm::mmap_anonymous(null_mut(), length, access, MapFlags::PRIVATE) else {
+            return null_mut();
+        };
+        // Two page faults for a blob instead of a thousand.
+        let _ = mm::madvise(start, used - used % HUGE_PAGE_BYTES, Advice::LinuxHugepage);
+        start.cast()
+    }
+}
+
+// SAFETY: a block's layout alone decides where it comes from, and callers give the same layout back.
+// A mapping is at least as long and as aligned as its layout asks.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match mapping_length(layout) {
+            Some(length) => map(length, layout.size()),
+            None => unsafe { System.alloc(layout) },
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match mapping_length(layout) {
+            Some(length) => map(length, layout.size()),
+            None => unsafe { System.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match mapping_length(layout) {
+            Some(length) => unsafe { mm::munmap(block.cast(), length).unwrap_or_default() },
+            None => unsafe { System.dealloc(block, layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, old.align());
+            match (mapping_length(old), mapping_length(new)) {
+                (None, None) => System.realloc(block, old, size),
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, size.min(old.size()));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contents_survive_growing_and_shrinking_across_the_threshold() {
+        let expected = |length: usize| (0..length).map(|at| (at % 251) as u8);
+        let mut bytes = Vec::new();
+        expected(3 * HUGE_PAGE_BYTES).for_each(|byte| bytes.push(byte));
+        for length in [3 * HUGE_PAGE_BYTES, LARGE_BYTES_MIN, LARGE_BYTES_MIN - 1] {
+            bytes.truncate(length);
+            bytes.shrink_to_fit();
+            assert!(bytes.iter().copied().eq(expected(length)));
+        }
+    }
+}
