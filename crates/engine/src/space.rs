@@ -23,6 +23,7 @@ use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
     blobs::Freight,
     logs::Sent,
+    news::{Listener, Tidings},
     reach::Reach,
     state::{State, Update, local::Local},
     tables::{Table, Tx},
@@ -58,6 +59,7 @@ pub struct Inner {
     /// Reading a closing deletes the manifests that writing one reads.
     pub(crate) archiving: tokio::sync::Mutex<()>,
     pub(crate) catching_up: tokio::sync::Mutex<()>,
+    pub(crate) listener: tokio::sync::Mutex<Listener>,
     pub(crate) admitting: tokio::sync::Mutex<()>,
     pub(crate) linking: tokio::sync::Mutex<()>,
     /// How many callers want the duties to run, and which generation of tasks serves them.
@@ -103,6 +105,7 @@ pub(crate) struct Session {
     pub reported_at: Duration,
     /// When each link was first seen to need renewing or ending.
     pub links_noticed: BTreeMap<LinkId, Duration>,
+    pub tidings: Tidings,
     /// Why each duty last failed.
     pub troubles: BTreeMap<Duty, Error>,
 }
@@ -162,6 +165,7 @@ impl Space {
             flushing: tokio::sync::Mutex::default(),
             archiving: tokio::sync::Mutex::default(),
             catching_up: tokio::sync::Mutex::default(),
+            listener: tokio::sync::Mutex::default(),
             admitting: tokio::sync::Mutex::default(),
             linking: tokio::sync::Mutex::default(),
             background: Signal::new((0, 0)),

@@ -63,7 +63,7 @@ impl Space {
                 .into_iter()
                 .map(|device| revocation(&state, &session, *device))
                 .collect(),
-            relaying: false,
+            relaying: session.tidings.relaying,
             moving: self.move_progress(&state),
         }
     }

@@ -1,11 +1,11 @@
 //! Hints that tell readers where to look. Losing or forging one costs time, never correctness.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash,
+    DeviceId, Hash, StoreId,
     epoch::EpochId,
     manifest::{LogEntry, Vector},
 };
@@ -23,23 +23,37 @@ pub struct Ring {
     pub nonce: Hash,
     /// Whose log to look at first.
     pub writer: DeviceId,
+    /// Whether a later epoch exists, so that readers should look for grants.
+    pub superseded: bool,
 }
 
+/// The hash of the bell's bytes on each home store, or `None` where it is absent.
+pub type Bells = BTreeMap<StoreId, Option<Hash>>;
+
 /// A relay's heartbeat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Board {
     /// The relay.
     pub relay: DeviceId,
-    /// Its present term, drawn at random.
-    pub term: Hash,
-    /// The number of the term's first digest.
+    /// The number of its term's first digest.
     pub first: u32,
-    /// The number of its latest digest.
-    pub latest: u32,
-    /// How long ago the oldest log was last looked at.
-    pub lag: Duration,
-    /// Whether the relay is stopping because the space has gone quiet.
-    pub finished: bool,
+    /// Its wall time in seconds, as a hint of whether it is still there.
+    pub time: u64,
+    /// How long ago its latest complete sweep of the logs began.
+    pub lag: Option<Duration>,
+    /// How long ago the bell was rung, which spares writers from ringing it.
+    pub rang_ago: Option<Duration>,
+    /// If the relay is stopping because the space is quiet, the rings that it has covered.
+    pub finished: Option<Bells>,
+    /// Its latest digest, which saves most readers a request.
+    pub digest: Digest,
+}
+
+impl Board {
+    /// Whether its numbers leave room for arithmetic.
+    pub fn is_valid(&self) -> bool {
+        self.first <= self.digest.number && self.digest.number < u32::MAX / 2
+    }
 }
 
 /// What a relay found since its previous digest.

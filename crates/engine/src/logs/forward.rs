@@ -42,6 +42,7 @@ pub(crate) struct Sent {
 
 impl Space {
     pub(super) fn remember_sent(&self, sent: Sent) {
+        self.note_news([&sent.verified]);
         let first = self.with_session(|session| {
             session.sent.extend(Some(sent).filter(|_| session.residents > 0));
             session.sent.len() == 1

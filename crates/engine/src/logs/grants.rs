@@ -186,9 +186,13 @@ impl State {
 impl Space {
     /// Returns a lease with at least a quarter of its time left, looking for grants if need be.
     pub(crate) async fn hold_epoch(&self) -> Result<EpochLease> {
-        let length = self.epoch_lease_length();
+        self.hold_epoch_for(self.epoch_lease_length() / 4).await
+    }
+
+    /// Returns a valid lease, looking for grants if it has less than `margin` left.
+    pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<EpochLease> {
         for attempt in 0..4 {
-            let margin = if attempt == 0 { length / 4 } else { Duration::ZERO };
+            let margin = if attempt == 0 { margin } else { Duration::ZERO };
             if let Some(lease) =
                 self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
             {

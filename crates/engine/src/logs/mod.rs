@@ -11,4 +11,5 @@ pub(crate) use self::{
     forward::Sent,
     grants::{EpochLease, Lead, walk},
     publish::Draft,
+    pull::Log,
 };

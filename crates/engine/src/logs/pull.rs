@@ -1,6 +1,6 @@
 //! Reading logs.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{DeviceId, epoch::EpochId, keys::Identity, manifest::LogEntry};
 
@@ -77,7 +77,7 @@ impl Space {
     }
 
     /// Records that everything saved before `moment` has been read.
-    pub(crate) fn mark_covered(&self, moment: std::time::Duration) -> Result<()> {
+    pub(crate) fn mark_covered(&self, moment: Duration) -> Result<()> {
         let complete = |state: &State| {
             state.chains.covers(&state.local.floor)
                 && (state.roster.devices.contains_key(&self.me) || self.reach.anchor().is_none())
@@ -123,7 +123,7 @@ impl Space {
         if entries.is_empty() {
             return Ok(());
         }
-        self.hold_epoch().await?;
+        self.hold_epoch_for(Duration::ZERO).await?;
         // A thief can go on writing in an old epoch for ever. That is harmless only if a reader
         // first learns whether the epoch has closed.
         let revoked = |state: &State, entry: &Verified| {
@@ -183,12 +183,16 @@ impl Space {
     }
 
     async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
+        let mut taken = Vec::new();
         self.update(|state, update| {
             for entry in &entries {
-                state.accept(update, entry, false)?;
+                if state.accept(update, entry, false)? {
+                    taken.push(entry);
+                }
             }
             state.release_waiting(update)
         })?;
+        self.note_news(taken);
         self.read_closings().await
     }
 

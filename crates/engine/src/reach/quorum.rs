@@ -53,6 +53,15 @@ impl Rest {
 }
 
 impl Reach {
+    /// The stores in the order to ask them: in turn, with those that failed lately last.
+    pub fn preferred(&self, homes: &[StoreId]) -> Vec<StoreId> {
+        let mut order = self.existing(homes);
+        let turn = self.turn() % order.len().max(1);
+        order.rotate_left(turn);
+        order.sort_by_key(|id| self.is_shunned(*id));
+        order
+    }
+
     /// Asks as few stores as will do, and more when one fails or dawdles.
     pub async fn survey<T, F: Future<Output = Result<Option<T>>>>(
         &self,
@@ -61,13 +70,11 @@ impl Reach {
         ask: impl Fn(StoreId) -> F,
     ) -> Survey<T> {
         let discounted = self.discounted();
-        let mut order = self.existing(homes);
-        let turn = self.turn() % order.len().max(1);
-        order.rotate_left(turn);
+        let mut order = self.preferred(homes);
         // A store that has lost a share is still asked in turn for it, to notice if it comes back.
-        order.sort_by_key(|id| {
-            (self.is_shunned(*id), need != Need::Present && discounted.contains(id))
-        });
+        if need != Need::Present {
+            order.sort_by_key(|id| (self.is_shunned(*id), discounted.contains(id)));
+        }
         let needed = match need {
             Need::One => 1,
             Need::Quorum | Need::Present => read_quorum(homes.len()),

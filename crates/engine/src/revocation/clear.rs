@@ -210,6 +210,9 @@ impl Space {
             self.mend_archive().await?;
             let mut markers = Vec::new();
             for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+                // A device that had not heard of the closing may have rung the old bell again.
+                let homes = self.reach.existing(&stratum.homes).into_iter();
+                markers.extend(homes.map(|store| (store, stratum.key.bell().name)));
                 let name = stratum.key.marker().name;
                 markers.extend(
                     self.reach.existing(&stratum.stores).into_iter().map(|store| (store, name)),

@@ -31,7 +31,7 @@ impl State {
 
     /// How long after a commit a write can still be saved under an older epoch, and become visible:
     /// S for the commit to show, the longest lease, and S for the write to show.
-    fn drain_time(&self) -> Duration {
+    pub fn drain_time(&self) -> Duration {
         let leases = self.active().map(|device| 2 * self.roster.devices[&device].lease);
         2 * self.standing.staleness + leases.fold(self.standing.epoch_lease, Duration::max)
     }

@@ -136,7 +136,8 @@ impl Space {
         let entries = logs
             .into_iter()
             .flat_map(|(device, length)| (0..=length).map(move |position| (device, position)));
-        Ok(entries.map(|(device, position)| stratum.key.log(device, position).name).collect())
+        let entries = entries.map(|(device, position)| stratum.key.log(device, position).name);
+        Ok(entries.chain(self.with(|state| state.hint_names(stratum))).collect())
     }
 }
 

@@ -170,7 +170,12 @@ impl Space {
             };
             // A store that misses its marker is taken for wiped, and is repaired later.
             let markers = stratum.stores.iter().map(|store| space.put_marker(&stratum, *store));
-            tokio::join!(biased; complete, concurrently(GRANTS_AT_ONCE, markers));
+            // Whoever first writes in the epoch sees to the bells if this fails.
+            let bells = async {
+                let lease = space.hold_epoch().await?;
+                tokio::try_join!(biased; space.herald(&lease), space.ring(&lease))
+            };
+            let _ = tokio::join!(biased; complete, bells, concurrently(GRANTS_AT_ONCE, markers));
         });
         Ok(())
     }

@@ -210,6 +210,18 @@ impl State {
         Ok(next)
     }
 
+    /// The length of every open log, without this device's entries that are not saved yet.
+    pub fn saved_log_lengths(&self) -> BTreeMap<EpochId, Vector> {
+        let mut logs = self.chains.cursors.clone();
+        let unsaved = self.chains.get(self.me).head.sequence.saturating_sub(self.chains.saved);
+        if let Some(mine) =
+            logs.get_mut(&self.standing.top.id()).and_then(|top| top.get_mut(&self.me))
+        {
+            *mine = mine.saturating_sub(unsaved);
+        }
+        logs
+    }
+
     /// Applies the waiting manifests whose turn has come.
     pub fn release_waiting(&mut self, update: &mut Update) -> Result<()> {
         loop {

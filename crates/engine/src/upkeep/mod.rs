@@ -12,6 +12,9 @@ use crate::{Error, Result, Space, state::State};
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
 
+/// Beyond this many open epochs, even a device that is about to go offline closes them.
+const OPEN_EPOCHS_MAX: usize = 3;
+
 /// Something that a device does unasked. Each runs in its own task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Duty {
@@ -138,9 +141,15 @@ impl Space {
                     .latest()
                     .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
             };
+            // A rotation that moves nothing can stay open: it only costs readers a second log.
+            let urgent = state.owes_move()
+                || state.local.trim
+                || state.standing.open.len() > OPEN_EPOCHS_MAX;
             state.is_acting_admin()
                 && !state.standing.frozen
-                && (state.standing.open.len() > 1 || state.active_job().is_some() || job_due())
+                && (urgent && state.standing.open.len() > 1
+                    || state.active_job().is_some()
+                    || job_due())
         };
         let as_revoker = |state: &State| {
             !state.cuts_owed().is_empty()

@@ -210,12 +210,7 @@ impl Space {
         let mut check = Check::default();
         let top = self.top();
         if store.is_none_or(|store| top.stratum.homes.contains(&store)) {
-            let logs = self.with(|state| {
-                let mut logs = state.chains.cursors.get(&top.id()).cloned().unwrap_or_default();
-                let unsaved = state.chains.get(self.me).head.sequence - state.chains.saved;
-                logs.entry(self.me).and_modify(|length| *length = length.saturating_sub(unsaved));
-                logs
-            });
+            let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
             let entries = logs
                 .into_iter()
                 .flat_map(|(device, length)| (0..length).map(move |at| Some((device, at))));

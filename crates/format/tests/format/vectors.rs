@@ -149,11 +149,18 @@ fn blob_and_marker() {
 #[test]
 fn news() {
     let (term, relay, lag) = (Hash::of(b"term"), admin().id(), Duration::from_secs(4));
-    check_sealed("bell", &epoch_key().bell(), Ring { nonce: term, writer: relay });
-    let board = Board { relay, term, first: 1, latest: 70, lag, finished: false };
-    check_sealed("board", &epoch_key().board(1), board);
+    check_sealed(
+        "bell",
+        &epoch_key().bell(),
+        Ring { nonce: term, writer: relay, superseded: true },
+    );
     let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
-    check_sealed("digest", &epoch_key().digest(1, 6), Digest { term, number: 70, entries, logs });
+    let digest = Digest { term, number: 70, entries, logs };
+    check_sealed("digest", &epoch_key().digest(1, 6), digest.clone());
+    let finished = Some([(cranny_format::StoreId([1; 4]), Some(term))].into());
+    let board =
+        Board { relay, first: 64, time: 9, lag: Some(lag), rang_ago: None, finished, digest };
+    check_sealed("board", &epoch_key().board(1), board);
 }
 
 #[test]

@@ -1,0 +1,171 @@
+//! Ringing the bell, and listening for it.
+//!
+//! Rings overwrite each other, so a reader never relies on a ring's contents. Any change starts a
+//! watch long enough for every manifest that an overwritten ring could have announced.
+
+use std::{sync::Arc, time::Duration};
+
+use cranny_format::{
+    Hash,
+    epoch::Stratum,
+    limits::SMALL_RECORD_BYTES_MAX,
+    manifest::{Fact, Manifest},
+    news::{Bells, Ring},
+};
+
+use super::{
+    Listener,
+    pace::{HOT_FOR, RING_COVERS, RING_MARGIN},
+};
+use crate::{
+    Result, Safeguard, Space, Traffic,
+    logs::EpochLease,
+    reach::Need,
+    upkeep::litter::{Litter, When},
+};
+
+/// Whether readers must hear of a manifest promptly. The rest are found by whoever needs them.
+pub(super) fn is_loud(manifest: &Manifest) -> bool {
+    let is_quiet = |fact: &Fact| {
+        matches!(
+            fact,
+            Fact::View { .. } | Fact::Reserve { .. } | Fact::Release(_) | Fact::Pickup { .. }
+        )
+    };
+    manifest.closing.is_some()
+        || !manifest.carried.is_empty()
+        || !manifest.facts.iter().all(is_quiet)
+}
+
+impl Space {
+    /// Puts a manifest so that readers notice it, even if this device dies right after the put.
+    pub(crate) async fn announced<T>(
+        &self,
+        lease: &EpochLease,
+        manifest: &Manifest,
+        put: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if !is_loud(manifest) || !self.keeps(Safeguard::Bell) {
+            return put.await;
+        }
+        self.herald(lease).await?;
+        if !self.is_covered(lease, RING_MARGIN) {
+            self.ring(lease).await?;
+        }
+        let result = put.await?;
+        if !self.is_covered(lease, Duration::ZERO) && self.landed_in_time(lease).await? {
+            self.reach.rare("a put outlasted its ring");
+            self.ring(&self.hold_epoch().await?).await?;
+        }
+        Ok(result)
+    }
+
+    /// Whether a known ring covers a put that takes `margin` more.
+    fn is_covered(&self, lease: &EpochLease, margin: Duration) -> bool {
+        let rang = self.with_session(|session| session.tidings.rang);
+        rang.is_some_and(|(epoch, sent)| {
+            epoch == lease.epoch.id() && self.now() + margin < sent + RING_COVERS
+        })
+    }
+
+    /// Rings the bell of the leased epoch.
+    pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
+        let (stratum, sent) = (&lease.epoch.stratum, self.now());
+        self.put_ring(stratum, false).await?;
+        let first_in_a_while = self.with_session(|session| {
+            session.tidings.rang = Some((stratum.id, sent));
+            session
+                .tidings
+                .rang_myself
+                .replace(sent)
+                .is_none_or(|last| last + RING_COVERS / 2 < sent)
+        });
+        if first_in_a_while {
+            self.reach.wake_duties();
+        }
+        self.sweep_if_late(lease, stratum.key.bell().name, stratum.homes.clone()).await
+    }
+
+    /// A retry makes a new ring, so no value can land twice and hide the rings in between.
+    async fn put_ring(&self, stratum: &Stratum, superseded: bool) -> Result<()> {
+        let (place, mut rng) = (stratum.key.bell(), self.rng());
+        let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me, superseded };
+        self.reach
+            .put_quorum(&stratum.homes, place.name, place.seal(&ring, &mut rng))
+            .await
+            .map(drop)
+    }
+
+    /// Makes sure, once per epoch, that idle devices in the older ones have been told to look for
+    /// grants. The issuer may have died between its commit and its ring.
+    pub(crate) async fn herald(&self, lease: &EpochLease) -> Result<()> {
+        let top = lease.epoch.id();
+        if self.with_session(|session| session.tidings.heralded) == Some(top) {
+            return Ok(());
+        }
+        let older: Vec<Arc<Stratum>> = self.with(|state| {
+            let open = state.standing.open.iter().filter(|epoch| **epoch != top);
+            open.map(|epoch| state.epochs.strata[epoch].clone()).collect()
+        });
+        for stratum in older {
+            let (bells, rings) = self.read_bell(&stratum).await?;
+            // A reader that finds no bell looks for grants anyway.
+            let silent = bells.values().flatten().next().is_some()
+                && rings.iter().all(|ring| !ring.superseded);
+            if !silent {
+                continue;
+            }
+            if lease.epoch.issuer != self.me {
+                self.look_for_closings().await?;
+            }
+            if self.with(|state| state.standing.open.contains(&stratum.id)) {
+                self.update(|_, update| {
+                    let (name, stores) = (stratum.key.bell().name, stratum.homes.clone());
+                    Litter { name, stores, when: When::Emptied(stratum.id) }.record(update);
+                    Ok(())
+                })?;
+                self.put_ring(&stratum, true).await?;
+            }
+        }
+        self.with_session(|session| session.tidings.heralded = Some(top));
+        Ok(())
+    }
+
+    /// Polls the bell, and starts or extends a watch if any store's value has changed. Returns the
+    /// values that were read.
+    pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
+        let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
+        let (bells, rings) = self.read_bell(&self.stratum(epoch)).await?;
+        let now = self.now();
+        let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
+        if rings.iter().any(|ring| ring.superseded) && listener.watch_until.is_some()
+            || changed && listener.watch_until.is_none()
+        {
+            self.recheck_epoch().await?;
+        } else if bells.values().any(Option::is_none) {
+            self.hold_epoch().await?;
+        }
+        if changed {
+            listener.watch(now, self.staleness());
+            listener.named.retain(|_, at| *at + HOT_FOR[0] > now);
+            listener.named.extend(rings.iter().map(|ring| (ring.writer, now)));
+            listener.bells.extend(bells.clone());
+        }
+        Ok(bells)
+    }
+
+    async fn read_bell(&self, stratum: &Stratum) -> Result<(Bells, Vec<Ring>)> {
+        self.reach.hold_lease().await?;
+        let place = stratum.key.bell();
+        let ask =
+            |store| self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+        let survey = self.reach.survey(&stratum.homes, Need::Quorum, ask).await;
+        survey.error.map_or(Ok(()), Err)?;
+        let present = survey.found.iter().map(|(store, bytes)| (*store, Some(Hash::of(bytes))));
+        let bells = present.chain(survey.lacking.iter().map(|store| (*store, None))).collect();
+        Ok((
+            bells,
+            survey.found.into_iter().filter_map(|(_, bytes)| place.open(bytes).ok()).collect(),
+        ))
+    }
+}

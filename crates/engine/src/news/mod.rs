@@ -1,0 +1,252 @@
+//! Finding news without listing.
+//!
+//! A writer rings the epoch's bell before it puts a manifest. An idle device polls only that. When
+//! it changes, a device in a small space reads the logs itself. In a large space two relays read
+//! them for everyone, and any device takes over from one that stops.
+
+mod bell;
+mod direct;
+mod follow;
+mod pace;
+mod relay;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, Name,
+    epoch::{EpochId, Stratum},
+    manifest::LogEntry,
+    news::{Bells, DIGEST_SLOTS, LANES},
+};
+use rand::seq::IteratorRandom;
+
+use self::{follow::Lane, pace::RING_COVERS};
+use crate::{
+    Result, Space,
+    logs::Log,
+    reach::Need,
+    state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
+    upkeep::Next,
+};
+
+/// What the rest of the engine tells the news duty, and learns from it.
+#[derive(Default)]
+pub(crate) struct Tidings {
+    /// The latest ring that this device knows to have reached a quorum: its epoch, and a moment
+    /// no later than when it was sent.
+    rang: Option<(EpochId, Duration)>,
+    /// When this device last rang the bell itself.
+    rang_myself: Option<Duration>,
+    /// The epoch whose ancestors' bells this device has seen to.
+    heralded: Option<EpochId>,
+    /// Entries accepted lately, in case this device relays or is about to.
+    recent: VecDeque<Recent>,
+    /// How many entries have ever been added to `recent`.
+    recent_count: u64,
+    /// When the latest entry that calls for a ring was accepted.
+    loud_at: Option<Duration>,
+    pub relaying: bool,
+}
+
+struct Recent {
+    at: Duration,
+    log: Log,
+    position: u64,
+    /// `None` if it is too large for a digest.
+    entry: Option<LogEntry>,
+}
+
+/// The news duty's own state.
+#[derive(Default)]
+pub(crate) struct Listener {
+    epoch: Option<EpochId>,
+    /// When this device learned of that epoch.
+    epoch_since: Duration,
+    /// Whether the older epochs' logs have been read since nobody could add to them.
+    drained: bool,
+    bells: Bells,
+    /// Set while some announced manifest may be unread. A sweep that starts later ends the watch.
+    watch_until: Option<Duration>,
+    active_at: Duration,
+    swept_at: Option<Duration>,
+    sampled_at: Duration,
+    /// Writers that the bell named, and when.
+    named: BTreeMap<DeviceId, Duration>,
+    lanes: [Lane; LANES as usize],
+    /// Lengths of logs that relays reported and this device has not reached, and since when.
+    behind: BTreeMap<Log, (u64, Duration)>,
+}
+
+impl State {
+    /// The names of an epoch's bell and, if the space was ever large, of its boards and digests.
+    pub fn hint_names(&self, stratum: &Stratum) -> Vec<Name> {
+        let key = &stratum.key;
+        let lanes = 0..if self.roster.devices.len() > SMALL_SPACE_DEVICES { LANES } else { 0 };
+        let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
+        let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
+        relayed.chain([key.bell()]).map(|place| place.name).collect()
+    }
+
+    fn uses_relays(&self) -> bool {
+        self.roster.devices.len().saturating_sub(self.standing.revoked.len()) > SMALL_SPACE_DEVICES
+    }
+}
+
+impl Space {
+    /// Looks for news once, then waits until it is time to look again.
+    pub(crate) async fn poll_news(&self) -> Result<Next> {
+        let listener = &mut *self.listener.lock().await;
+        if listener.epoch.is_none() {
+            self.recheck_epoch().await?;
+            self.look_for_closings().await?;
+            listener.sampled_at = self.now();
+        }
+        self.read_closings().await?;
+        self.notice_epoch(listener);
+        let (began, rang) = (self.now(), self.with_session(|session| session.tidings.rang_myself));
+        let relayed = self.with(State::uses_relays);
+        if listener.watch_until.is_none() || !relayed {
+            self.listen(listener).await?;
+        }
+        let pause = match listener.watch_until {
+            Some(_) if relayed => self.follow_relays(listener).await?,
+            Some(_) => self.watch_logs(listener).await?,
+            None => {
+                self.mark_covered(began.saturating_sub(self.staleness()))?;
+                self.sample_heads(listener).await?;
+                pace::idle_pause(began - listener.active_at.min(began), self.staleness(), relayed)
+            }
+        };
+        // Someone who has just saved is likely to get an answer soon.
+        let idle = listener.watch_until.is_none();
+        let due = began + pause;
+        while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
+            let changes = self.reach.changed.get();
+            let stirred = idle && self.with_session(|session| session.tidings.rang_myself) != rang;
+            if stirred || Some(self.top().id()) != listener.epoch {
+                listener.watch(self.now(), self.staleness());
+                break;
+            }
+            self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
+        }
+        Ok(Next::Again)
+    }
+
+    /// Starts afresh in a new epoch. Writers in the old one ring a bell that this device no longer
+    /// polls, so it watches until they must have stopped.
+    fn notice_epoch(&self, listener: &mut Listener) {
+        let (top, now) = (self.top().id(), self.now());
+        if listener.epoch == Some(top) {
+            return;
+        }
+        // The relays are moving too, and get the time that a live one is allowed.
+        let was_following = listener.lanes.iter().any(|lane| lane.is_alive(now));
+        let alive_until = was_following.then(|| now + pace::relay_patience(self.staleness()));
+        *listener = Listener {
+            epoch: Some(top),
+            epoch_since: now,
+            lanes: std::array::from_fn(|_| Lane::awaited_until(alive_until)),
+            behind: std::mem::take(&mut listener.behind),
+            sampled_at: listener.sampled_at,
+            ..Listener::default()
+        };
+        listener.watch(now, self.staleness());
+        if self.with(|state| state.standing.open.len() > 1) {
+            listener.watch_until =
+                listener.watch_until.max(Some(now + self.with(State::drain_time)));
+        }
+    }
+
+    /// About hourly, looks for grants and at a few logs, in case the bell was silenced.
+    async fn sample_heads(&self, listener: &mut Listener) -> Result<()> {
+        if self.now() < listener.sampled_at + pace::SAMPLE_PAUSE {
+            return Ok(());
+        }
+        let lease = self.recheck_epoch().await?;
+        let logs =
+            self.with(State::open_logs).into_iter().sample(&mut self.rng(), pace::SAMPLE_LOGS);
+        let before = self.with_session(|session| session.tidings.loud_at);
+        self.scan(logs.into_iter().collect(), Need::One).await?;
+        if self.with_session(|session| session.tidings.loud_at) != before {
+            self.reach.rare("a sample found news that the bell had not announced");
+            self.ring(&lease).await?;
+        }
+        listener.sampled_at = self.now();
+        Ok(())
+    }
+
+    /// Notes entries that have just been accepted or saved.
+    pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
+        let (now, relayed) = (self.now(), self.with(State::uses_relays));
+        self.with_session(|session| {
+            let tidings = &mut session.tidings;
+            for Verified { entry, manifest } in entries {
+                if bell::is_loud(manifest) {
+                    tidings.loud_at = Some(now);
+                }
+                if relayed {
+                    let entry =
+                        (relay::size_of(entry) <= pace::ENTRY_BYTES_MAX).then(|| entry.clone());
+                    let (log, position) = ((manifest.epoch, manifest.author), manifest.position);
+                    tidings.recent.push_back(Recent { at: now, log, position, entry });
+                    tidings.recent_count += 1;
+                }
+            }
+            let is_old = |recent: &mut Recent| recent.at + pace::RECENT_FOR < now;
+            while tidings.recent.pop_front_if(is_old).is_some() {}
+            let excess = tidings.recent.len().saturating_sub(pace::RECENT_ENTRIES_MAX);
+            tidings.recent.drain(..excess);
+        });
+    }
+
+    /// The logs that a sweep must read. An older epoch's drop out once they can no longer grow.
+    fn logs_to_sweep(&self, listener: &Listener) -> std::collections::BTreeSet<Log> {
+        self.with(|state| {
+            let (mut logs, top) = (state.open_logs(), &state.standing.top);
+            let several = state.standing.open.len() > 1;
+            if listener.drained
+                && several
+                && state.standing.tips.len() == 1
+                && !state.misses_a_device(top)
+            {
+                logs.retain(|(epoch, _)| *epoch == top.id());
+            }
+            logs
+        })
+    }
+
+    /// The logs of devices that wrote or rang lately.
+    fn hot_logs(&self, listener: &Listener, within: Duration) -> std::collections::BTreeSet<Log> {
+        let now = self.now();
+        self.with(|state| {
+            let lately = state
+                .chains
+                .heard
+                .iter()
+                .chain(&listener.named)
+                .filter(|(_, at)| **at + within > now);
+            let known =
+                |device: &DeviceId| *device != self.me && state.roster.devices.contains_key(device);
+            state.logs_of(lately.map(|(device, _)| *device).filter(known))
+        })
+    }
+
+    /// Records a sweep of every log that began at `began`, and returns whether it ends the watch.
+    fn swept(&self, listener: &mut Listener, began: Duration) -> Result<bool> {
+        listener.swept_at = Some(began);
+        listener.drained |= began >= listener.epoch_since + self.with(State::drain_time);
+        self.mark_covered(began.saturating_sub(self.staleness()))?;
+        Ok(listener.watch_until.is_none_or(|until| began >= until))
+    }
+}
+
+impl Listener {
+    /// Watches until whatever a ring sent before `now` announces must be visible.
+    fn watch(&mut self, now: Duration, staleness: Duration) {
+        self.watch_until = self.watch_until.max(Some(now + RING_COVERS + staleness));
+        self.active_at = now;
+    }
+}

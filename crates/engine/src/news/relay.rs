@@ -1,0 +1,240 @@
+//! Relaying: reading every log on behalf of the other devices, and publishing digests.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_format::{
+    Hash,
+    epoch::EpochId,
+    manifest::{LogEntry, Vector},
+    news::{Bells, Board, DIGEST_SLOTS, Digest},
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+
+use super::{
+    Listener,
+    pace::{
+        DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, KEYFRAME_EVERY, RELAY_RING_PAUSE, SWEEP_PAUSE,
+    },
+};
+use crate::{Error, Result, Space, reach::Need, tasks::Signal};
+
+/// A sweep is spread over this many slices, with a look at recent writers in each.
+const SLICES: usize = 2;
+/// A relay that has not finished a sweep for this long leaves the lane to another.
+const SWEEP_OVERDUE: Duration = Duration::from_secs(20);
+
+/// One relay's time in one lane of one epoch.
+struct Term {
+    id: Hash,
+    epoch: EpochId,
+    lane: u8,
+    /// The term that this one took over from, whose board may still be served.
+    replaced: Option<Hash>,
+    first: u32,
+    next: u32,
+    /// How many of the recent entries have been published.
+    published: u64,
+}
+
+/// What the sweeping half of a relay tells the publishing half.
+#[derive(Clone, Default)]
+struct Sweeps {
+    /// When the latest complete sweep began.
+    began: Option<Duration>,
+    /// The bell values covered, once there is nothing left to watch for.
+    finished: Option<Bells>,
+}
+
+pub(super) fn size_of(entry: &LogEntry) -> usize {
+    entry.carried.iter().chain([&entry.manifest]).map(|manifest| manifest.size()).sum()
+}
+
+impl Space {
+    /// Relays in a lane until the space goes quiet or another device has the lane.
+    pub(super) async fn relay(&self, listener: &mut Listener, lane: u8) -> Result<()> {
+        self.reach.rare("a device became a relay");
+        let _flag = Relaying::raise(self);
+        // A new epoch has new names, so the relay starts a new term there.
+        loop {
+            let Some(epoch) = listener.epoch else { return Ok(()) };
+            let mut rng = self.rng();
+            // Rivals start far apart, so that they seldom overwrite each other's digests.
+            let first = rng.random_range(1..1 << 16) * KEYFRAME_EVERY;
+            let replaced = listener.lanes[usize::from(lane)].term();
+            let term = Term {
+                id: Hash::random(&mut rng),
+                epoch,
+                lane,
+                replaced,
+                first,
+                next: first,
+                published: 0,
+            };
+            listener.watch(self.now(), self.staleness());
+            let sweeps = Signal::new(Sweeps::default());
+            tokio::select! {
+                biased;
+                result = self.keep_publishing(term, &sweeps) => result?,
+                error = self.keep_sweeping(listener, &sweeps) => return Err(error),
+            }
+            if self.top().id() == epoch {
+                return Ok(());
+            }
+            self.notice_epoch(listener);
+        }
+    }
+
+    async fn keep_sweeping(&self, listener: &mut Listener, sweeps: &Signal<Sweeps>) -> Error {
+        let started = self.now();
+        loop {
+            let last = sweeps.get().began;
+            match self.sweep(listener, last.is_some()).await {
+                Ok(progress) if progress.finished.is_some() => {
+                    sweeps.change(|sweeps| *sweeps = progress);
+                    return std::future::pending().await;
+                }
+                Ok(progress) => sweeps.change(|sweeps| *sweeps = progress),
+                Err(error) if self.now() > last.unwrap_or(started) + SWEEP_OVERDUE => return error,
+                Err(_) => self.clock().sleep(DIGEST_PAUSE / 4).await,
+            }
+        }
+    }
+
+    /// Reads every log once. The first sweep of a term is not `paced`, since others wait for it.
+    async fn sweep(&self, listener: &mut Listener, paced: bool) -> Result<Sweeps> {
+        let began = self.now();
+        let mut logs = self.logs_to_sweep(listener);
+        let (all, mut result) = (logs.clone(), Ok(()));
+        for slice in 0..SLICES {
+            if paced {
+                self.clock().sleep_until(began + SWEEP_PAUSE * slice as u32 / SLICES as u32).await;
+            }
+            let share: std::collections::BTreeSet<_> =
+                logs.extract_if(.., |(_, id)| usize::from(id.0[0]) % SLICES == slice).collect();
+            let hot = &(&self.hot_logs(listener, HOT_FOR[1]) & &all) - &share;
+            let (bell, cold, hot) = tokio::join!(biased; self.listen(listener), self.scan(share, Need::Quorum), self.scan(hot, Need::One));
+            result = result.and(bell).and(cold).and(hot);
+        }
+        // Devices that were enrolled meanwhile.
+        let newcomers = &self.logs_to_sweep(listener) - &all;
+        result.and(self.scan(newcomers, Need::Quorum).await)?;
+        let finished = self.swept(listener, began)?.then(|| listener.bells.clone());
+        if paced && finished.is_none() {
+            self.clock().sleep_until(began + SWEEP_PAUSE).await;
+        }
+        Ok(Sweeps { began: Some(began), finished })
+    }
+
+    /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
+    async fn keep_publishing(&self, mut term: Term, sweeps: &Signal<Sweeps>) -> Result<()> {
+        let (stratum, rival) = (self.stratum(term.epoch), Mutex::new(false));
+        loop {
+            let (began, lease) = (self.now(), self.hold_epoch().await?);
+            if lease.epoch.id() != term.epoch || *rival.lock() {
+                return Ok(());
+            }
+            let Sweeps { began: swept, finished } = sweeps.get();
+            let (rang, loud_at) =
+                self.with_session(|session| (session.tidings.rang, session.tidings.loud_at));
+            let rang = rang.filter(|(epoch, _)| *epoch == term.epoch).map(|(_, at)| at);
+            let digest = self.next_digest(&mut term);
+            let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
+            let sealed = slot.seal(&digest, &mut self.rng());
+            let board = Board {
+                relay: self.me,
+                first: term.first,
+                time: self.wall(),
+                lag: swept.map(|at| began.saturating_sub(at)),
+                rang_ago: rang.map(|at| began.saturating_sub(at)),
+                finished,
+                digest,
+            };
+            let place = stratum.key.board(term.lane);
+            // While writers are busy, the relay rings for them all.
+            let busy =
+                loud_at.is_some_and(|at| began < at + RELAY_RING_PAUSE) && board.finished.is_none();
+            let rings = busy && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
+            let (slot_put, board_put, _) = tokio::join!(
+                biased;
+                self.reach.put_quorum(&stratum.homes, slot.name, sealed),
+                self.reach.put_quorum(&stratum.homes, place.name, place.seal(&board, &mut self.rng())),
+                async { if rings { self.ring(&lease).await } else { Ok(()) } },
+            );
+            for name in [slot.name, place.name] {
+                self.sweep_if_late(&lease, name, stratum.homes.clone()).await?;
+            }
+            slot_put.and(board_put)?;
+            if board.finished.is_some() {
+                return Ok(());
+            }
+
+            let first_sweep_done = sweeps
+                .wait_for(|now| now.began.is_some() && swept.is_none() || now.finished.is_some());
+            let look_for_rivals = async {
+                self.clock().sleep_until(began + DIGEST_PAUSE * 3 / 4).await;
+                let boards =
+                    self.read_boards(&stratum, term.lane, Need::Quorum).await.unwrap_or_default();
+                let outranks = |board: &Board| {
+                    board.digest.term < term.id && Some(board.digest.term) != term.replaced
+                };
+                *rival.lock() =
+                    boards.iter().any(|board| outranks(board) && board.finished.is_none());
+                std::future::pending::<()>().await;
+            };
+            tokio::select! {
+                biased;
+                () = self.clock().sleep_until(began + DIGEST_PAUSE) => {}
+                _ = first_sweep_done => {}
+                () = look_for_rivals => {}
+            }
+        }
+    }
+
+    /// What has been accepted since the term's previous digest.
+    fn next_digest(&self, term: &mut Term) -> Digest {
+        let number = term.next;
+        term.next += 1;
+        let (mut entries, mut logs, mut bytes) =
+            (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
+        let overflowed = self.with_session(|session| {
+            let (recent, count) = (&session.tidings.recent, session.tidings.recent_count);
+            let fresh = (count - std::mem::replace(&mut term.published, count)) as usize;
+            for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
+                match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
+                    Some(entry) => {
+                        bytes += size_of(entry);
+                        entries.push(entry.clone());
+                    }
+                    None => {
+                        _ = logs
+                            .entry(recent.log.0)
+                            .or_default()
+                            .insert(recent.log.1, recent.position + 1)
+                    }
+                }
+            }
+            fresh > recent.len()
+        });
+        if overflowed || number.is_multiple_of(KEYFRAME_EVERY) {
+            logs = self.with(|state| state.saved_log_lengths());
+        }
+        Digest { term: term.id, number, entries, logs: logs.into_iter().collect() }
+    }
+}
+
+/// Shows in the status that this device relays.
+struct Relaying<'a>(&'a Space);
+
+impl<'a> Relaying<'a> {
+    fn raise(space: &'a Space) -> Self {
+        space.with_session(|session| session.tidings.relaying = true);
+        Self(space)
+    }
+}
+
+impl Drop for Relaying<'_> {
+    fn drop(&mut self) {
+        self.0.with_session(|session| session.tidings.relaying = false);
+    }
+}
