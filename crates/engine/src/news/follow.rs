@@ -11,6 +11,7 @@ use cranny_format::{
     limits::RECORD_BYTES_MAX,
     news::{Bells, Board, DIGEST_SLOTS, Digest, LANES},
 };
+use rand::RngExt;
 
 use super::{
     Listener,
@@ -20,6 +21,7 @@ use crate::{
     Result, Space, Traffic,
     reach::Need,
     state::chains::Verified,
+    status::PROMISE,
     tasks::{concurrently, try_concurrently},
 };
 
@@ -113,13 +115,7 @@ impl Space {
         let mut due = began + DIGEST_PAUSE;
         for index in 0..LANES {
             let lane = &mut listener.lanes[usize::from(index)];
-            if lane.is_alive(now)
-                || lane.is_settled(&bells)
-                || lane.finished.is_some()
-                    && !lane.is_read()
-                    && lane.takeover_at.is_none()
-                    && listener.active_at + DIGEST_PAUSE > now
-            {
+            if lane.is_alive(now) || lane.is_settled(&bells) {
                 lane.takeover_at = None;
                 due = due.min(lane.alive_until.filter(|until| *until > now).unwrap_or(due));
                 continue;
@@ -136,18 +132,20 @@ impl Space {
         Ok(due.saturating_sub(began))
     }
 
-    /// A writer that has just woken the space is known to be online, so it goes first.
+    /// How long this device leaves a vacant lane to others.
     fn takeover_wait(&self, lane: u8) -> Duration {
         let (now, devices) = (self.now(), self.with(|state| state.roster.devices.len()));
-        let (covered, rang) =
-            self.with_session(|session| (session.covered, session.tidings.rang_myself));
-        let woke_it = rang.is_some_and(|at| now < at + DIGEST_PAUSE)
-            && covered.is_some_and(|at| now < at + crate::status::PROMISE);
-        let age = covered.map_or(Duration::MAX / 2, |covered| now.saturating_sub(covered));
-        let draw = self.clock().jitter(Duration::from_secs(1)).as_secs_f64();
-        let first_of_few =
-            woke_it && lane == 0 && self.with_session(|session| session.tidings.recent.len() < 4);
-        pace::takeover_wait(age, devices, if first_of_few { 0.0 } else { draw })
+        let (covered, woke_it) = self.with_session(|session| {
+            let tidings = &session.tidings;
+            let just_rang = tidings.rang_myself.is_some_and(|at| now < at + DIGEST_PAUSE);
+            (
+                session.covered,
+                just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.me),
+            )
+        });
+        // A writer that has just woken a quiet space is known to be online, so it goes first.
+        let draw = if woke_it && lane == 0 { 0.0 } else { self.rng().random() };
+        pace::takeover_wait(covered.map_or(PROMISE, |at| now.saturating_sub(at)), devices, draw)
     }
 
     /// Reads a lane's board, and the digests up to it that this device lacks.

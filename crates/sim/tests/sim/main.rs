@@ -4,6 +4,7 @@ mod back_doors;
 mod hostile;
 mod links;
 mod merge;
+mod news;
 mod world;
 
 use std::time::Duration;

@@ -1,0 +1,238 @@
+//! The bell and the relays: nothing that happens to them makes a saved write late.
+
+use std::time::Duration;
+
+use cranny_engine::Stage;
+use cranny_format::{
+    Hash,
+    enrolment::Role,
+    names::EpochKey,
+    news::{Board, Digest},
+};
+use cranny_sim::{Action, Cluster, Node, Setup, StoreProfile, Verb, World, simulate};
+use futures::future::join_all;
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::secs;
+
+/// Devices in a space that reads its logs directly, and in one that uses relays.
+const SIZES: [usize; 2] = [5, 24];
+const PROMISE: Duration = secs(30);
+
+/// A space whose devices have all slowed to their idle pace, and its epoch key.
+async fn idle_space(world: &World, devices: usize) -> (Cluster, Vec<Node>, EpochKey) {
+    let profile = StoreProfile { staleness: secs(3), ..StoreProfile::default() };
+    let cluster = Cluster::create(world, Setup { profile, ..Setup::default() }).await;
+    let founder = cluster.node(0);
+    join_all((1..devices).map(|_| cluster.join(&founder, Role::Writer))).await;
+    world.sleep(secs(400)).await;
+    let key = founder.steal_keys().unwrap().epoch_keys().next().unwrap().clone();
+    (cluster.clone(), cluster.nodes(), key)
+}
+
+async fn all_see(world: &World, readers: &[Node], paths: &[&str], within: Duration) {
+    let sees = |node: &Node| paths.iter().all(|path| node.entry(path).is_some());
+    assert!(world.until(within, || readers.iter().all(sees)).await, "{paths:?} was late");
+}
+
+fn relays(nodes: &[Node]) -> Vec<Node> {
+    let relays = |node: &&Node| node.try_space().is_some_and(|space| space.status().relaying);
+    nodes.iter().filter(relays).cloned().collect()
+}
+
+/// Has three writers save once a second each.
+async fn keep_busy(world: &World, writers: &[Node], rounds: std::ops::Range<u32>) {
+    for round in rounds {
+        let paths = [0, 1, 2].map(|index| format!("busy/{index}-{round}"));
+        let saves = writers.iter().zip(&paths).map(|(writer, path)| writer.write(path, "news"));
+        let (saved, ()) = tokio::join!(biased; join_all(saves), world.sleep(secs(1)));
+        assert!(saved.iter().all(Result::is_ok));
+    }
+}
+
+fn requests_per_device_s(world: &World, since: (usize, Duration), devices: usize) -> f64 {
+    let is_control = |exchange: &&cranny_sim::Exchange| {
+        exchange.request.traffic == cranny_engine::Traffic::Control
+    };
+    let count = world.with_log(|log| log[since.0..].iter().filter(is_control).count());
+    count as f64 / devices as f64 / (world.now() - since.1).as_secs_f64()
+}
+
+fn mark(world: &World) -> (usize, Duration) {
+    (world.with_log(<[_]>::len), world.now())
+}
+
+#[test]
+fn race_20_a_ring_is_overwritten_and_both_writers_die_after_their_puts() {
+    for devices in SIZES {
+        simulate(20, async |world| {
+            let (cluster, nodes, key) = idle_space(&world, devices).await;
+            let readers = &nodes[3..];
+            readers.iter().chain(&nodes[..1]).for_each(|reader| reader.machine().pause());
+            for (writer, path) in [(&nodes[1], "first"), (&nodes[2], "second")] {
+                writer.write(path, "news").await.unwrap();
+                writer.crash();
+            }
+            let ring = cluster.store(0).peek(key.bell().name).unwrap();
+            let named = key.bell().open::<cranny_format::news::Ring>(ring).unwrap().writer;
+            assert_eq!(named, nodes[2].id(), "nothing names the first writer any more");
+            readers.iter().for_each(|reader| reader.machine().resume());
+            all_see(&world, readers, &["first", "second"], PROMISE).await;
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn race_20_a_ring_that_timed_out_lands_on_top_of_a_later_one() {
+    for devices in SIZES {
+        simulate(20, async |world| {
+            let (cluster, nodes, key) = idle_space(&world, devices).await;
+            let bell = key.bell().name;
+            let late =
+                world.rule(Action::Late, move |put| put.verb == Verb::Put && put.name == bell);
+            nodes[1].write("first", "news").await.unwrap_err();
+            late.disarm();
+            all_see(&world, &nodes, &["first"], PROMISE).await;
+            world.sleep(secs(400)).await;
+
+            let readers = &nodes[3..];
+            readers.iter().for_each(|reader| reader.machine().pause());
+            nodes[2].write("second", "news").await.unwrap();
+            nodes[..3].iter().for_each(Node::crash);
+            late.release();
+            world.sleep(secs(4)).await;
+            readers.iter().for_each(|reader| reader.machine().resume());
+            all_see(&world, readers, &["second"], PROMISE - secs(4)).await;
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn race_21_every_relay_dies_at_peak_load() {
+    for seed in 0..4 {
+        simulate(seed, async |world| {
+            let (cluster, mut nodes, _) = idle_space(&world, SIZES[1]).await;
+            keep_busy(&world, &nodes[1..4], 0..40).await;
+            let dead = relays(&nodes);
+            assert!(dead.len() >= 2);
+            dead.iter().for_each(Node::crash);
+            nodes.retain(|node| dead.iter().all(|dead| dead.id() != node.id()));
+            let (last, others) = nodes.split_last().unwrap();
+            last.write("from a quiet device", "news").await.unwrap();
+            last.crash();
+            let seen = all_see(&world, others, &["from a quiet device"], PROMISE);
+            tokio::join!(biased; seen, keep_busy(&world, &others[..3], 40..80));
+            assert_eq!(relays(others).len(), 2, "the takeover settles on one relay a lane");
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
+    for lane in [0, 1] {
+        simulate(21, async |world| {
+            let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+            // The lowest term outranks every honest rival, so the lane stays the liar's.
+            let lie = async {
+                let mut rng = StdRng::seed_from_u64(21);
+                for number in 0.. {
+                    let digest = Digest {
+                        term: Hash::default(),
+                        number,
+                        entries: Vec::new(),
+                        logs: Vec::new(),
+                    };
+                    let (time, lag) = (nodes[0].space().runtime().wall().as_secs(), Some(secs(1)));
+                    let board = Board {
+                        relay: nodes[0].id(),
+                        first: 0,
+                        time,
+                        lag,
+                        rang_ago: None,
+                        finished: None,
+                        digest,
+                    };
+                    let sealed = key.board(lane).seal(&board, &mut rng);
+                    world
+                        .stores()
+                        .iter()
+                        .for_each(|store| store.poke(key.board(lane).name, Some(sealed.clone())));
+                    world.sleep(secs(1)).await;
+                }
+            };
+            let work = async {
+                keep_busy(&world, &nodes[1..4], 0..30).await;
+                assert_eq!(relays(&nodes).len(), 1, "only the other lane has a real relay");
+                nodes[5].write("omitted", "news").await.unwrap();
+                all_see(&world, &nodes, &["omitted"], PROMISE).await;
+            };
+            tokio::select! { biased; () = work => {}, () = lie => {} }
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn one_device_left_online_in_a_large_space_reads_the_logs_itself() {
+    simulate(1, async |world| {
+        let (cluster, nodes, _) = idle_space(&world, SIZES[1]).await;
+        nodes[2..].iter().for_each(Node::crash);
+        nodes[1].write("last words", "news").await.unwrap();
+        nodes[1].crash();
+        all_see(&world, &nodes[..1], &["last words"], PROMISE).await;
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn an_idle_device_costs_under_25_cents_a_month_at_either_size() {
+    for devices in SIZES {
+        simulate(1, async |world| {
+            let (_cluster, nodes, _) = idle_space(&world, devices).await;
+            nodes[1].write("then silence", "news").await.unwrap();
+            world.sleep(secs(400)).await;
+            let (from, _) = mark(&world);
+            world.sleep(secs(2 * 3600)).await;
+            let dollars = |verb| if verb == Verb::Get { 0.4e-6 } else { 5e-6 };
+            let bill: f64 =
+                world.with_log(|log| log[from..].iter().map(|it| dollars(it.request.verb)).sum());
+            let monthly = bill * 12.0 * 30.5 / devices as f64;
+            assert!(monthly < 0.25, "${monthly:.3} a month in a space of {devices}");
+        });
+    }
+}
+
+#[test]
+fn requests_per_device_do_not_grow_with_a_busy_space() {
+    let [small, large] = [24, 96].map(|devices| {
+        simulate(1, async |world| {
+            let (_cluster, nodes, _) = idle_space(&world, devices).await;
+            keep_busy(&world, &nodes[1..4], 0..30).await;
+            let since = mark(&world);
+            keep_busy(&world, &nodes[1..4], 30..60).await;
+            requests_per_device_s(&world, since, devices)
+        })
+    });
+    assert!(large <= small && large < 5.0, "{small:.2} at 24 devices and {large:.2} at 96");
+}
+
+#[test]
+fn a_revocation_in_a_relayed_space_leaves_no_board_or_digest() {
+    simulate(1, async |world| {
+        let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+        keep_busy(&world, &nodes[1..4], 0..30).await;
+        let lost = relays(&nodes[4..]).pop().unwrap_or(nodes[4].clone());
+        assert!(cluster.store(0).peek(key.board(0).name).is_some());
+        nodes[0].revoke(&lost).await.unwrap();
+        tokio::join!(biased; nodes[0].reach(&lost, Stage::Done), keep_busy(&world, &nodes[1..4], 30..60));
+        let digests = (0..cranny_format::news::DIGEST_SLOTS)
+            .flat_map(|slot| [key.digest(0, slot), key.digest(1, slot)]);
+        for place in digests.chain([key.board(0), key.board(1), key.bell()]) {
+            assert!(world.stores().iter().all(|store| !store.may_serve(place.name)));
+        }
+        cluster.settle().await;
+    });
+}
