@@ -91,7 +91,7 @@ impl State {
     }
 
     fn uses_relays(&self) -> bool {
-        false
+        self.roster.devices.len().saturating_sub(self.standing.revoked.len()) > SMALL_SPACE_DEVICES
     }
 }
 
