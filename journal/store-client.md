@@ -57,3 +57,18 @@ machine with ext4, two alternating runs each:
 Taking turns did not win everywhere. One run that only overwrote existing names fell from 2,723 to
 906 puts a second, though it used 1.4 ms of processor time a put instead of 3.4 ms. What remains is
 the file system's: on tmpfs a put takes 0.19 ms, at 12,800 a second.
+
+## Slow links
+
+Through SOCKS5 with a 1.5 s round trip, a new connection costs three round trips before its first
+request. At first a request that found no idle connection waited for its own new one, a dropped
+request threw its half-open connection away, and spare connections closed after 5 s. Now a request
+takes whichever connection is ready first, a half-open one finishes opening, and one that was slow
+to open is kept longer. One run each of the SOCKS test, with timers added, on a busy machine:
+
+| step | before | after |
+|---|---|---|
+| `join` | 42 s | 34 s |
+| first `sync`, one file each way | 44 s | 30 s |
+| `sync` with nothing to do | 29 s | 17 s |
+| save to file on the other device under `run`, four saves | 35, 12, 7, 9 s | 10, 9, 4, 6 s |

@@ -57,6 +57,8 @@ pub(super) struct Connection {
     driver: http1::Connection<TokioIo<Metered>, Full<Bytes>>,
     meter: Arc<Meter>,
     forward: Option<Forward>,
+    /// How long it took to open.
+    pub dial_time: Duration,
 }
 
 /// An exchange that brought no reply.
@@ -92,7 +94,7 @@ impl Connection {
         let stream = TokioIo::new(Metered(stream, meter.clone()));
         let handshake = http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(stream);
         let (sender, driver) = handshake.await.map_err(|error| explain(&error))?;
-        Ok(Box::new(Self { sender, driver, meter, forward }))
+        Ok(Box::new(Self { sender, driver, meter, forward, dial_time: Duration::ZERO }))
     }
 
     /// Whether it can take a request, as far as is known without waiting.

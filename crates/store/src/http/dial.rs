@@ -17,7 +17,10 @@ use hyper_util::{
     rt::TokioIo,
 };
 use rustls_platform_verifier::ConfigVerifierExt;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
 use tokio_rustls::{
     TlsConnector,
     rustls::{ClientConfig, pki_types::ServerName},
@@ -67,8 +70,11 @@ impl Dialer {
     }
 
     pub(super) async fn dial(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {
-        let opening = Box::pin(timeout(DIAL_TIME_MAX, self.open(origin)));
-        opening.await.map_err(|_| timed_out())?
+        let start = Instant::now();
+        let mut connection =
+            timeout(DIAL_TIME_MAX, self.open(origin)).await.map_err(|_| timed_out())??;
+        connection.dial_time = start.elapsed();
+        Ok(connection)
     }
 
     async fn open(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {

@@ -12,6 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_engine::{StoreError, StoreErrorKind};
+use futures::FutureExt;
 use http_body_util::{BodyExt, Full};
 use hyper::{
     HeaderMap, Method, Response, StatusCode, Uri,
@@ -63,16 +64,20 @@ impl Client {
     /// Sends a request, and reads an object of at most `limit` bytes. It follows no redirect.
     pub async fn send(&self, mut request: Request, limit: usize) -> Result<Reply, StoreError> {
         request.headers_mut().insert(header::HOST, self.host.clone());
-        if let Some(connection) = self.pool.take() {
-            // The server may have closed it just now. Only a put is unsafe to send again.
-            let spare = (request.method() != Method::PUT).then(|| request.clone());
-            match (connection.exchange(request, limit, &self.pool).await, spare) {
-                (Err(broken), Some(spare)) if broken.was_closed => request = spare,
-                (outcome, _) => return outcome.map_err(|broken| broken.error),
+        let dial = || {
+            let (dialer, origin) = (self.dialer.clone(), self.origin.clone());
+            async move { dialer.dial(&origin).await }.boxed()
+        };
+        let connection = self.pool.get(dial).await?;
+        // The server may have closed it just now. Only a put is unsafe to send again.
+        let spare = (request.method() != Method::PUT).then(|| request.clone());
+        match (connection.exchange(request, limit, &self.pool).await, spare) {
+            (Err(broken), Some(spare)) if broken.was_closed => {
+                dial().await?.exchange(spare, limit, &self.pool).await
             }
+            (outcome, _) => outcome,
         }
-        let connection = self.dialer.dial(&self.origin).await?;
-        connection.exchange(request, limit, &self.pool).await.map_err(|broken| broken.error)
+        .map_err(|broken| broken.error)
     }
 }
 

@@ -2,12 +2,17 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
+use cranny_engine::StoreError;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use super::connection::Connection;
 
@@ -20,8 +25,24 @@ const KEPT: usize = 2;
 /// How long the rest are kept, so that a burst does not pin descriptors on both sides.
 const SURPLUS_IDLE_MAX: Duration = Duration::from_secs(5);
 
+/// One that was slow to open is kept for this many times as long as that took, if that is longer.
+const IDLE_PER_DIAL: u32 = 10;
+
+/// How many connections may go on opening after their request has left. Through a proxy each
+/// costs several round trips, and the next request will want it.
+const ORPHANS_MAX: usize = 8;
+
+type Dial = BoxFuture<'static, Result<Box<Connection>, StoreError>>;
+
 #[derive(Default)]
-pub(super) struct Pool(Mutex<State>);
+pub(super) struct Pool {
+    state: Mutex<State>,
+    freed: Notify,
+    orphans: AtomicUsize,
+}
+
+/// A connection that is being opened. Dropped early, it finishes opening and joins the pool.
+struct Opening<'a>(Option<Dial>, &'a Arc<Pool>);
 
 #[derive(Default)]
 struct State {
@@ -31,10 +52,33 @@ struct State {
 }
 
 impl Pool {
-    /// The most recently used connection that is still open.
-    pub fn take(&self) -> Option<Box<Connection>> {
+    /// An idle connection, or else whichever comes first: a new one, or one that is freed.
+    pub async fn get(
+        self: &Arc<Self>,
+        dial: impl FnOnce() -> Dial,
+    ) -> Result<Box<Connection>, StoreError> {
+        if let Some(connection) = self.take() {
+            return Ok(connection);
+        }
+        let mut opening = Opening(Some(dial()), self);
         loop {
-            let (_, mut connection) = self.0.lock().idle.pop_back()?;
+            tokio::select! {
+                biased;
+                opened = opening.0.as_mut().expect("it is set until it ends") => {
+                    opening.0 = None;
+                    return opened;
+                }
+                () = self.freed.notified() => if let Some(connection) = self.take() {
+                    return Ok(connection);
+                },
+            }
+        }
+    }
+
+    /// The most recently used connection that is still open.
+    fn take(&self) -> Option<Box<Connection>> {
+        loop {
+            let (_, mut connection) = self.state.lock().idle.pop_back()?;
             if connection.is_ready() {
                 return Some(connection);
             }
@@ -42,10 +86,30 @@ impl Pool {
     }
 
     pub fn give(self: &Arc<Self>, connection: Box<Connection>) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.idle.push_back((Instant::now(), connection));
+        self.freed.notify_one();
         if !std::mem::replace(&mut state.is_watched, true) {
             tokio::spawn(close_idle(Arc::downgrade(self)));
+        }
+    }
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        let (Some(dial), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
+        else {
+            return;
+        };
+        let adopt = |orphans| (orphans < ORPHANS_MAX).then_some(orphans + 1);
+        if self.1.orphans.fetch_update(Relaxed, Relaxed, adopt).is_ok() {
+            let pool = self.1.clone();
+            runtime.spawn(async move {
+                if let Ok(connection) = dial.await {
+                    pool.give(connection);
+                }
+                pool.orphans.fetch_sub(1, Relaxed);
+            });
         }
     }
 }
@@ -55,9 +119,15 @@ async fn close_idle(pool: Weak<Pool>) {
     loop {
         tokio::time::sleep(SURPLUS_IDLE_MAX).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut state = pool.0.lock();
-        while let Some((since, _)) = state.idle.front()
-            && since.elapsed() > if state.idle.len() > KEPT { SURPLUS_IDLE_MAX } else { IDLE_MAX }
+        let mut state = pool.state.lock();
+        while let Some((since, connection)) = state.idle.front()
+            && since.elapsed()
+                > match state.idle.len() > KEPT {
+                    true => {
+                        (connection.dial_time * IDLE_PER_DIAL).clamp(SURPLUS_IDLE_MAX, IDLE_MAX)
+                    }
+                    false => IDLE_MAX,
+                }
         {
             state.idle.pop_front();
         }
