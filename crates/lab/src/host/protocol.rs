@@ -59,6 +59,8 @@ pub enum Request {
         owner: DeviceNo,
         follow: Option<Vec<DocPath>>,
     },
+    /// Runs a device that has joined, and answers once it has caught up.
+    CatchUp,
     /// Gives the key under which the space hashes content.
     ContentKey,
     SetOnline(bool),

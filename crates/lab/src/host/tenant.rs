@@ -15,7 +15,10 @@ use cranny_engine::{InviteTerms, NewSpace};
 use cranny_folder::{Event, Item, Selection};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::task::{AbortHandle, block_in_place};
+use tokio::{
+    task::{AbortHandle, block_in_place},
+    time::sleep,
+};
 
 use super::{
     Host, inspect,
@@ -82,7 +85,12 @@ impl Tenant {
                 self.init(owner)?;
                 let selection = follow.map_or_else(Selection::all, Selection::only);
                 self.device.join(invite.parse()?, &folder, selection).await?;
+            }
+            Request::CatchUp => {
                 self.run();
+                while !self.session()?.space.is_caught_up() {
+                    sleep(Duration::from_millis(50)).await;
+                }
             }
             Request::SetOnline(online) => self.link.set_online(online),
             request => return self.serve_open(request, &self.session()?).await,

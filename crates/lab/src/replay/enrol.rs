@@ -1,11 +1,11 @@
 //! Makes the space and brings every device in, through invites as people do.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use cranny_format::enrolment::Role;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use tokio::time::{Instant, sleep};
+use tokio::sync::Semaphore;
 
 use super::rig::Rig;
 use crate::{host::protocol::Request, trace::DeviceNo};
@@ -13,8 +13,9 @@ use crate::{host::protocol::Request, trace::DeviceNo};
 /// The most members that join at once on one machine.
 const JOINING_MAX: usize = 256;
 
-/// How long a joiner may take to catch up far enough to invite its owner's next device.
-const CATCH_UP_MAX: Duration = Duration::from_secs(600);
+/// The most devices that catch up at once, over all machines. Each opens dozens of connections to
+/// each home store, whose ports and descriptors would run out.
+const CATCHING_UP_MAX: usize = 96;
 
 impl Rig {
     /// Has the founder make the space.
@@ -34,13 +35,20 @@ impl Rig {
             }
         }
         let invites = self.meeting.exchange("invites", invites).await?.swap_remove(0);
+        let turns = Semaphore::new(self.options.share.part_of(CATCHING_UP_MAX));
+        let join = async |device, owner, invite| {
+            let follow = setup.followed(device);
+            self.call::<()>(device, Request::Join { invite, owner, follow }).await?;
+            let _turn = turns.acquire().await?;
+            self.call::<()>(device, Request::CatchUp).await
+        };
         let member = async |devices: &Vec<DeviceNo>| {
             let first = devices[0];
             if let Some(invite) = invites.get(&first) {
-                self.join(first, first, invite.clone()).await?;
+                join(first, first, invite.clone()).await?;
             }
             let other = async |&device: &DeviceNo| {
-                self.join(device, first, self.invite(first, device, true).await?).await
+                join(device, first, self.invite(first, device, true).await?).await
             };
             try_join_all(devices[1..].iter().map(other)).await.map(drop)
         };
@@ -49,17 +57,6 @@ impl Rig {
 
     async fn invite(&self, sponsor: DeviceNo, device: DeviceNo, mine: bool) -> Result<String> {
         let role = if self.trace.setup.is_admin(device) { Role::Admin } else { Role::Writer };
-        let deadline = Instant::now() + CATCH_UP_MAX;
-        loop {
-            match self.call(sponsor, Request::Invite { role, mine }).await {
-                Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(500)).await,
-                result => return result,
-            }
-        }
-    }
-
-    async fn join(&self, device: DeviceNo, owner: DeviceNo, invite: String) -> Result<()> {
-        let follow = self.trace.setup.followed(device);
-        self.call(device, Request::Join { invite, owner, follow }).await
+        self.call(sponsor, Request::Invite { role, mine }).await
     }
 }

@@ -44,6 +44,11 @@ impl Share {
         self.index == 0
     }
 
+    /// This share's part of an allowance, and at least a few.
+    pub(super) fn part_of(self, allowance: usize) -> usize {
+        (allowance / self.count).max(4)
+    }
+
     /// The members whose devices run here. Those in a revocation stay with the founder, so that
     /// the cracker can start the moment that a stage is claimed.
     pub(super) fn owners(self, trace: &Trace) -> Vec<Vec<DeviceNo>> {

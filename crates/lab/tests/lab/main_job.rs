@@ -156,10 +156,7 @@ fn stolen_laptop_gets_nothing_after_cut_off_nor_its_keys_after_done() {
     writer.sync();
     reader.sync();
     for folder in ["vault", "desk"] {
-        let paths = expected.keys().filter(|path| path.starts_with(folder));
-        for path in paths {
-            reader.ok(&["get", reader.folder.join(path).to_str().unwrap()]);
-        }
+        reader.ok(&["get", reader.folder.join(folder).to_str().unwrap()]);
     }
     admin.sync();
     assert!([&admin, writer, reader].iter().all(|device| device.files() == expected));
