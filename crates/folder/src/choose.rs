@@ -2,7 +2,10 @@
 
 use cranny_format::DocPath;
 
-use crate::{Error, Evicted, Folder, Result, Selection, Skipped, plan::Wish, workers::offload};
+use crate::{
+    Error, Evicted, Folder, Result, Selection, Skipped, ignores::IGNORE_FILE, plan::Wish,
+    workers::offload,
+};
 
 impl Folder {
     /// What this device follows.
@@ -45,7 +48,7 @@ impl Folder {
                 }
                 let is_failed = |path: &&DocPath| state.wishes.contains_key(*path);
                 let Some(path) = paths.is_empty().then(|| all.iter().find(is_failed))? else {
-                    return Some(Ok(count));
+                    return Some(Ok(()));
                 };
                 match state.skipped.get(path.as_str()).cloned() {
                     Some(reason) => {
@@ -54,7 +57,13 @@ impl Folder {
                     None => state.failure.clone().map(Err),
                 }
             })
-            .await
+            .await?;
+        match &all[..] {
+            [only] if !self.holds(only)? && shared.space.entry(only)?.is_some() => {
+                Err(Error::Invalid(format!("the ignore rules leave {only} out; see {IGNORE_FILE}")))
+            }
+            _ => Ok(count),
+        }
     }
 
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.

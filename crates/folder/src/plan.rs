@@ -182,3 +182,76 @@ fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
         Step::Skip(SkipReason::ReadOnly)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cranny_engine::{FileInfo, VersionRef};
+    use cranny_format::{DeviceId, DocId, DocPath, VersionId};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// One of a few versions. Equal `content` means equal bytes, and `None` a folder.
+    fn entry() -> impl Strategy<Value = Entry> {
+        (0..3u8, prop::option::weighted(0.8, 0..3u8)).prop_map(|(id, content)| Entry {
+            path: DocPath::new("a").unwrap(),
+            version: VersionRef { doc: DocId::default(), id: VersionId([id; 12]) },
+            twins: Vec::new(),
+            file: content.map(|content| FileInfo {
+                size: 0,
+                hash: Hash([content; 20]),
+                attributes: Default::default(),
+            }),
+            author: DeviceId::default(),
+            conflict_of: None,
+        })
+    }
+
+    fn stamp() -> impl Strategy<Value = Stamp> {
+        (0..2u64, 0..2i64, 0..2i64, 0..2u16).prop_map(|(inode, modified_ns, changed_ns, mode)| {
+            Stamp { inode, modified_ns, changed_ns, mode, ..Stamp::default() }
+        })
+    }
+
+    prop_compose! {
+        fn facts()(
+            recorded in prop::option::of((entry(), stamp(), any::<bool>())),
+            local in prop_oneof![
+                1 => Just(Local::Absent),
+                6 => stamp().prop_map(Local::File),
+                1 => any::<bool>().prop_map(|empty| Local::Folder { empty }),
+                1 => Just(Local::Blocked(SkipReason::BehindLink)),
+            ],
+            entry in prop::option::of(entry()),
+            content in 0..3u8,
+            [outdated, followed, ignored, writable] in any::<[bool; 4]>(),
+            wish in prop::sample::select(&[None, Some(Wish::Get), Some(Wish::Evict), Some(Wish::Upload)][..]),
+        ) -> Facts {
+            let record = recorded.map(|(old, stamp, trusted)| Record::of(&old, old.author, stamp, trusted));
+            let mut facts = Facts { record, local, entry, hash: None, outdated, followed, ignored, writable, wish };
+            facts.hash = facts.needs_hash().then_some(Hash([content; 20]));
+            facts
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn no_step_destroys_or_publishes_wrongly(facts in facts()) {
+            let step = plan(&facts);
+            let is_recorded = facts.is_as_stamped()
+                || facts.copy().is_some_and(|copy| Some(copy.info.hash) == facts.hash);
+            let is_old_version = facts.record.is_none() && facts.outdated;
+            if facts.stamp().is_some() && matches!(step, Step::Fetch | Step::Remove | Step::Evict) {
+                prop_assert!(is_recorded || is_old_version, "{step:?} would destroy unsaved bytes");
+            }
+            if matches!(step, Step::Save | Step::Vanish) {
+                prop_assert!(facts.writable && !facts.ignored);
+            }
+            if matches!(facts.local, Local::Blocked(_)) && !facts.ignored {
+                prop_assert!(matches!(step, Step::Skip(_) | Step::Rest));
+            }
+        }
+    }
+}

@@ -1,7 +1,8 @@
 //! Which paths wait for a look, and which belong to a job. Nothing here does I/O.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ pub struct Queue {
     recorded: BTreeSet<DocPath>,
     backlog: BTreeSet<DocPath>,
     /// The paths that a round or job has, each with whether it was marked again since.
-    claimed: HashMap<DocPath, bool>,
+    claimed: BTreeMap<DocPath, bool>,
 }
 
 impl Queue {
@@ -37,6 +38,15 @@ impl Queue {
         let (recorded, others) = (self.unclaimed(recorded), self.unclaimed(others));
         self.recorded.extend(recorded);
         self.backlog.extend(others);
+    }
+
+    /// Asks for another look at the claimed paths in a subtree.
+    pub fn mark_claimed(&mut self, scope: Option<&DocPath>) {
+        let prefix = scope.map_or("", DocPath::as_str);
+        let from = self.claimed.range_mut::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        for (path, again) in from.take_while(|(path, _)| path.as_str().starts_with(prefix)) {
+            *again |= scope.is_none_or(|scope| path.is_within(scope));
+        }
     }
 
     /// Whether [`Self::take`] would give anything.

@@ -24,6 +24,8 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     let tree = Arc::new(shared.open_tree()?);
     let (resumed, loaded, stranded) = {
         let mut state = shared.state.lock();
+        // A survey cannot judge a path whose record a job is about to change.
+        scopes.iter().for_each(|scope| state.queue.mark_claimed(scope.as_ref()));
         let moved = std::mem::replace(&mut state.identity, tree.identity()) != state.identity;
         (state.paused.is_some() || moved, state.loaded, state.stranded.clone())
     };

@@ -169,7 +169,6 @@ impl State {
         for path in &report.settled {
             self.queued.remove(path);
             self.skipped.remove(path.as_str());
-            self.wishes.remove(path);
             for retry in [&mut self.outage, &mut self.restless, &mut self.troubled] {
                 retry.paths.remove(path);
             }
@@ -201,6 +200,16 @@ impl State {
             .extend(report.displaced.map(|(tree, all)| (now + DISPLACED_KEPT, tree, all)));
         self.queue.release(&report.claimed);
         self.queue.mark(report.again);
+        for path in &report.settled {
+            // A request to get a path may have come after the look that settled it.
+            if self
+                .wishes
+                .get(path)
+                .is_some_and(|wish| *wish != Wish::Get || !self.queue.contains(path))
+            {
+                self.wishes.remove(path);
+            }
+        }
         if resolved {
             self.queue.mark(self.vanished.take_waiting());
         }

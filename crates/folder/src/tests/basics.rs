@@ -247,6 +247,7 @@ fn ignored_files_neither_travel_nor_get_deleted() {
         sync_all(&[a, b]).await;
         assert_eq!(b.names(), ["build/theirs", "later/kept"]);
         assert_eq!(a.names(), [".notes.txt.swp", "build/out"]);
+        assert!(a.get(&path("build/theirs")).await.unwrap_err().to_string().contains("ignore"));
     });
 }
 
