@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cranny_format::{
+    Name, StoreId,
     manifest::Fact,
     pickup::{Notice, Ticket},
 };
@@ -17,7 +18,9 @@ use crate::{
 
 /// Ending a link is mostly waiting, so many share the waits.
 const LINKS_AT_ONCE: usize = 32;
-const DELETIONS_AT_ONCE: usize = 32;
+const REQUESTS_AT_ONCE: usize = 32;
+/// Hundreds of requests must all succeed, so on a flaky store each needs several chances.
+const ATTEMPTS: usize = 5;
 
 impl Space {
     /// Puts the user's requests to unshare in this device's log, where any keeper can take them up.
@@ -82,20 +85,38 @@ impl Space {
         let _ = self.reach.delete_all(&stores, key.head().name, Traffic::Control).await;
         pause(staleness + ticket.lease).await;
 
-        let copies: Vec<_> = key
-            .places()
-            .flat_map(|place| stores.iter().map(move |store| (*store, place.name)))
-            .collect();
-        let delete_from = |store| {
-            let here = copies.iter().filter(move |(at, _)| *at == store);
-            try_concurrently(
-                DELETIONS_AT_ONCE,
-                here.map(move |(_, name)| self.reach.delete(store, *name, Traffic::Move)),
-            )
-        };
-        let deletions = concurrently(stores.len(), stores.iter().copied().map(delete_from)).await;
-        deletions.into_iter().try_for_each(|result| result.map(drop))?;
+        let names: Vec<_> = key.places().map(|place| place.name).collect();
+        let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
+        for_each_copy(&stores, &names, delete).await?;
         pause(staleness).await;
-        self.confirm_gone(copies, Traffic::Move).await
+        for_each_copy(&stores, &names, |store, name| {
+            self.confirm_gone(vec![(store, name)], Traffic::Move)
+        })
+        .await
     }
+}
+
+/// Makes a request for each name on each store. A store that is out does not stop the others.
+async fn for_each_copy<F: Future<Output = Result<()>>>(
+    stores: &[StoreId],
+    names: &[Name],
+    request: impl Fn(StoreId, Name) -> F,
+) -> Result<()> {
+    let request = &request;
+    let insist = move |store, name| async move {
+        for _ in 1..ATTEMPTS {
+            if request(store, name).await.is_ok() {
+                return Ok(());
+            }
+        }
+        request(store, name).await
+    };
+    let mut sweeps = Vec::new();
+    for &store in stores {
+        sweeps.push(try_concurrently(
+            REQUESTS_AT_ONCE,
+            Vec::from_iter(names.iter().map(|name| insist(store, *name))),
+        ));
+    }
+    concurrently(stores.len(), sweeps).await.into_iter().try_for_each(|result| result.map(drop))
 }

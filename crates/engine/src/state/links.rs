@@ -84,12 +84,17 @@ impl State {
         }
     }
 
-    /// Whether a link that `device` could know has yet to end.
+    /// Whether a link that `device` could know may have yet to end.
     pub fn knows_a_link(&self, device: DeviceId) -> bool {
-        self.links
-            .all
-            .values()
-            .any(|row| row.stage != LinkStage::Ended && self.could_know(device, row))
+        // A later epoch can say that one is empty before its archive has told of its links.
+        let mut unread = self.standing.emptied.difference(&self.standing.closed);
+        let held = |id| self.epochs.strata.get(id).is_some_and(|it| !it.excluded.contains(&device));
+        unread.any(held)
+            || self
+                .links
+                .all
+                .values()
+                .any(|row| row.stage != LinkStage::Ended && self.could_know(device, row))
     }
 
     fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {

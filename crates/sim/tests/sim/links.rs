@@ -317,3 +317,12 @@ fn a_rewritten_archive_keeps_open_links_open_and_ended_ones_ended() {
         assert_eq!(links, scene.admin.space().links());
     });
 }
+
+#[test]
+fn a_link_ends_on_stores_that_fail_one_request_in_ten() {
+    with_link(async |scene| {
+        scene.world.stores().iter().for_each(|store| store.tune(|it| it.failure_chance = 0.1));
+        scene.sharer.unshare(PATH).await.unwrap();
+        assert!(scene.ended(&scene.sharer, 2 * A_WHILE).await);
+    });
+}
