@@ -96,7 +96,7 @@ impl From<&EngineError> for Failure {
                 _ => "Nothing is lost. Check the connection and try again.",
             }),
             EngineError::Revoked => Self::new(Kind::Revoked, error)
-                .hint("Your files stay where they are, and no longer sync. Ask for a new invite."),
+                .hint("Your files stay where they are, and no longer sync. Join again with a new invite, or clear the space away with `cranny forget`."),
             EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
             EngineError::Missing => {
                 failure.hint("Run `cranny check --repair` where a copy exists.")
@@ -114,6 +114,7 @@ impl From<&DeviceError> for Failure {
         match error {
             DeviceError::Engine(error) => error.into(),
             DeviceError::Unnamed => failure.hint("Run `cranny init DEVICE` first."),
+            DeviceError::Leaving => failure.hint("Run `cranny forget FOLDER` to finish."),
             DeviceError::Locked => failure.hint("Run `cranny unlock`."),
             DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),
             _ => failure,

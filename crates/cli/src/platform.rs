@@ -1,9 +1,12 @@
 //! What the program needs from one particular operating system, beyond [`cranny_device::platform`].
 
 use std::{
+    env,
     fs::{self, File},
     io,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
+    process::Command,
 };
 
 pub use tokio::net::{UnixListener as Listener, UnixStream as Stream};
@@ -54,4 +57,17 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// The variable that tells a new process to start locked.
+pub const START_LOCKED: &str = "CRANNY_START_LOCKED";
+
+/// Replaces this process with a new run of the same command that has never held a key. It returns
+/// only if that fails.
+pub fn restart_locked() -> io::Error {
+    let mut args = env::args_os();
+    // After an upgrade, the running program's file is gone and the new one is the one to start.
+    let name = args.next().map(PathBuf::from);
+    let program = env::current_exe().ok().filter(|path| path.exists()).or(name).unwrap_or_default();
+    Command::new(program).args(args).env(START_LOCKED, "1").env_remove("CRANNY_PASSPHRASE").exec()
 }

@@ -110,6 +110,9 @@ impl Device {
         let _turn = berth.turn.lock().await;
         let slot = self.slot(id)?;
         let anchor = slot.anchor().ok_or(cranny_engine::Error::Revoked)?.clone();
+        if slot.leaving {
+            return Err(Error::Leaving);
+        }
         if let Some(session) = self.open_session(id) {
             return Ok(session);
         }
@@ -188,6 +191,10 @@ impl Device {
         Ok(slot.ok_or(cranny_engine::Error::Closed)?)
     }
 
+    pub(crate) fn edit_slot(&self, id: SlotId, edit: impl FnOnce(&mut Slot)) -> Result<()> {
+        self.home().update(|file| file.slots.get_mut(&id).map(edit)).map(drop)
+    }
+
     pub(crate) fn env(&self, slot: &Slot) -> (Env, Arc<SlotDisk>) {
         let Options { runtime, connector, .. } = self.options().clone();
         let disk = Arc::new(SlotDisk::new(self.0.home.clone(), slot.clone()));
@@ -231,18 +238,12 @@ impl Device {
     }
 
     fn open_folder(&self, slot: &Slot, space: &Space) -> Result<Folder> {
-        let folder = match Folder::open(space.clone(), slot.folder()) {
-            Err(cranny_folder::Error::NotAttached) => {
-                // With no selection left, the database was lost. Fetching nothing unasked is safe.
-                let selection = slot.first_selection.clone();
-                let selection = selection.unwrap_or_else(cranny_folder::Selection::names_only);
-                Folder::attach(space.clone(), slot.folder(), selection)?
-            }
-            opened => opened?,
+        let (space, root) = (space.clone(), slot.folder());
+        let Some(selection) = slot.first_selection.clone() else {
+            return Ok(Folder::open(space, root)?);
         };
-        self.home().update(|file| {
-            file.slots.entry(slot.id).and_modify(|slot| slot.first_selection = None);
-        })?;
+        let folder = Folder::attach(space, root, selection)?;
+        self.edit_slot(slot.id, |slot| slot.first_selection = None)?;
         Ok(folder)
     }
 

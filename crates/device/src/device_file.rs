@@ -46,10 +46,12 @@ pub struct Slot {
     pub id: SlotId,
     /// Whether the device is still in it.
     pub state: SlotState,
-    /// What to follow, until the space's database exists to hold that.
+    /// What to follow, until the folder has been attached and the database holds that.
     pub(crate) first_selection: Option<Selection>,
     /// Which invite it came by, so that repeating a join resumes it.
     pub(crate) invite: Option<Hash>,
+    /// Whether the device has begun to destroy its keys.
+    pub(crate) leaving: bool,
     /// Paths need not be UTF-8, which serializing a `PathBuf` demands.
     folder: OsString,
 }
@@ -102,6 +104,7 @@ impl Slot {
             state: SlotState::Revoked,
             first_selection: Some(selection),
             invite: None,
+            leaving: false,
             folder: folder.into(),
         }
     }
@@ -119,6 +122,16 @@ impl Slot {
     /// Whether the device still waits for its sponsor.
     pub fn is_joining(&self) -> bool {
         self.anchor().is_some_and(|anchor| anchor.joining.is_some())
+    }
+
+    /// Whether the device is in the space, and is neither entering nor leaving it.
+    pub fn is_in_use(&self) -> bool {
+        self.anchor().is_some() && !self.is_joining() && !self.leaving
+    }
+
+    /// Has the folder attached afresh when the space next opens.
+    pub(crate) fn move_to(&mut self, folder: PathBuf, selection: Selection) {
+        (self.folder, self.first_selection) = (folder.into(), Some(selection));
     }
 
     /// The anchor, unless the device is revoked.

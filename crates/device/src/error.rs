@@ -29,6 +29,9 @@ pub enum Error {
     /// The device's keys are not in memory.
     #[error("this device is locked")]
     Locked,
+    /// The device began to leave the space, and was stopped.
+    #[error("this space is half removed from this device")]
+    Leaving,
     /// The passphrase does not open the device file.
     #[error("that passphrase does not open the device file")]
     WrongPassphrase,

@@ -8,6 +8,7 @@ mod device;
 mod device_file;
 mod entry;
 mod error;
+mod exit;
 mod home;
 pub mod pairing;
 mod paths;

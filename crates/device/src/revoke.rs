@@ -151,6 +151,21 @@ impl Device {
         self.home().read(|file| file.requests.clone())
     }
 
+    /// The owner's devices that one open space has revoked and another has not. A revoker can act
+    /// only in the spaces that it is in itself.
+    pub fn revoked_only_in_part(&self) -> Vec<DeviceInfo> {
+        let sessions = self.open_sessions();
+        let mut found = BTreeMap::new();
+        for session in &sessions {
+            let owner = session.me().map(|me| me.member);
+            let mut own = session.space.devices();
+            own.retain(|device| Some(device.member) == owner && !device.revoked);
+            own.retain(|device| sessions.iter().any(|other| other.has_revoked(device.profile.tag)));
+            found.extend(own.into_iter().map(|device| (device.profile.tag, device)));
+        }
+        found.into_values().collect()
+    }
+
     /// Durably remembers a revocation, in place of any earlier request under the same label.
     pub fn remember(&self, request: &Request) -> Result<()> {
         let mut request = request.clone();

@@ -9,7 +9,7 @@ use std::{
 
 use cranny_engine::{Batch, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
-use cranny_format::{DeviceId, DocPath, decode, encode};
+use cranny_format::{DeviceId, DeviceTag, DocPath, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result, Slot, SlotDisk, SlotId, resolve};
@@ -72,6 +72,13 @@ impl Session {
     /// This device's entry in the roster, once it has read it.
     pub fn me(&self) -> Option<DeviceInfo> {
         self.space.devices().into_iter().find(|device| device.id == self.space.device())
+    }
+
+    /// Whether a device has been in this space, and has no way left into it.
+    pub(crate) fn has_revoked(&self, tag: DeviceTag) -> bool {
+        let roster = self.space.devices();
+        let mut enrolments = roster.iter().filter(|device| device.profile.tag == tag).peekable();
+        enrolments.peek().is_some() && enrolments.all(|device| device.revoked)
     }
 
     /// One full pass both ways, and whatever else this device owes the space.

@@ -13,16 +13,16 @@ pub enum Manner {
     Once,
     /// It may be long and is safe to repeat, so it starts over under the next host.
     Resumable,
-    /// As [`Self::Once`], and it runs without asking for the passphrase.
+    /// As [`Self::Resumable`], and it runs without asking for the passphrase.
     Keyless,
-    /// As [`Self::Resumable`] and [`Self::Keyless`], and a signal is its normal end.
+    /// As [`Self::Keyless`], and a signal is its normal end.
     Daemon,
 }
 
 impl Manner {
     /// Whether the command starts over when its host leaves.
     pub fn resumes(self) -> bool {
-        matches!(self, Self::Resumable | Self::Daemon)
+        self != Self::Once
     }
 }
 
@@ -69,6 +69,7 @@ macro_rules! commands {
     };
 }
 
+mod attach;
 mod check;
 mod compact;
 mod completions;
@@ -79,6 +80,7 @@ mod devices;
 mod evict;
 mod exposure;
 mod follow;
+mod forget;
 mod get;
 mod history;
 mod init;
@@ -102,6 +104,7 @@ mod share;
 mod status;
 mod store;
 mod sync;
+mod travel;
 mod undo;
 mod unlock;
 mod unshare;
@@ -131,6 +134,9 @@ commands! {
         Exposure => exposure, Resumable;
         Undo => undo, Once;
         Role => role, Resumable;
+        Travel => travel, Once;
+        Forget => forget, Once;
+        Attach => attach, Once;
         Passphrase => passphrase, Once;
         Lock => lock, Keyless;
         Unlock => unlock, Keyless;

@@ -58,7 +58,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 async fn host(landing: Landing, cx: &Context) -> Result<()> {
     let mut slots = cx.slots(None)?;
-    slots.retain(|slot| slot.anchor().is_some() && !slot.is_joining());
+    slots.retain(|slot| slot.is_in_use());
     let sessions = try_join_all(slots.iter().map(|slot| cx.session(slot.folder()))).await?;
     let first = sessions.first().ok_or_else(|| {
         Failure::error("this device has no space to bring")

@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::{context::Context, failure::Failure, words};
+use crate::{context::Context, failure::Failure, platform, words};
 
 /// Watch and sync every space until stopped
 ///
@@ -22,7 +22,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let _daemon = cx.shared().daemon.try_lock().map_err(|_| {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
-    if cx.is_locked() && (cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some()) {
+    let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
+    if cx.is_locked() && can_ask && cx.env(platform::START_LOCKED).is_none() {
         cx.unlock().await?;
     }
     match cx.device().profile() {

@@ -4,11 +4,13 @@ use anyhow::Result;
 use cranny_device::{Error, Slot};
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
+use serde_json::json;
 
 use crate::{
     context::Context,
     failure::{Failure, Kind},
     report::{self, Report},
+    words,
 };
 
 /// Looking at this many files takes a few hundredths of a second.
@@ -32,6 +34,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.say(report.json(), report.in_full());
     }
     report::warn_of_requests(cx)?;
+    for device in cx.device().revoked_only_in_part() {
+        let name = words::device(&device);
+        cx.say(
+            json!({"revoking": name, "state": "partial"}),
+            format!("Your {name} is revoked from some spaces and not others. If it is lost, run `cranny revoke {name}`."),
+        );
+    }
     if !cx.is_running() && !slots.is_empty() {
         cx.explain(
             "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",

@@ -6,7 +6,7 @@ use clap::Parser;
 use cranny_device::{Device, platform::Swap};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     task::{JoinHandle, JoinSet},
 };
 
@@ -33,6 +33,8 @@ pub struct Shared {
     pub swap: Swap,
     /// Held by `cranny run`.
     pub daemon: tokio::sync::Mutex<()>,
+    /// If this process is `cranny run`, makes it start afresh, locked.
+    pub restart: Option<Arc<Notify>>,
 }
 
 /// Serves commands until it is stopped.
@@ -45,8 +47,8 @@ pub struct Host {
 
 impl Host {
     /// Starts listening for other processes' commands.
-    pub fn start(device: Device, swap: Swap) -> Self {
-        let shared = Arc::new(Shared { device, swap, daemon: Default::default() });
+    pub fn start(device: Device, swap: Swap, restart: Option<Arc<Notify>>) -> Self {
+        let shared = Arc::new(Shared { device, swap, daemon: Default::default(), restart });
         let leaving = watch::Sender::new(false);
         let listener = platform::listen(shared.device.home().dir());
         let guests = tokio::spawn(welcome(listener, shared.clone(), leaving.subscribe()));
@@ -61,11 +63,11 @@ impl Host {
     }
 
     /// Sends long commands on to the next host, finishes short ones, and closes every space.
-    pub async fn stop(mut self) {
+    pub async fn stop(&mut self) {
         platform::stop_listening(self.shared.device.home().dir());
         self.leaving.send_replace(true);
         self.own.shutdown().await;
-        let _ = self.guests.await;
+        let _ = (&mut self.guests).await;
         self.shared.device.close().await;
     }
 }

@@ -14,6 +14,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 use cranny_device::{Device, Error, Options, SystemRuntime};
 
 use self::{client::Client, host::Host};
+use tokio::sync::Notify;
+
 pub use self::{
     host::Shared,
     protocol::{Answer, Frame, Invocation, Question},
@@ -42,8 +44,14 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         let stop = platform::stop_requested().map_err(Failure::error)?;
         let mut client = Client::new(globals, manner);
         let (limit, mut host) = (client.time_limit(), None);
+        let (restart, mut restarting) = (Arc::new(Notify::new()), false);
+        let start = |device| Host::start(device, swap, (manner == Manner::Daemon).then(|| restart.clone()));
         let outcome = tokio::select! {
-            outcome = converse(&mut client, &home, &mut host, swap) => outcome,
+            outcome = converse(&mut client, &home, &mut host, start) => outcome,
+            () = restart.notified() => {
+                restarting = true;
+                Ok(())
+            }
             () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
             () = stop => match manner {
                 Manner::Daemon => Ok(()),
@@ -51,8 +59,12 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
             },
         };
         drop(client);
-        if let Some(host) = host {
+        if let Some(host) = &mut host {
             host.stop().await;
+        }
+        if restarting {
+            let error = platform::restart_locked();
+            return Err(Failure::error(format!("cannot start afresh after locking: {error}")));
         }
         outcome
     });
@@ -66,14 +78,17 @@ async fn converse(
     client: &mut Client,
     home: &Path,
     own_host: &mut Option<Host>,
-    swap: cranny_device::platform::Swap,
+    start: impl Fn(Device) -> Host,
 ) -> Result<(), Failure> {
     let connector = Arc::new(cranny_store::Connector::new());
     let options = Options::new(Arc::new(SystemRuntime::new()), connector);
     loop {
         match Device::open(home, options.clone()) {
             Ok(device) => {
-                let host = own_host.insert(Host::start(device, swap));
+                if std::env::var_os(platform::START_LOCKED).is_some() {
+                    device.home().lock();
+                }
+                let host = own_host.insert(start(device));
                 let crashed =
                     || Err(Failure::error("the command stopped on a bug in this program"));
                 return client.converse(host.connect()).await.unwrap_or_else(crashed);

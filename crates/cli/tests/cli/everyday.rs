@@ -133,3 +133,20 @@ fn an_invite_works_once() {
     assert!(second.exits(1, &join).err.contains("used this invite"));
     assert!(second.json("status").is_empty());
 }
+
+#[test]
+fn a_folder_can_move_be_refilled_and_be_forgotten() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    fs::rename(laptop.dir.join("news"), laptop.dir.join("moved")).unwrap();
+    assert_eq!(laptop.json("status")[0]["state"], "stopped");
+    laptop.ok("attach moved --from news");
+    fs::remove_dir_all(laptop.dir.join("moved")).unwrap();
+    laptop.ok("attach moved");
+    assert!(desk.exits(1, "forget news").err.contains("No other device"));
+    laptop.ok("forget moved");
+    assert!(laptop.json("status").is_empty());
+    assert_eq!(laptop.read("moved/draft.txt").unwrap(), "first words");
+}

@@ -1,6 +1,6 @@
 //! One pairing for all of a person's spaces.
 
-use crate::harness::{Device, World, until};
+use crate::harness::{Device, World, field, files, holds_text, until};
 
 fn pair(old: &Device, new: &Device) {
     let showing = old.start("--json pair");
@@ -48,4 +48,37 @@ fn a_revoked_device_cannot_take_up_an_offer_made_before() {
     // It may have been let in before the revocation began. Then it is revoked there too.
     assert!(desk.state_of("later", "laptop").iter().all(|state| state == "revoked"));
     assert_ne!(laptop.run("sync Cranny/later --timeout 3s").status, Some(0));
+}
+
+#[test]
+fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    assert!(desk.exits(1, "travel").err.contains("No other device"));
+    pair(&desk, &laptop);
+    let daemon = laptop.daemon();
+    laptop.sees("Cranny/news/draft.txt", "first words");
+    world.set_outage(true);
+    laptop.write("Cranny/news/sources/unsaved.txt", "the only copy");
+    laptop.exits(75, "travel --timeout 2s");
+    assert_eq!(laptop.read("Cranny/news/sources/unsaved.txt").unwrap(), "the only copy");
+    world.set_outage(false);
+
+    let remnant = world.unnamed("remnant");
+    std::fs::create_dir_all(remnant.home()).unwrap();
+    std::fs::copy(laptop.home().join("device"), remnant.home().join("device")).unwrap();
+    assert_eq!(laptop.json("travel")[0]["removed"], 2);
+    drop(daemon);
+    assert!(files(&laptop.dir.join("Cranny")).is_empty());
+    assert!(!holds_text(&laptop.home(), "news") && !holds_text(&laptop.home(), "127.0.0.1"));
+    assert_eq!(
+        remnant.json("status")[0]["trouble"],
+        "the home stores no longer hold this device's keys"
+    );
+
+    pair(&desk, &laptop);
+    laptop.ok("sync");
+    assert_eq!(laptop.read("Cranny/news/sources/unsaved.txt").unwrap(), "the only copy");
+    assert_eq!(field(&desk.json("revoke laptop"), "state"), ["pending", "cut-off", "done"]);
+    assert_eq!(desk.state_of("news", "laptop"), ["revoked"; 2]);
 }

@@ -22,7 +22,7 @@ const ROW_OVERHEAD_BYTES: usize = 104;
 const OVERLAY_BYTES_MIN: usize = 2 << 20;
 
 /// The overlay never grows past this, which bounds memory and the replay after a crash.
-const OVERLAY_BYTES_MAX: usize = 96 << 20;
+const OVERLAY_BYTES_MAX: usize = 80 << 20;
 
 /// Between those, it may hold this many of its largest batch. A fold rewrites most pages of the
 /// tree, so a bulk load must fold seldom.

@@ -136,7 +136,7 @@ impl Tables {
         let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
         let insert = self.connection.prepare_cached("INSERT INTO journal (batch) VALUES (?)");
         let bytes = encode(&rows.collect::<Vec<_>>());
-        insert.and_then(|mut insert| insert.execute([bytes])).map(drop).map_err(explain)
+        insert.and_then(|mut insert| insert.execute([&bytes])).map(drop).map_err(explain)
     }
 
     /// Applies the journal's merged batches to the tree and empties the journal, atomically.

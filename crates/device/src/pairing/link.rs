@@ -59,13 +59,6 @@ impl Link {
     }
 }
 
-/// Whether a device has been in a space, and has no way left into it.
-pub(super) fn is_revoked(session: &Session, tag: DeviceTag) -> bool {
-    let roster = session.space.devices();
-    let mut enrolments = roster.iter().filter(|device| device.profile.tag == tag).peekable();
-    enrolments.peek().is_some() && enrolments.all(|device| device.revoked)
-}
-
 impl Device {
     /// Offers paired devices the spaces that they lack, and ends links to revoked ones. With
     /// `collect`, it also asks to enter the spaces that they offer.
@@ -77,7 +70,7 @@ impl Device {
         for carrier in &sessions {
             for link in links(carrier)? {
                 let mailbox = Mailbox::new(self, &self.homes(carrier)?);
-                if sessions.iter().any(|session| is_revoked(session, link.peer)) {
+                if sessions.iter().any(|session| session.has_revoked(link.peer)) {
                     self.end_link(carrier, &link, &mailbox).await?;
                     continue;
                 }

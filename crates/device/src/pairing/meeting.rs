@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Landing, Offer, Offers,
-    link::{Link, Side, is_revoked},
+    link::{Link, Side},
     mailbox::Mailbox,
 };
 use crate::{Device, Error, Result, Session, Slot};
@@ -115,7 +115,7 @@ impl Meeting {
         if tag == self.device.profile()?.tag {
             return Err(Error::Invalid("that is this device, or a copy of its disk".to_owned()));
         }
-        if let Some(session) = sessions.iter().find(|session| is_revoked(session, tag)) {
+        if let Some(session) = sessions.iter().find(|session| session.has_revoked(tag)) {
             return Err(Error::Invalid(format!(
                 "that device was revoked from {:?}",
                 session.root()

@@ -126,13 +126,10 @@ impl Space {
         self.reach.hold_lease().await
     }
 
-    /// Stops the space and destroys this device's pickup, so that no remnant of its disk opens
-    /// anything. The device stays in the roster, and a later revocation takes every step as usual.
-    pub async fn leave(&self) -> Result<()> {
-        // Stopping comes first, or a duty would take the deletions for a fault and mend them.
-        self.close().await;
-        let anchor = self.reach.anchor().ok_or(crate::Error::PickupLost)?;
-        let reach = Reach::new(self.reach.env.clone(), &anchor.homes, None);
+    /// Destroys a pickup, so that no remnant of the disk that held `anchor` opens anything. The
+    /// space must not be open on this device.
+    pub async fn destroy_pickup(env: &crate::Env, anchor: &Anchor) -> Result<()> {
+        let reach = Reach::new(env.clone(), &anchor.homes, None);
         let ticket = &anchor.ticket;
         let shares = ticket.homes.iter().enumerate();
         let deletions =
@@ -141,7 +138,8 @@ impl Space {
         if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
             return outcomes.into_iter().collect();
         }
-        self.clock().sleep(self.staleness()).await;
+        let staleness = anchor.homes.iter().map(|home| home.staleness).max();
+        env.runtime.sleep(staleness.unwrap_or_default()).await;
         Ok(())
     }
 

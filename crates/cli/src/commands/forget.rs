@@ -1,0 +1,46 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::{context::Context, words};
+
+/// Stop syncing a space on this device, and destroy its keys here. The files stay
+///
+/// It also clears away a space from which this device was revoked. Others still list this device
+/// until it is revoked.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The space
+    folder: PathBuf,
+    /// Go ahead even if only the recovery kit could let this device back in, or if that cannot be
+    /// checked
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let slot = cx.device().slot_of(&cx.path(&args.folder))?;
+    let folder = words::path(slot.folder());
+    if slot.is_in_use() && !args.force {
+        let session = cx.session(slot.folder()).await?;
+        cx.catch_up(&session).await?;
+        super::travel::check_can_leave(cx, &session, false)?;
+        cx.confirm(&format!("Stop syncing {folder}? Coming back takes a new invite.")).await?;
+    }
+    match cx.retry(|| cx.device().leave(slot.id)).await {
+        Err(failure) if args.force => {
+            cx.device().forget(slot.id).await?;
+            cx.warn(format!(
+                "Its keys stay in the stores until it is revoked: {}.",
+                words::safe(failure)
+            ));
+        }
+        left => left?,
+    }
+    cx.say(
+        json!({"forgot": slot.folder().to_string_lossy()}),
+        format!("{folder} is an ordinary folder now."),
+    );
+    Ok(())
+}

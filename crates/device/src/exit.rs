@@ -1,0 +1,37 @@
+//! The ways out of a space, and out of a folder.
+
+use std::path::Path;
+
+use cranny_engine::Space;
+
+use crate::{Device, Result, Session, SlotId, resolve};
+
+impl Device {
+    /// Destroys this device's pickup, then its anchor and database. Its folder is not touched.
+    ///
+    /// The device stays in the roster, so a later revocation takes every step as usual. If this
+    /// fails, the space stays shut, and another call finishes the job.
+    pub async fn leave(&self, id: SlotId) -> Result<()> {
+        self.edit_slot(id, |slot| slot.leaving = true)?;
+        // A running space would take the deletions for a fault, and mend them.
+        self.close_slot(id).await;
+        let slot = self.slot(id)?;
+        if let Some(anchor) = slot.anchor() {
+            Space::destroy_pickup(&self.env(&slot).0, anchor).await?;
+        }
+        self.forget(id).await
+    }
+
+    /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that
+    /// are missing are fetched, never taken for deleted.
+    pub async fn reattach(&self, session: Session, folder: &Path) -> Result<Session> {
+        let (id, folder) = (session.slot, resolve(folder)?);
+        if folder != session.root() {
+            self.check_unused(&folder)?;
+        }
+        let selection = session.folder.selection();
+        self.edit_slot(id, |slot| slot.move_to(folder, selection))?;
+        self.close_slot(id).await;
+        self.session(id).await
+    }
+}
