@@ -13,7 +13,9 @@ use crate::{
     index::{Edit, Record},
     job::Meter,
     limits::SMALL_FILE_BYTES_MAX,
+    lookup::{Known, Lookup},
     plan::{Facts, Step, plan},
+    workers::map_all,
 };
 
 /// What a round knows about all of its paths.
@@ -56,14 +58,15 @@ pub enum Finding {
 }
 
 impl Examiner<'_> {
-    pub fn examine(&self, path: &DocPath) -> Result<Finding> {
+    /// Examines claimed paths.
+    pub fn examine(&self, paths: &[DocPath]) -> Result<Vec<Finding>> {
+        let lookup = Lookup::new(self.shared, paths)?;
+        map_all(paths, |path| self.examine_one(path, &lookup)).into_iter().collect()
+    }
+
+    fn examine_one(&self, path: &DocPath, lookup: &Lookup) -> Result<Finding> {
         let space = &self.shared.space;
-        let record = self.shared.index.record(path)?;
-        let mut copies = space.entries_at(path)?;
-        let entry = match copies.iter().position(|entry| entry.path == *path) {
-            Some(position) => Some(copies.swap_remove(position)),
-            None => space.entry(path)?,
-        };
+        let Known { record, entry, copies } = lookup.known(path)?;
         let local = self.tree.look(path);
         let is_folder = match local {
             Local::Absent => record.as_ref().map_or_else(
@@ -106,11 +109,10 @@ impl Examiner<'_> {
             facts.outdated = !space.revision(record.version)?.is_some_and(|version| version.live);
         }
         let step = plan(&facts);
-        let others = copies.into_iter().map(|entry| entry.path).chain(held_copies);
+        let others = copies.into_iter().chain(held_copies);
         let mut related: Vec<_> = others.map(|path| (path, false)).collect();
         let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
-        let has_rivals =
-            !related.is_empty() || is_new_file && space.entries(Some(path)).next().is_some();
+        let has_rivals = !related.is_empty() || is_new_file && lookup.has_children(path);
         related.extend(self.affected(path, &facts, &step)?);
         let path = path.clone();
         Ok(Finding::Case(Box::new(Case { path, facts, step, trusted, has_rivals, related })))

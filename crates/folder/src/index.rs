@@ -1,6 +1,6 @@
 //! What was last synced at each path, kept in the space's encrypted database.
 
-use std::{ops::Bound, sync::Arc};
+use std::{collections::HashMap, ops::Bound, sync::Arc};
 
 use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Row, VersionRef};
 use cranny_format::{DeviceId, DocPath, decode, encode};
@@ -108,6 +108,18 @@ impl Index {
         })
     }
 
+    /// The records below a folder (`None`: the top), unless there are more than `limit`.
+    pub fn below(
+        &self,
+        folder: Option<&DocPath>,
+        limit: usize,
+    ) -> Result<Option<HashMap<DocPath, Record>>> {
+        let prefix = key(RECORDS, folder.map(|folder| format!("{folder}/")).unwrap_or_default());
+        let rows = self.0.scan(Bound::Included(&prefix), &end_of(&prefix), limit + 1)?;
+        let record = |(key, value): &Row| Ok((path_of(key)?, parse(value)?));
+        (rows.len() <= limit).then(|| rows.iter().map(record).collect()).transpose()
+    }
+
     /// The writes that make these edits.
     pub fn batch(edits: &[Edit]) -> Batch {
         let write = |edit: &Edit| (key(RECORDS, edit.path.as_str()), edit.new.as_ref().map(encode));
@@ -182,10 +194,9 @@ impl Index {
         self.0.get(key)?.map(|value| parse(&value)).transpose()
     }
 
-    /// Visits the rows whose keys start with `prefix`, whose last byte is never `0xff`.
+    /// Visits the rows whose keys start with `prefix`.
     fn scan(&self, prefix: &[u8], mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
-        let mut end = prefix.to_vec();
-        *end.last_mut().expect("a prefix names a table") += 1;
+        let end = end_of(prefix);
         let mut start = Bound::Included(prefix.to_vec());
         loop {
             let rows = self.0.scan(start.as_ref().map(Vec::as_slice), &end, PAGE_ROWS)?;
@@ -199,6 +210,13 @@ impl Index {
 
 fn key(table: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
     [&[table], rest.as_ref()].concat()
+}
+
+/// The first key after all that start with `prefix`, whose last byte is never `0xff`.
+fn end_of(prefix: &[u8]) -> Vec<u8> {
+    let mut end = prefix.to_vec();
+    *end.last_mut().expect("a prefix names a table") += 1;
+    end
 }
 
 fn path_of(key: &[u8]) -> Result<DocPath, DiskError> {

@@ -23,6 +23,7 @@ mod ignores;
 mod index;
 mod job;
 mod limits;
+mod lookup;
 mod merge;
 mod past;
 mod plan;

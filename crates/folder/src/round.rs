@@ -20,7 +20,6 @@ use crate::{
     pull::Incoming,
     push::Outgoing,
     vanished::Arrival,
-    workers::map_all,
 };
 
 /// A round in progress.
@@ -101,8 +100,8 @@ impl Round<'_> {
 
     fn examine(&mut self, paths: &[DocPath]) -> Result<Vec<Box<Case>>> {
         let mut cases = Vec::new();
-        for finding in map_all(paths, |path| self.examiner.examine(path)) {
-            match finding? {
+        for finding in self.examiner.examine(paths)? {
+            match finding {
                 Finding::Case(case) => cases.push(case),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
                 Finding::Unhashed(path, stamp) => {

@@ -146,6 +146,19 @@ fn concurrent_edits_both_survive_until_the_user_decides() {
 }
 
 #[test]
+fn conflicts_are_found_among_many_changes_to_one_folder() {
+    with_two(async |a, b| {
+        for number in 0..20 {
+            a.write(&format!("desk/{number}"), "a's");
+            b.write(&format!("desk/{number}{}", ["", "/part"][number % 2]), "b's");
+        }
+        sync_all(&[b, a]).await;
+        assert_eq!(a.tree(), b.tree());
+        assert_eq!((a.tree().len(), a.status().conflicts.len()), (40, 20));
+    });
+}
+
+#[test]
 fn joining_adopts_the_files_that_are_there() {
     with_two(async |a, b| {
         a.write("same", noise(1, 50_000));
