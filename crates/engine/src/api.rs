@@ -291,7 +291,7 @@ pub struct LinkInfo {
     pub stage: LinkStage,
 }
 
-/// Whether a link can be opened. Stages only advance.
+/// Whether a link can be opened. One that is ending never opens again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkStage {
     /// It follows its document.

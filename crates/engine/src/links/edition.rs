@@ -38,7 +38,7 @@ impl Space {
         let known = kept.row.shown.map_or(0, |(_, number)| number);
         // An edition that is no later than this device's may have had its parts overwritten by it.
         let head =
-            self.read_head(&ticket).await?.filter(|head| head.number > known && !kept.row.half_put);
+            self.read_head(&ticket).await?.filter(|head| head.number > known && !kept.row.unswept);
         if let Some(head) = head {
             let row = self.version_row(VersionRef { doc: kept.doc, id: head.version })?;
             // A version that has not reached this device yet is newer than any that has.
@@ -63,7 +63,7 @@ impl Space {
         let content = content.filter(|content| content.size() <= Edition::FILE_BYTES_MAX);
         // If the link ends meanwhile, a put may land after the deletions, and this device must
         // remember to delete it.
-        self.edit_link(id, |row| row.half_put = true)?;
+        self.edit_link(id, |row| row.unswept = true)?;
 
         let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
@@ -85,7 +85,7 @@ impl Space {
         self.put_for_link(id, ticket, key.head().name, head).await?;
         // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
         self.check_link_open(id, ticket).await?;
-        self.edit_link(id, |row| (row.shown, row.half_put) = (Some((version.id, number)), false))
+        self.edit_link(id, |row| (row.shown, row.unswept) = (Some((version.id, number)), false))
     }
 
     async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {

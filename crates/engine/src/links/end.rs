@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cranny_format::{
     Name, StoreId,
+    link::LinkKey,
     manifest::Fact,
     pickup::{Notice, Ticket},
 };
@@ -53,16 +54,36 @@ impl Space {
             if let Some(ticket) = self.link_ticket(kept) {
                 self.remove_link(&ticket).await?;
             }
-            self.edit_link(kept.id, |row| row.half_put = false).map(|()| kept)
+            self.edit_link(kept.id, |row| row.unswept = false).map(|()| kept)
         });
         let removed = concurrently(LINKS_AT_ONCE, removals).await;
-        let newly = removed.iter().flatten().filter(|kept| kept.stage == LinkStage::Ending);
+        let newly = removed.iter().flatten().filter(|kept| kept.row.stage != LinkStage::Ended);
         let facts: Vec<_> =
             newly.map(|kept| Fact::Unshare { link: kept.id, finished: true }).collect();
+        if removed.iter().any(Result::is_ok) {
+            self.reach.announce_change();
+        }
         if !facts.is_empty() && self.with(|state| state.require_writer().is_ok()) {
             self.publish(facts).await?;
         }
         removed.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Ends again the links that a store has brought back from a backup.
+    pub(crate) async fn sweep_links(&self, store: StoreId) -> Result<()> {
+        let mut returned = Vec::new();
+        for kept in self.kept_where(|row| row.stage == LinkStage::Ended) {
+            let ticket = self.link_ticket(&kept).filter(|ticket| ticket.homes.contains(&store));
+            let signs = ticket.map(|ticket| signs(&ticket.link_key())).into_iter().flatten();
+            let looks = signs.map(|name| self.reach.holds(store, name, Traffic::Move));
+            if try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
+                self.reach.rare("an ended link came back");
+                self.edit_link(kept.id, |row| row.unswept = true)?;
+                self.reach.announce_change();
+                returned.push(kept);
+            }
+        }
+        self.end_links(&returned).await
     }
 
     async fn remove_link(&self, ticket: &Ticket) -> Result<()> {
@@ -85,15 +106,24 @@ impl Space {
         let _ = self.reach.delete_all(&stores, key.head().name, Traffic::Control).await;
         pause(staleness + ticket.lease).await;
 
+        let signs = signs(&key);
         let names: Vec<_> = key.places().map(|place| place.name).collect();
         let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
-        for_each_copy(&stores, &names, delete).await?;
+        // The signs go last, so that a store restored from any earlier backup shows one.
+        let rest: Vec<_> = names.iter().filter(|name| !signs.contains(name)).copied().collect();
+        for_each_copy(&stores, &rest, delete).await?;
+        for_each_copy(&stores, &signs, delete).await?;
         pause(staleness).await;
         for_each_copy(&stores, &names, |store, name| {
             self.confirm_gone(vec![(store, name)], Traffic::Move)
         })
         .await
     }
+}
+
+/// The names of which a store holds at least one if it holds any of a link.
+fn signs(key: &LinkKey) -> [Name; 3] {
+    [key.head().name, key.part(0, 0).name, key.part(1, 0).name]
 }
 
 /// Makes a request for each name on each store. A store that is out does not stop the others.

@@ -166,7 +166,7 @@ impl Space {
                 LinkStage::Ending => may_report,
                 LinkStage::Ended => false,
             };
-            if owes || kept.row.half_put {
+            if owes || kept.row.unswept {
                 owed.push(kept);
             }
         }
@@ -175,7 +175,7 @@ impl Space {
 
     /// How long to leave a link to others, so that one keeper acts in the usual case.
     fn turn_to_keep(&self, kept: &Kept) -> Duration {
-        if kept.sharer == self.me || kept.row.half_put || !self.is_resident() {
+        if kept.sharer == self.me || kept.row.unswept || !self.is_resident() {
             return Duration::ZERO;
         }
         // Nothing is gained by waiting to end a link, and two that do so at once do no harm.
@@ -183,7 +183,12 @@ impl Space {
         (2 * self.staleness() + TAKEOVER_STEP) * (behind_sharer + self.with(State::admin_rank))
     }
 
+    /// The links that this device keeps and that may still be stored.
     fn kept_links(&self) -> Vec<Kept> {
+        self.kept_where(|row| row.stage != LinkStage::Ended || row.unswept)
+    }
+
+    fn kept_where(&self, wanted: impl Fn(&LinkRow) -> bool) -> Vec<Kept> {
         self.with(|state| {
             let kept = |(id, row): (&LinkId, &LinkRow)| {
                 let (sharer, shared) =
@@ -191,9 +196,8 @@ impl Space {
                 let stage = state.link_stage(row);
                 Some(Kept { id: *id, doc: shared.doc, sharer: *sharer, row: row.clone(), stage })
             };
-            let unfinished =
-                |(_, row): &(_, &LinkRow)| row.stage != LinkStage::Ended || row.half_put;
-            state.links.all.iter().filter(unfinished).filter_map(kept).collect()
+
+            state.links.all.iter().filter(|(_, row)| wanted(row)).filter_map(kept).collect()
         })
     }
 

@@ -34,8 +34,9 @@ pub struct LinkRow {
     pub(crate) stage: LinkStage,
     /// The version that this device last knew it to show, with that edition's number.
     pub(crate) shown: Option<(VersionId, u64)>,
-    /// Whether this device has begun putting an edition, and has not seen that through.
-    pub(crate) half_put: bool,
+    /// Whether it may have copies that no other device will delete: this one has begun putting an
+    /// edition and not seen that through, or has found a store that brought the link back.
+    pub(crate) unswept: bool,
 }
 
 impl Links {
@@ -80,6 +81,7 @@ impl State {
         let exposed = || self.standing.revoked.iter().any(|device| self.could_know(*device, row));
         match row.stage {
             LinkStage::Open if row.shared.is_none() || exposed() => LinkStage::Ending,
+            LinkStage::Ended if row.unswept => LinkStage::Ending,
             stage => stage,
         }
     }
@@ -90,11 +92,9 @@ impl State {
         let mut unread = self.standing.emptied.difference(&self.standing.closed);
         let held = |id| self.epochs.strata.get(id).is_some_and(|it| !it.excluded.contains(&device));
         unread.any(held)
-            || self
-                .links
-                .all
-                .values()
-                .any(|row| row.stage != LinkStage::Ended && self.could_know(device, row))
+            || self.links.all.values().any(|row| {
+                (row.stage != LinkStage::Ended || row.unswept) && self.could_know(device, row)
+            })
     }
 
     fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {

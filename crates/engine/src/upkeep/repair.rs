@@ -131,6 +131,8 @@ impl Space {
     /// Deletes again what a restored backup brought back. Until then, the revocations that it
     /// undermines are not shown as cut off or done.
     async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
+        // A link that cannot be swept yet is marked, and its own duty keeps trying.
+        let links = self.sweep_links(store).await;
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
                 let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
@@ -183,7 +185,7 @@ impl Space {
                 .await?;
             self.edit_local(|local| local.resurfaced.remove(&key))?;
         }
-        Ok(())
+        links
     }
 
     /// Every name that an epoch may have had on a store, but for its marker.

@@ -326,3 +326,16 @@ fn a_link_ends_on_stores_that_fail_one_request_in_ten() {
         assert!(scene.ended(&scene.sharer, 2 * A_WHILE).await);
     });
 }
+
+#[test]
+fn a_link_that_a_restored_store_brings_back_is_ended_again() {
+    with_link(async |scene| {
+        let store = scene.cluster.store(3);
+        let backup = store.backup();
+        scene.sharer.unshare(PATH).await.unwrap();
+        assert!(scene.ended(&scene.sharer, A_WHILE).await);
+        store.restore(backup);
+        assert!(scene.copies() > 0);
+        assert!(scene.world.until(Duration::from_secs(2 * 3600), || scene.copies() == 0).await);
+    });
+}
