@@ -21,6 +21,9 @@ use crate::{Batch, Db, DiskError, Result, Row, VersionRef};
 
 /// Rows fetched by one database call while iterating.
 const PAGE_ROWS: usize = 1024;
+/// A row may be a whole manifest, so pages start short and grow only while their rows are small.
+const FIRST_PAGE_ROWS: usize = 16;
+const PAGE_BYTES: usize = 4 << 20;
 
 /// A table, with its key and value.
 #[derive(Clone, Copy, Debug)]
@@ -140,16 +143,18 @@ pub fn values<T: DeserializeOwned>(
 pub fn rows(db: &Arc<dyn Db>, prefix: Key) -> impl Iterator<Item = Result<Row>> + use<> {
     let (db, end) = (db.clone(), prefix.end());
     let mut next = Some(Bound::Included(prefix.0));
-    let mut page = VecDeque::new();
+    let (mut page, mut limit) = (VecDeque::new(), FIRST_PAGE_ROWS);
     std::iter::from_fn(move || {
         if page.is_empty() {
             let start = next.take()?;
-            match db.scan(start.as_ref().map(Vec::as_slice), &end, PAGE_ROWS) {
+            match db.scan(start.as_ref().map(Vec::as_slice), &end, limit) {
                 Ok(rows) => page = VecDeque::from(rows),
                 Err(error) => return Some(Err(error.into())),
             }
-            if page.len() == PAGE_ROWS {
+            if page.len() == limit {
                 next = page.back().map(|(key, _)| Bound::Excluded(key.clone()));
+                let row_bytes = page.iter().map(|(_, value)| value.len()).max().unwrap_or(0);
+                limit = (PAGE_BYTES / row_bytes.max(1)).clamp(1, PAGE_ROWS.min(4 * limit));
             }
         }
         page.pop_front().map(Ok)

@@ -137,7 +137,13 @@ impl Space {
         }
         let mut state = self.state.lock();
         let (mut missed, mut bytes) = (Vec::new(), 0);
-        for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
+        let standing = &state.standing;
+        let none_closed = standing.closed.is_empty() && standing.shunned.is_empty();
+        let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));
+        // Reading every manifest of a large space takes longer than the rest of a restart.
+        for row in
+            rows.take(if none_closed && state.chains.forked.is_empty() { 0 } else { usize::MAX })
+        {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
                 || state.standing.shunned.contains(&row.epoch);

@@ -19,6 +19,8 @@ const LOGS_AT_ONCE: usize = 256;
 const READ_AHEAD_MAX: u64 = 32;
 /// A longer log is taken in several goes, to bound memory.
 const BYTES_AT_ONCE: usize = 8 << 20;
+/// Manifests grow severalfold as rows in memory, so this many bytes of them make one commit.
+const BYTES_PER_COMMIT: usize = 1 << 20;
 
 impl State {
     /// Every log that may hold news.
@@ -183,16 +185,20 @@ impl Space {
     }
 
     async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
-        let mut taken = Vec::new();
-        self.update(|state, update| {
-            for entry in &entries {
-                if state.accept(update, entry, false)? {
-                    taken.push(entry);
+        let mut entries = entries.iter().peekable();
+        while entries.peek().is_some() {
+            let (mut taken, mut bytes) = (Vec::new(), 0);
+            self.update(|state, update| {
+                while let Some(entry) = entries.next_if(|_| bytes < BYTES_PER_COMMIT) {
+                    bytes += entry.entry.manifest.size();
+                    if state.accept(update, entry, false)? {
+                        taken.push(entry);
+                    }
                 }
-            }
-            state.release_waiting(update)
-        })?;
-        self.note_news(taken);
+                state.release_waiting(update)
+            })?;
+            self.note_news(taken);
+        }
         self.read_closings().await
     }
 
