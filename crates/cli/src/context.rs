@@ -153,7 +153,7 @@ impl Context {
     /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so.
     pub async fn catch_up(&self, session: &Session) -> Result<()> {
         if !self.is_running() || !session.space.is_caught_up() {
-            let refreshed = self.retry(|| session.space.refresh());
+            let refreshed = self.retry(|| session.catch_up());
             self.showing(|| "Catching up".to_owned(), refreshed).await?;
         }
         Ok(())

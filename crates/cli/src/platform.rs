@@ -12,7 +12,7 @@ use std::{
 pub use tokio::net::{UnixListener as Listener, UnixStream as Stream};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Only its owner can enter a home directory, so only they can reach the socket in it.
+/// The socket's name in the home directory.
 const SOCKET: &str = "socket";
 
 /// The shortest limit on a socket's path among Unix systems.
@@ -34,7 +34,14 @@ pub fn stop_listening(home: &Path) {
 /// Reaches the process that holds a home.
 pub async fn connect(home: &Path) -> io::Result<Stream> {
     let (path, _dir) = socket_path(home)?;
-    Stream::connect(path).await
+    let stream = Stream::connect(path).await?;
+    is_trusted(&stream).then_some(stream).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// Whether the other end belongs to this user or to the superuser.
+pub fn is_trusted(stream: &Stream) -> bool {
+    let me = rustix::process::geteuid().as_raw();
+    stream.peer_cred().is_ok_and(|peer| peer.uid() == me || peer.uid() == 0)
 }
 
 /// A short enough path to the socket, valid while the directory returned with it is open.

@@ -9,7 +9,7 @@ use cranny_format::{
     code::{Invite, Kit},
 };
 
-use crate::{Device, Error, Result, Session, Slot, resolve};
+use crate::{Device, Error, Result, Session, Slot, SlotId, resolve};
 
 /// How often a joiner looks for its sponsor's answer. Someone is waiting at the terminal.
 const ANSWER_POLL: Duration = Duration::from_millis(500);
@@ -19,22 +19,24 @@ impl Device {
     pub async fn create(&self, folder: &Path, new: NewSpace) -> Result<(Session, Kit)> {
         let slot = self.make_room(folder, None, Selection::all()).await?;
         let (env, disk) = self.env(&slot);
+        let attempt = Attempt { device: self, slot: slot.id };
         let created = self.in_turn(slot.id, async {
             let (space, kit) = Space::create(env, self.profile()?, new).await?;
             Ok((self.attach(slot.clone(), space, disk).await?, kit))
         });
-        self.keep_if_entered(&slot, created.await).await
+        attempt.settle(created.await)
     }
 
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
         let slot = self.make_room(folder, Some(kit.space), Selection::all()).await?;
         let (env, disk) = self.env(&slot);
+        let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {
             let space = Space::recover(env, self.profile()?, kit).await?;
             self.attach(slot.clone(), space, disk).await
         });
-        self.keep_if_entered(&slot, recovered.await).await
+        attempt.settle(recovered.await)
     }
 
     /// Asks to enter a space, and waits until the sponsor has answered.
@@ -58,7 +60,8 @@ impl Device {
                     self.options().runtime.sleep(ANSWER_POLL).await
                 }
                 Err(error @ Error::Engine(cranny_engine::Error::Invalid(_))) => {
-                    return self.keep_if_entered(slot, Err(error)).await;
+                    self.forget(slot.id).await?;
+                    return Err(error);
                 }
                 settled => return settled,
             }
@@ -85,8 +88,7 @@ impl Device {
         slot.invite = Some(fingerprint(&invite));
         let (env, _) = self.env(&slot);
         let requested = Space::request_entry(&env, self.profile()?, invite);
-        let requested = self.in_turn(slot.id, requested).await;
-        self.keep_if_entered(&slot, requested.map_err(Into::into)).await?;
+        self.in_turn(slot.id, requested).await?;
         self.changed().notify_waiters();
         self.slot(slot.id)
     }
@@ -157,12 +159,27 @@ impl Device {
             Err(_) => Ok(()),
         }
     }
+}
 
-    async fn keep_if_entered<T>(&self, slot: &Slot, entered: Result<T>) -> Result<T> {
-        if entered.is_err() {
-            self.forget(slot.id).await?;
+/// Removes a half-made space if its making fails or is dropped. Nobody has seen its kit.
+struct Attempt<'a> {
+    device: &'a Device,
+    slot: SlotId,
+}
+
+impl Attempt<'_> {
+    fn settle<T>(self, outcome: Result<T>) -> Result<T> {
+        if outcome.is_ok() {
+            std::mem::forget(self);
         }
-        entered
+        outcome
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        // If the disk refuses this too, `cranny forget` removes it later.
+        let _ = self.device.home().remove(self.slot);
     }
 }
 

@@ -38,7 +38,8 @@ pub fn default_home() -> Option<PathBuf> {
 /// Creates a directory, if need be, that only this user can enter.
 pub fn create_private_dir(dir: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-    if fs::metadata(dir)?.permissions().mode() & 0o077 != 0 {
+    // One that holds other things may be meant for other people too.
+    if fs::metadata(dir)?.permissions().mode() & 0o077 != 0 && dir.read_dir()?.next().is_none() {
         fs::set_permissions(dir, PermissionsExt::from_mode(0o700))?;
     }
     Ok(())
@@ -54,6 +55,19 @@ pub fn private_file() -> OpenOptions {
 /// Makes a directory's creations, renames and removals survive a power loss.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
+}
+
+/// Gives freed memory back to the system.
+///
+/// glibc keeps what each thread has freed for that thread. A bulk load moves between threads, and
+/// would leave a whole overlay's worth with each.
+pub fn release_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "no crate wraps this call")]
+    // SAFETY: it takes no pointer, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 /// Whether this process's memory can end up on the disk in the clear.

@@ -217,7 +217,7 @@ impl Device {
             if let Target::Device(tag) = request.target {
                 session.space.withdraw_invites(tag).await?;
             }
-            session.space.refresh().await?;
+            session.catch_up().await?;
             let new = request.apply(session, me, &known)?;
             taken(&new);
             Ok(!known.is_empty() || !new.is_empty())

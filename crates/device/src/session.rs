@@ -9,21 +9,39 @@ use std::{
 
 use cranny_engine::{Batch, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
-use cranny_format::{DeviceId, DeviceTag, DocPath, decode, encode};
-use serde::{Serialize, de::DeserializeOwned};
+use cranny_format::{DeviceId, DeviceTag, DocPath, Hash, decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result, Slot, SlotDisk, SlotId, resolve};
 
 /// Up to this many versions, counting held garbage takes a few milliseconds and needs no cache.
 const SMALL_SPACE_VERSIONS: usize = 2000;
 
-/// How old a larger space's count of held garbage may get. It changes over days.
-const HELD_GARBAGE_AGE_MAX: Duration = Duration::from_secs(3600);
+/// A larger space is counted again after a change, once it has rested this many times as long as
+/// the last count took.
+const RECOUNT_REST_FACTOR: u32 = 100;
+
+/// A device that keeps running counts no more often than this, so that it stays idle.
+const RECOUNT_GAP_WHILE_RUNNING: Duration = Duration::from_secs(600);
+
+/// Versions pass the history period with no change at all, so a count lasts this long at most.
+const COUNT_AGE_MAX: Duration = Duration::from_secs(86_400);
+
+/// The latest count of held garbage.
+#[derive(Default, Serialize, Deserialize)]
+struct Count {
+    /// When it was made, by the wall clock.
+    at: Duration,
+    took: Duration,
+    /// The hash of the heads that it covers.
+    heads: Hash,
+    held: Vec<(DeviceId, u64)>,
+}
 
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
-    /// When held garbage was last counted, and the count.
+    /// The latest [`Count`].
     HeldGarbage = 0xF0,
     /// The links to paired devices that this space carries.
     Links = 0xF1,
@@ -81,6 +99,19 @@ impl Session {
         enrolments.peek().is_some() && enrolments.all(|device| device.revoked)
     }
 
+    /// Sees everything that was saved before this call, even if this device's own writes must wait.
+    pub async fn catch_up(&self) -> Result<()> {
+        let runtime = self.space.runtime();
+        let began = runtime.now();
+        let refreshed = self.space.refresh().await;
+        let has_read =
+            || self.space.status().news_age.is_some_and(|age| age <= runtime.now() - began);
+        match refreshed {
+            Err(error) if error.is_transient() && has_read() => Ok(()),
+            refreshed => Ok(refreshed?),
+        }
+    }
+
     /// One full pass both ways, and whatever else this device owes the space.
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
@@ -92,17 +123,17 @@ impl Session {
             self.space.tend().await?;
         }
         self.space.publish_view().await?;
-        self.recount_held_garbage_if_old()?;
+        self.recount_held_garbage(Duration::ZERO)?;
         Ok(status)
     }
 
-    /// The bytes of garbage that each absent device holds back. A large space's figures may be an
-    /// hour older than its last sync, which keeps this quick at any size.
+    /// The bytes of garbage that each absent device holds back. A large space's figures may be
+    /// minutes older than its last sync, which keeps this quick at any size.
     pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
         if self.is_small() {
             return Ok(self.space.held_garbage()?);
         }
-        let (_, mut held): (Duration, Vec<_>) = self.note(Note::HeldGarbage)?.unwrap_or_default();
+        let mut held = self.last_count()?.held;
         let devices = self.space.devices();
         held.retain(|(id, _)| devices.iter().any(|device| device.id == *id && !device.revoked));
         Ok(held)
@@ -110,7 +141,12 @@ impl Session {
 
     /// Keeps a fresh count for [`Self::held_garbage`], such as a compaction's.
     pub fn remember_held_garbage(&self, held: &[(DeviceId, u64)]) -> Result<()> {
-        self.set_note(Note::HeldGarbage, &(self.space.runtime().wall(), held), false)
+        let (at, heads) = (self.space.runtime().wall(), self.heads_hash());
+        self.set_note(
+            Note::HeldGarbage,
+            &Count { at, heads, held: held.to_vec(), ..self.last_count()? },
+            false,
+        )
     }
 
     /// The most bytes a second that this device spends on moving the space's old data.
@@ -128,7 +164,7 @@ impl Session {
     /// Upkeep for a space that stays open. It may block for seconds.
     pub(crate) fn tidy(&self) -> Result<()> {
         self.disk.database().map(|database| database.settle()).transpose()?;
-        self.recount_held_garbage_if_old()
+        self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
 
     pub(crate) async fn close(&self) {
@@ -150,14 +186,31 @@ impl Session {
         self.space.revisions().nth(SMALL_SPACE_VERSIONS).is_none()
     }
 
-    fn recount_held_garbage_if_old(&self) -> Result<()> {
-        let counted: Option<(Duration, Vec<(DeviceId, u64)>)> = self.note(Note::HeldGarbage)?;
-        let now = self.space.runtime().wall();
-        match counted {
-            // A device that has just entered was handed everyone's view, and has enough to do.
-            None => self.remember_held_garbage(&[]),
-            Some((at, _)) if now.abs_diff(at) < HELD_GARBAGE_AGE_MAX => Ok(()),
-            Some(_) => self.remember_held_garbage(&self.space.held_garbage()?),
+    fn last_count(&self) -> Result<Count> {
+        Ok(self.note(Note::HeldGarbage)?.unwrap_or_default())
+    }
+
+    fn heads_hash(&self) -> Hash {
+        Hash::of(&encode(&self.space.heads()))
+    }
+
+    fn recount_held_garbage(&self, gap: Duration) -> Result<()> {
+        let Some(last) = self.note::<Count>(Note::HeldGarbage)? else {
+            // A device that has just entered has enough to do.
+            return self.remember_held_garbage(&[]);
+        };
+        let runtime = self.space.runtime();
+        let (at, began, heads) = (runtime.wall(), runtime.now(), self.heads_hash());
+        let rest =
+            if heads == last.heads { COUNT_AGE_MAX } else { last.took * RECOUNT_REST_FACTOR };
+        if at.abs_diff(last.at) < rest.max(gap) {
+            return Ok(());
         }
+        let held = self.space.held_garbage()?;
+        self.set_note(
+            Note::HeldGarbage,
+            &Count { at, took: runtime.now() - began, heads, held },
+            false,
+        )
     }
 }

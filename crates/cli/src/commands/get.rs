@@ -26,7 +26,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     if session.space.entries(Some(&path)).next().is_none() && session.space.entry(&path)?.is_none()
     {
-        cx.retry(|| session.space.refresh()).await?;
+        cx.retry(|| session.catch_up()).await?;
     }
     cx.showing(|| progress(&session), cx.retry(|| session.folder.get(&path))).await?;
     let size = session.space.entry(&path)?.and_then(|entry| entry.file).map(|file| file.size);

@@ -57,7 +57,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
-    let synced = async { pass(cx, &cx.retry(|| cx.device().session(slot.id)).await?).await }.await;
+    let synced = async {
+        let session = match slot.is_joining() && cx.timeout().is_none() {
+            // The inviter may be off for days, and the other spaces' results should not wait.
+            true => cx.glance(slot, Duration::ZERO).await?,
+            false => cx.retry(|| cx.device().session(slot.id)).await?,
+        };
+        pass(cx, &session).await
+    };
+    let synced = synced.await;
     let report = match (cx.device().open_session(slot.id), &synced) {
         (Some(session), Ok(files)) => {
             // The pass has looked at everything. Any later look is the daemon's.

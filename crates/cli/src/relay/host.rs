@@ -63,11 +63,11 @@ impl Host {
     }
 
     /// Sends long commands on to the next host, finishes short ones, and closes every space.
-    pub async fn stop(&mut self) {
+    pub async fn stop(mut self) {
         platform::stop_listening(self.shared.device.home().dir());
         self.leaving.send_replace(true);
         self.own.shutdown().await;
-        let _ = (&mut self.guests).await;
+        let _ = self.guests.await;
         self.shared.device.close().await;
     }
 }
@@ -89,6 +89,7 @@ async fn welcome(
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
+                Ok((stream, _)) if !platform::is_trusted(&stream) => {}
                 Ok((stream, _)) => drop(guests.spawn(serve(stream, shared.clone(), notice.clone()))),
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             },

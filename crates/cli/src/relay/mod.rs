@@ -44,13 +44,13 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         let stop = platform::stop_requested().map_err(Failure::error)?;
         let mut client = Client::new(globals, manner);
         let (limit, mut host) = (client.time_limit(), None);
-        let (restart, mut restarting) = (Arc::new(Notify::new()), false);
+        let restart = Arc::new(Notify::new());
         let start = |device| Host::start(device, swap, (manner == Manner::Daemon).then(|| restart.clone()));
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, start) => outcome,
             () = restart.notified() => {
-                restarting = true;
-                Ok(())
+                let error = platform::restart_locked();
+                Err(Failure::error(format!("cannot start afresh after locking: {error}")))
             }
             () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
             () = stop => match manner {
@@ -58,13 +58,15 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
                 _ => Err(Failure::unfinished("interrupted").hint("Nothing is lost. Run it again to go on.")),
             },
         };
+        let limit = client.time_limit();
         drop(client);
-        if let Some(host) = &mut host {
-            host.stop().await;
-        }
-        if restarting {
-            let error = platform::restart_locked();
-            return Err(Failure::error(format!("cannot start afresh after locking: {error}")));
+        if let Some(host) = host {
+            // Stopping is a courtesy: everything is safe against a crash at any point.
+            tokio::select! {
+                () = host.stop() => {}
+                () = limit => {}
+                () = platform::stop_requested().map_err(Failure::error)? => {}
+            }
         }
         outcome
     });
@@ -94,10 +96,16 @@ async fn converse(
                 return client.converse(host.connect()).await.unwrap_or_else(crashed);
             }
             Err(Error::Busy) => {
-                if let Ok(stream) = platform::connect(home).await
-                    && let Some(outcome) = client.converse(stream).await
-                {
-                    return outcome;
+                match platform::connect(home).await {
+                    Ok(stream) => {
+                        if let Some(outcome) = client.converse(stream).await {
+                            return outcome;
+                        }
+                    }
+                    Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                        return Err(Failure::error("another user is running Cranny on this home"));
+                    }
+                    Err(_) => {}
                 }
                 tokio::time::sleep(HANDOVER_POLL).await;
             }

@@ -26,9 +26,9 @@ fn pairing_brings_every_space_and_later_ones_both_ways() {
     world.create(&laptop, "field");
     laptop.write("field/b.txt", "from the field");
     until("later spaces to arrive", || {
-        // A space that is still being joined makes `sync` wait, and then exit 75.
-        desk.run("sync --timeout 5s");
-        laptop.run("sync --timeout 5s");
+        // A space that is still being joined makes `sync` exit 75.
+        desk.run("sync");
+        laptop.run("sync");
         laptop.read("Cranny/later/a.txt").is_some() && desk.read("Cranny/field/b.txt").is_some()
     });
     let done = desk.json("revoke laptop").pop().unwrap();

@@ -92,3 +92,25 @@ fn a_member_is_demoted_and_removed_with_all_their_devices() {
     laptop.exits(77, "sync");
     phone.exits(77, "sync");
 }
+
+#[test]
+fn a_member_cuts_off_their_own_device_with_no_admin_online() {
+    let world = World::new();
+    let (desk, laptop, phone) =
+        (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
+    desk.admit(&phone, "news", "", "");
+    phone.admit(&laptop, "news", "--mine", "");
+    let _daemon = phone.daemon();
+    phone.ok("revoke laptop --until cut-off");
+    laptop.exits(77, "sync");
+    // This write must wait for an admin, and must not stop the state from being told.
+    phone.write("news/after.txt", "for the others only");
+    phone.exits(75, "sync --timeout 3s");
+    assert_eq!(
+        field(&phone.json("revoke laptop --until cut-off"), "state"),
+        ["pending", "cut-off"]
+    );
+    let _admin = desk.daemon();
+    phone.ok("revoke laptop");
+    desk.sees("news/after.txt", "for the others only");
+}

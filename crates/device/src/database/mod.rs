@@ -148,7 +148,9 @@ impl Open {
     fn fold_past(&mut self, bytes: usize) -> Result<(), DiskError> {
         if self.overlay.bytes > bytes {
             self.tables.fold(&self.overlay.rows)?;
-            self.overlay = Overlay::default();
+            if std::mem::take(&mut self.overlay).bytes > OVERLAY_BYTES_MAX / 4 {
+                crate::platform::release_freed_memory();
+            }
         }
         Ok(())
     }

@@ -40,7 +40,7 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     let mut all_known = sessions.len() == slots.len();
     if unknown(&targets, &sessions, me).is_some() {
         // The device may have joined since this one last looked.
-        let refreshed = join_all(sessions.iter().map(|session| cx.within(session.space.refresh())));
+        let refreshed = join_all(sessions.iter().map(|session| cx.within(session.catch_up())));
         let refreshed = cx.showing(|| "Looking for that device".to_owned(), refreshed).await;
         all_known &= refreshed.iter().all(|outcome| matches!(outcome, Some(Ok(()))));
         targets = find(args, &sessions, me)?;
