@@ -95,8 +95,9 @@ pub enum Fact {
     Pickup { device: DeviceNo, names: Vec<Id> },
     /// A device that the trace revokes committed to a get at `began`, and was done with it now.
     Asked { device: DeviceNo, name: Id, began: Micros },
-    /// The cracker finished a run that it `began` earlier.
-    Cracked { who: Who, began: Micros, gains: u64, documents: u64 },
+    /// The cracker finished a run that it `began` earlier. `kinds` says what it took each object
+    /// for that was new to it.
+    Cracked { who: Who, began: Micros, gains: u64, documents: u64, kinds: Vec<(Id, String)> },
     /// A store handed an object to a device that the trace revokes, or to its thief.
     Served { store: StoreNo, who: Who, name: Id, content: bool },
     /// A store took an object from a device, which a revoked device put or was served at some time.

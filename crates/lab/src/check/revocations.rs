@@ -17,6 +17,8 @@ struct Case {
     done: Option<Micros>,
     /// Its notice and its pickup shares, which open nothing one at a time.
     harmless: HashSet<Id>,
+    /// What the cracker took some objects for.
+    kinds: HashMap<Id, String>,
     /// The gets that it had committed to before `cut off` and had not finished.
     in_flight: HashSet<Id>,
     /// What it or its thief had put or been served.
@@ -36,7 +38,11 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                 let Some(case) = cases.get_mut(&who.device()) else { continue };
                 if let Some(breach) = case.judge_served(t, who, name) {
                     report.breach(breach, || {
-                        format!("at {at:.1} s store {store} served {name:012x} to {}", who.label())
+                        let kind = case.kinds.get(&name).map_or("object", String::as_str);
+                        format!(
+                            "at {at:.1} s store {store} served {kind} {name:012x} to {}",
+                            who.label()
+                        )
                     });
                 }
                 // The cracker calls all its requests content.
@@ -50,7 +56,7 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
             }
             Fact::Deleted { store, name } => _ = stored.entry(name).or_default().remove(&store),
             Fact::Wiped { store } => stored.values_mut().for_each(|held| _ = held.remove(&store)),
-            Fact::Cracked { who, began, gains, documents } => {
+            Fact::Cracked { who, began, gains, documents, .. } => {
                 let Some(breach) = cases.get(&who.device()).and_then(|case| case.bars(began, who))
                 else {
                     continue;
@@ -100,6 +106,13 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
             }
             Fact::Pickup { device, ref names } => {
                 cases.entry(device).or_default().harmless.extend(names);
+            }
+            Fact::Cracked { who, ref kinds, .. } => {
+                let case = cases.entry(who.device()).or_default();
+                // A thief also knows where the notices of its owner's other devices go.
+                let notices = kinds.iter().filter(|(_, kind)| kind == "Notice");
+                case.harmless.extend(notices.map(|(name, _)| name));
+                case.kinds.extend(kinds.iter().cloned());
             }
             Fact::Asked { device, name, began } => {
                 let case = cases.entry(device).or_default();

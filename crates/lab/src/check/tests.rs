@@ -235,7 +235,13 @@ fn anything_served_after_cut_off_counts() {
     for who in [Who::Device(3), Who::Disk(3)] {
         honest().add(17, served(who, LOG)).shows(&[Breach::FetchedAfterRevoke]);
     }
-    let cracked = Fact::Cracked { who: Who::Disk(3), began: 16 * SECOND, gains: 0, documents: 1 };
+    let cracked = Fact::Cracked {
+        who: Who::Disk(3),
+        began: 16 * SECOND,
+        gains: 0,
+        documents: 1,
+        kinds: vec![],
+    };
     honest().add(17, cracked).shows(&[Breach::FetchedAfterRevoke]);
 }
 

@@ -19,7 +19,10 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
         let (began, reports) = (record::now(), home.crack(loot, &connector, reach).await);
         let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>() as u64;
         let (gains, documents) = (sum(|one| one.gains().count()), sum(|one| one.documents.len()));
-        rig.record.add(Fact::Cracked { who, began, gains, documents });
+        let served = reports.iter().flat_map(|report| &report.served);
+        let fresh = served.filter(|served| served.fresh && reach == Reach::Everything);
+        let kinds = fresh.map(|one| (record::id(&one.name.0), format!("{:?}", one.kind))).collect();
+        rig.record.add(Fact::Cracked { who, began, gains, documents, kinds });
     };
     let mut keys = Vec::new();
     crack(Who::Keys(device), &mut keys, Reach::Keys).await;
