@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail};
 use cranny_device::{Device, Options, Session, SystemRuntime};
 use cranny_engine::{InviteTerms, NewSpace};
 use cranny_folder::{Event, Item, Selection};
+use cranny_format::code::Invite;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{
@@ -36,6 +37,9 @@ const LEASE: Duration = Duration::from_secs(2);
 
 /// Long enough for the largest space to be set up.
 const INVITE_LIFE: Duration = Duration::from_secs(3600);
+
+/// Enough to outlast a fault that strikes by chance, and few enough to report a dead store.
+const RETRIES_MAX: u32 = 30;
 
 /// The session that is open now, with its observer.
 type Current = Arc<Mutex<Option<(Session, AbortHandle)>>>;
@@ -78,13 +82,15 @@ impl Tenant {
         match request {
             Request::Create { stores, setup } => {
                 self.init(number)?;
-                self.device.create(&folder, new_space(&stores, &setup)?).await?;
+                let new = new_space(&stores, &setup)?;
+                retry(|| self.device.create(&folder, new.clone())).await?;
                 self.run();
             }
             Request::Join { invite, owner, follow } => {
                 self.init(owner)?;
                 let selection = follow.map_or_else(Selection::all, Selection::only);
-                self.device.join(invite.parse()?, &folder, selection).await?;
+                let invite: Invite = invite.parse()?;
+                retry(|| self.device.join(invite.clone(), &folder, selection.clone())).await?;
             }
             Request::CatchUp => {
                 self.run();
@@ -174,6 +180,19 @@ impl Tenant {
             }
         });
     }
+}
+
+/// Repeats what fails for a passing reason, as the command line does.
+async fn retry<T, F: Future<Output = cranny_device::Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    for _ in 0..RETRIES_MAX {
+        match attempt().await {
+            Err(error) if error.is_transient() => sleep(Duration::from_secs(1)).await,
+            result => return Ok(result?),
+        }
+    }
+    Ok(attempt().await?)
 }
 
 fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Current) {
