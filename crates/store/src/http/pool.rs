@@ -22,8 +22,12 @@ const IDLE_MAX: Duration = Duration::from_secs(50);
 /// How many are kept that long: enough for a lease and a poll at once.
 const KEPT: usize = 2;
 
-/// How long the rest are kept, so that a burst does not pin descriptors on both sides.
-const SURPLUS_IDLE_MAX: Duration = Duration::from_secs(5);
+/// How many are kept between the polls of an active space, and for how long.
+const KEPT_BRIEFLY: usize = 6;
+const BRIEF_IDLE_MAX: Duration = Duration::from_secs(5);
+
+/// How long the rest are kept. Bursts from thousands of devices must not pin a store's descriptors.
+const SURPLUS_IDLE_MAX: Duration = Duration::from_secs(1);
 
 /// One that was slow to open is kept for this many times as long as that took, if that is longer.
 const IDLE_PER_DIAL: u32 = 10;
@@ -121,13 +125,7 @@ async fn close_idle(pool: Weak<Pool>) {
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
         while let Some((since, connection)) = state.idle.front()
-            && since.elapsed()
-                > match state.idle.len() > KEPT {
-                    true => {
-                        (connection.dial_time * IDLE_PER_DIAL).clamp(SURPLUS_IDLE_MAX, IDLE_MAX)
-                    }
-                    false => IDLE_MAX,
-                }
+            && since.elapsed() > idle_limit(state.idle.len(), connection.dial_time)
         {
             state.idle.pop_front();
         }
@@ -136,4 +134,14 @@ async fn close_idle(pool: Weak<Pool>) {
             return;
         }
     }
+}
+
+/// How long the oldest of `idle` connections is kept.
+fn idle_limit(idle: usize, dial_time: Duration) -> Duration {
+    let least = match idle {
+        _ if idle <= KEPT => IDLE_MAX,
+        _ if idle <= KEPT_BRIEFLY => BRIEF_IDLE_MAX,
+        _ => SURPLUS_IDLE_MAX,
+    };
+    (dial_time * IDLE_PER_DIAL).clamp(least, IDLE_MAX)
 }

@@ -15,8 +15,11 @@ use std::{
     time::Duration,
 };
 
+use futures::TryFutureExt;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
     signal::unix::{SignalKind, signal},
@@ -226,16 +229,33 @@ async fn accept(
     // With `half_close`, a request is carried out and logged even if its client has left.
     http.half_close(true).auto_date_header(false);
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
+    // Some descriptors must be left for the objects' files.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let room = usize::try_from(files - files / 8).unwrap_or(usize::MAX);
+    let open = Arc::new(());
     loop {
         while connections.try_join_next().is_some() {}
+        if connections.len() >= room {
+            connections.join_next().await;
+            continue;
+        }
         let Ok((stream, _)) = listener.accept().await else {
             // Most likely out of descriptors: give other connections time to end.
             tokio::time::sleep(Duration::from_millis(20)).await;
             continue;
         };
         let _ = stream.set_nodelay(true);
-        let service = service.clone();
-        let answer = service_fn(move |request| service.clone().answer(request));
+        let (service, open) = (service.clone(), open.clone());
+        let answer = service_fn(move |request| {
+            // When room runs short, idle connections must not keep other clients out.
+            let is_crowded = Arc::strong_count(&open) > room - room / 8;
+            service.clone().answer(request).map_ok(move |mut response| {
+                if is_crowded {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response
+            })
+        });
         connections.spawn(http.serve_connection(TokioIo::new(stream), answer));
     }
 }
