@@ -28,4 +28,4 @@ pub use vandal::{Damage, Vandalism, vandalise};
 pub use walk::{Reach, crack};
 
 /// Requests in flight at once. It keeps a walk quick without exhausting a process's sockets.
-const CONCURRENCY: usize = 128;
+const CONCURRENCY: usize = 512;

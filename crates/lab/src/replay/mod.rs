@@ -27,7 +27,7 @@ pub use share::Share;
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 pub use user::bytes;
 
@@ -42,6 +42,9 @@ use crate::{
 
 /// How long devices may take to catch up before the clock starts.
 const SET_UP_MAX: Duration = Duration::from_secs(1500);
+
+/// How long crackers may go on after the end. In a large space they have millions of names to try.
+const CRACKING_MAX: Duration = Duration::from_secs(45);
 
 /// How many devices are inspected at once at the end.
 const INSPECTED_MAX: usize = 64;
@@ -174,8 +177,13 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     rig.record.add(Fact::Ended);
     rig.notes.send_modify(|notes| notes.ended = true);
     say("Inspecting devices and stores");
-    inspect(&player).await?;
-    finish(&player.thieves).await?;
+    let (inspected, cracked) =
+        tokio::join!(inspect(&player), timeout(CRACKING_MAX, finish(&player.thieves)));
+    inspected?;
+    match cracked {
+        Ok(result) => result?,
+        Err(_) => say("Stopped a cracker; the stores' logs judge what it had tried"),
+    }
     say("Checking the record");
     Ok(())
 }

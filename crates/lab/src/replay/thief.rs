@@ -24,15 +24,21 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
         let kinds = fresh.map(|one| (record::id(&one.name.0), format!("{:?}", one.kind))).collect();
         rig.record.add(Fact::Cracked { who, began, gains, documents, kinds });
     };
-    let mut keys = Vec::new();
-    crack(Who::Keys(device), &mut keys, Reach::Keys).await;
-    if reached(&rig, device, Stage::CutOff).await? {
-        crack(Who::Disk(device), &mut Vec::new(), Reach::Everything).await;
-    }
-    if reached(&rig, device, Stage::Done).await? {
-        crack(Who::Keys(device), &mut keys, Reach::Everything).await;
-    }
-    Ok(())
+    let with_disk = async {
+        if reached(&rig, device, Stage::CutOff).await? {
+            crack(Who::Disk(device), &mut Vec::new(), Reach::Everything).await;
+        }
+        anyhow::Ok(())
+    };
+    let with_keys = async {
+        let mut keys = Vec::new();
+        crack(Who::Keys(device), &mut keys, Reach::Keys).await;
+        if reached(&rig, device, Stage::Done).await? {
+            crack(Who::Keys(device), &mut keys, Reach::Everything).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(with_disk, with_keys).map(drop)
 }
 
 async fn reached(rig: &Rig, device: DeviceNo, stage: Stage) -> Result<bool> {

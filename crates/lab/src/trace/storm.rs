@@ -58,7 +58,13 @@ pub(super) fn admin_killed(b: &mut Builder) {
 /// Twenty revocations over four fifths of the trace, by two admins in turn.
 pub(super) fn twenty_revocations(b: &mut Builder) {
     for index in 0..20 {
-        b.steal_and_revoke(b.part(0.05 + 0.04 * f64::from(index)), index % 2, b.writer(index * 3));
+        let (t, by, device) =
+            (b.part(0.05 + 0.04 * f64::from(index)), index % 2, b.writer(index * 3));
+        // Twenty crackers would be a heavier load than the devices.
+        match index % 5 {
+            0 => b.steal_and_revoke(t, by, device),
+            _ => b.at(t, Op::Revoke { by, device }),
+        }
     }
 }
 
