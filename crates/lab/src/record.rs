@@ -93,8 +93,8 @@ pub enum Fact {
     Audited(Box<Audit>),
     /// The names of a revoked device's notice and pickup shares.
     Pickup { device: DeviceNo, names: Vec<Id> },
-    /// A device that the trace revokes committed to a get at `began`, and was done with it now.
-    Asked { device: DeviceNo, name: Id, began: Micros },
+    /// A device that the trace revokes committed to a get.
+    Asked { device: DeviceNo, name: Id },
     /// The cracker finished a run that it `began` earlier. `kinds` says what it took each object
     /// for that was new to it.
     Cracked { who: Who, began: Micros, gains: u64, documents: u64, kinds: Vec<(Id, String)> },

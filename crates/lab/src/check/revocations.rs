@@ -19,8 +19,8 @@ struct Case {
     harmless: HashSet<Id>,
     /// What the cracker took some objects for.
     kinds: HashMap<Id, String>,
-    /// The gets that it had committed to before `cut off` and had not finished.
-    in_flight: HashSet<Id>,
+    /// When it last committed to a get of each name.
+    asked: HashMap<Id, Micros>,
     /// What it or its thief had put or been served.
     had: HashSet<Id>,
     /// The blobs that it had put or been served.
@@ -114,11 +114,8 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
                 case.harmless.extend(notices.map(|(name, _)| name));
                 case.kinds.extend(kinds.iter().cloned());
             }
-            Fact::Asked { device, name, began } => {
-                let case = cases.entry(device).or_default();
-                if case.cut_off.is_some_and(|cut_off| began <= cut_off) {
-                    case.in_flight.insert(name);
-                }
+            Fact::Asked { device, name } => {
+                _ = cases.entry(device).or_default().asked.insert(name, t)
             }
             _ => {}
         }
@@ -200,7 +197,7 @@ impl Case {
 
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {
         let excused = match who {
-            Who::Device(_) => self.in_flight.contains(&name),
+            Who::Device(_) => self.asked.get(&name).is_some_and(|at| Some(*at) <= self.cut_off),
             Who::Disk(_) => false,
             Who::Keys(_) => self.had.contains(&name) && !self.content.contains(&name),
         };

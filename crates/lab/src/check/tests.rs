@@ -250,11 +250,14 @@ fn reply_in_flight_is_excused_only_if_asked_before_and_discarded() {
     let in_flight = |began| {
         let mut story = honest();
         story.add(23, served(Who::Device(3), LOG));
-        story.add(24, Fact::Asked { device: 3, name: LOG, began: began * SECOND });
+        story.add(began, Fact::Asked { device: 3, name: LOG });
         story
     };
     in_flight(14).shows(&[]);
     in_flight(16).shows(&[Breach::FetchedAfterRevoke]);
+    in_flight(14)
+        .add(22, Fact::Asked { device: 3, name: LOG })
+        .shows(&[Breach::FetchedAfterRevoke]);
     in_flight(14).add(25, Fact::Seen(3, vec![(1, 1)])).shows(&[Breach::FetchedAfterRevoke]);
 }
 

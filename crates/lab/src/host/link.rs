@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::Host;
 use crate::{
-    record::{self, Fact, Micros, Who},
+    record::{self, Fact, Who},
     trace::DeviceNo,
 };
 
@@ -29,13 +29,6 @@ struct Line {
 struct LinkedStore {
     store: Arc<dyn Store>,
     line: Arc<Line>,
-}
-
-/// Records a get when it ends, however it ends.
-struct Asking<'a> {
-    line: &'a Line,
-    name: Name,
-    began: Micros,
 }
 
 impl Link {
@@ -72,8 +65,9 @@ impl Store for LinkedStore {
         traffic: Traffic,
     ) -> Result<Option<Bytes>, StoreError> {
         let line = &*self.line;
-        let is_target = line.host.config.targets.contains(&line.device);
-        let _asking = is_target.then(|| Asking { line, name, began: record::now() });
+        if line.host.config.targets.contains(&line.device) {
+            line.host.record.add(Fact::Asked { device: line.device, name: record::id(&name.0) });
+        }
         line.carry(self.store.get(name, limit, traffic)).await
     }
 
@@ -96,12 +90,5 @@ impl Line {
             }),
             result = request => result,
         }
-    }
-}
-
-impl Drop for Asking<'_> {
-    fn drop(&mut self) {
-        let (device, name) = (self.line.device, record::id(&self.name.0));
-        self.line.host.record.add(Fact::Asked { device, name, began: self.began });
     }
 }
