@@ -47,9 +47,10 @@ pub(crate) async fn store(
     );
     let job = Arc::new(Job { key: key.clone(), items, cutting: Mutex::default() });
 
-    let (sender, receiver) = mpsc::channel(1);
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let out = Outlet { window: blobs.budget().for_blobs(), sender };
     let window = blobs.budget().for_steps();
-    let packing = pack(blobs, &groups, job.encoded(runtime, &groups, &window), contents, sender);
+    let packing = pack(blobs, &groups, job.encoded(runtime, &groups, &window), contents, out);
     let ((contents, reserved), puts) =
         futures::try_join!(packing.boxed(), put_all(runtime, key, blobs, receiver).boxed())?;
     Ok(Stored { contents, uploads: reserved.into_iter().map(|id| record(id, &puts)).collect() })
@@ -207,7 +208,7 @@ async fn pack(
     groups: &[Group],
     mut steps: BoxStream<'_, Step<Run<Encoded>>>,
     mut contents: Vec<Result<Content>>,
-    out: mpsc::Sender<Packed>,
+    out: Outlet,
 ) -> Result<(Vec<Result<Content>>, Vec<UploadId>)> {
     let mut reserved = Vec::new();
     let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
@@ -242,17 +243,25 @@ async fn pack(
                 });
             }
         }
-        send(&out, &mut full).await;
+        out.send(&mut full).await;
     }
     packers.into_values().for_each(|packer| packer.finish(&mut full));
-    send(&out, &mut full).await;
+    out.send(&mut full).await;
     Ok((contents, reserved))
 }
 
-async fn send(out: &mpsc::Sender<Packed>, full: &mut Vec<Packed>) {
-    for blob in full.drain(..) {
-        // The receiver stops early only on an error, which ends the whole job.
-        let _ = out.send(blob).await;
+/// Hands blobs on to be put, each once there is room for it.
+struct Outlet {
+    window: Window,
+    sender: mpsc::UnboundedSender<(Room, Packed)>,
+}
+
+impl Outlet {
+    async fn send(&self, full: &mut Vec<Packed>) {
+        for blob in full.drain(..) {
+            // The receiver stops early only on an error, which ends the whole job.
+            let _ = self.sender.send((self.window.admit_blob(blob.id).await, blob));
+        }
     }
 }
 
@@ -260,12 +269,9 @@ async fn put_all(
     runtime: &Arc<dyn Runtime>,
     key: &ContentKey,
     blobs: &dyn Blobs,
-    mut packed: mpsc::Receiver<Packed>,
+    mut packed: mpsc::UnboundedReceiver<(Room, Packed)>,
 ) -> Result<BTreeMap<BlobId, Put>> {
-    let window = &blobs.budget().for_blobs();
     stream::poll_fn(|context| packed.poll_recv(context))
-        .then(|blob: Packed| async move { (window.admit_blob(blob.id).await, blob) })
-        .boxed()
         .map(|(room, Packed { id, parts })| async move {
             let key = key.clone();
             let (hash, plain) = offload(runtime, move || {

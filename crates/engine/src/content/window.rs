@@ -12,10 +12,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 pub(super) const BLOBS_AT_ONCE: usize = 128;
 
 /// The most bytes of blobs on their way at once. It fills 10 Gbit/s when each takes 100 ms.
-const BLOB_BYTES: usize = 128 << 20;
+const BLOB_BYTES: usize = 112 << 20;
 
-/// The most bytes of files that are read and not yet packed: a segment for each of ten cores.
-const STEP_BYTES: usize = 40 << 20;
+/// The most bytes of files that are read and not yet packed: a segment for each of eight cores.
+const STEP_BYTES: usize = 32 << 20;
 
 /// The memory that transfers share.
 pub(crate) struct Budget {

@@ -106,7 +106,7 @@ impl Space {
         self.sweep_litter().await?;
         self.test_credentials().await?;
         if !self.owes_work()? {
-            return Ok(());
+            return self.flush().await;
         }
         self.with_session(|session| session.troubles.clear());
         let _duties = Background::start(self, false);
@@ -114,7 +114,7 @@ impl Space {
             let changes = self.reach.changed.get();
             self.reach.check_running()?;
             if !self.owes_work()? {
-                return Ok(());
+                return self.flush().await;
             }
             let is_failure = |error: &&Error| !matches!(error, Error::Waiting(_));
             // A rotation may be what ends the other duties' trouble, by writing off a dead store.
@@ -155,8 +155,7 @@ impl Space {
             !state.cuts_owed().is_empty()
                 || state.local.intents.values().any(|intent| !intent.stated)
         };
-        Ok(self.has_unsaved()
-            || self.owes_rotation()
+        Ok(self.owes_rotation()
             || self.with(|state| as_admin(state) || as_revoker(state))
             || self.owes_pickup_move()
             || self.owes_links()?

@@ -155,7 +155,7 @@ fn finish(command: &mut Command) -> Result<Finished> {
     // The figure that `wait4` gives would include this process's own memory at the fork.
     let mut peak_bytes = 0;
     let status = loop {
-        peak_bytes = peak_bytes.max(high_water_mark(child.id()).unwrap_or(0));
+        peak_bytes = high_water_mark(child.id()).unwrap_or(peak_bytes);
         match child.try_wait()? {
             Some(status) => break status,
             None => thread::sleep(POLL_EVERY),
