@@ -169,7 +169,7 @@ impl State {
         let issuers =
             open.flat_map(|epoch| &epoch.admins).chain([&self.standing.top.settings.kit.0]);
         let mut leads = BTreeSet::new();
-        for &issuer in issuers {
+        for &issuer in issuers.filter(|issuer| !self.standing.silenced.contains(&issuer.id())) {
             let count = counts.get(&issuer.id()).copied().unwrap_or(0);
             // A clone of this admin may have used the same number. Reading its own grant back during
             // the drain turns the other epoch up, so that the two are merged and not split.

@@ -177,6 +177,13 @@ impl State {
             return Ok(false);
         }
         let known = self.roster.devices.contains_key(&author);
+        // A stolen admin can issue epochs for ever, and a device that slept will find them.
+        if self.standing.contested.contains(&epoch)
+            && (!known || self.standing.silenced.contains(&author))
+        {
+            update.rare.push("refused a manifest in a revoked admin's epoch");
+            return Ok(false);
+        }
         if known && !self.is_allowed(manifest, epoch) {
             update.rare.push("refused a manifest beyond its author's role");
             return Ok(false);

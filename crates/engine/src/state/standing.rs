@@ -45,6 +45,11 @@ pub(crate) struct Standing {
     pub closed: BTreeSet<EpochId>,
     /// Branches that a revoked admin made too late for any drain. They are neither read nor merged.
     pub shunned: BTreeSet<EpochId>,
+    /// The open epochs that no trusted tip follows. Empty while frozen.
+    pub contested: BTreeSet<EpochId>,
+    /// The revoked devices whose time to be heard is over: a trusted closing has followed their
+    /// revocation. Whatever they put from then on is a thief's.
+    pub silenced: BTreeSet<DeviceId>,
     /// The epochs whose logs are deleted.
     pub purged: BTreeSet<EpochId>,
     /// The epochs of which nothing is left.
@@ -101,6 +106,13 @@ impl Standing {
             .into_iter()
             .filter(|id| !closed.contains(id) && !emptied.contains(id))
             .collect();
+        let heeded: BTreeSet<_> = choices
+            .iter()
+            .flat_map(|tip| epochs.ancestors(tip.id()).into_iter().chain([tip.id()]))
+            .collect();
+        let final_words = archive.belows().filter(|below| !frozen && heeded.contains(below));
+        let silenced = final_words.flat_map(|below| &epochs.strata[&below].excluded);
+        let silenced = silenced.filter(|device| revoked.contains(device)).copied().collect();
         // A contested epoch may name new stores, and may not redescribe known ones.
         let mut stores = epochs::stores(&all_tips);
         stores.extend(epochs::stores(&trusted));
@@ -108,6 +120,8 @@ impl Standing {
         Self {
             epoch_lease: epoch_lease(roster),
             top_is_vouched: roster.knows_issuer(&top),
+            contested: &open - &heeded,
+            silenced,
             top,
             tips,
             trusted,

@@ -8,10 +8,12 @@ use cranny_crack::Loot;
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
+    document::{Body, Node as Placed, Version},
     enrolment::{Consent, Role},
     envelope::wrap,
     epoch::{Epoch, EpochId, Grant, Offer},
     keys::{DeviceKeys, Secret},
+    manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
     pickup::WardenKey,
 };
@@ -25,6 +27,8 @@ struct Scene {
     cluster: Cluster,
     admin: Node,
     stolen: Node,
+    /// The device to which the thief grants its epochs.
+    victim: Node,
     /// Keys that the thief made, and that no revocation names.
     spare: DeviceKeys,
     /// The keys of the epochs that the thief issued.
@@ -41,8 +45,17 @@ fn theft(test: impl AsyncFnOnce(&mut Scene)) {
         stolen.steal_keys().unwrap();
         stolen.crash();
         let spare = DeviceKeys::new(Secret::random(&mut rng));
-        test(&mut Scene { world, cluster, admin, stolen, spare, rogue_keys: Vec::new(), rng })
-            .await;
+        test(&mut Scene {
+            world,
+            cluster,
+            victim: admin.clone(),
+            admin,
+            stolen,
+            spare,
+            rogue_keys: Vec::new(),
+            rng,
+        })
+        .await;
     });
 }
 
@@ -61,7 +74,7 @@ impl Scene {
         epochs.find(|epoch| epoch.id() == self.admin.space().status().epoch).unwrap()
     }
 
-    /// Issues the epoch after `parent`, as `change` leaves it, and grants it to the honest admin.
+    /// Issues the epoch after `parent`, as `change` leaves it, and grants it to the victim.
     fn issue(
         &mut self,
         issuer: &DeviceKeys,
@@ -78,7 +91,7 @@ impl Scene {
         change(&mut epoch);
 
         let (space, victim, number) =
-            (epoch.settings.space, keys(&self.admin), epoch.rotations[&issuer.id()]);
+            (epoch.settings.space, keys(&self.victim), epoch.rotations[&issuer.id()]);
         let commit = key.commit().seal(&Signed::new(&epoch, space, issuer), &mut self.rng);
         let Epoch { admins, rotations, stores: homes, .. } = epoch.clone();
         let offer = Some(Offer { key: key.clone(), admins, rotations, homes, warden: None });
@@ -91,6 +104,33 @@ impl Scene {
         }
         self.rogue_keys.push(key);
         epoch
+    }
+
+    /// Starts the stolen device's log in an epoch, with a new folder.
+    fn plant_folder(&mut self, author: &DeviceKeys, epoch: &Epoch) {
+        let node = Some(Placed { path: "planted".parse().unwrap(), body: Body::Folder });
+        let (doc, id) = Default::default();
+        let manifest = Manifest {
+            author: author.id(),
+            sequence: self.admin.space().heads().get(&author.id()).map_or(1, |head| head + 1),
+            previous: Default::default(),
+            epoch: epoch.id(),
+            position: 0,
+            time: 0,
+            carried: Vec::new(),
+            facts: vec![Fact::Version(Version {
+                doc,
+                id,
+                parents: Vec::new(),
+                generation: 0,
+                node,
+            })],
+            closing: None,
+        };
+        let manifest = Signed::new(&manifest, epoch.settings.space, author);
+        let place = epoch.stratum.key.log(author.id(), 0);
+        let entry = place.seal(&LogEntry { manifest, carried: Vec::new() }, &mut self.rng);
+        self.world.stores().iter().for_each(|store| store.poke(place.name, Some(entry.clone())));
     }
 
     /// Revokes the stolen admin, and returns the epoch that is written in after `done`.
@@ -201,5 +241,67 @@ fn a_thief_cannot_backdate_an_enrolment_to_before_the_theft() {
         admin.revoke_all(std::slice::from_ref(stolen), Some(stolen_at)).await.unwrap();
         admin.reach(stolen, Stage::Done).await;
         assert_eq!(admin.stage(&accomplice), Some(Stage::Done));
+    });
+}
+
+#[test]
+fn a_thief_that_keeps_rotating_does_not_hold_done_back() {
+    theft(async |scene| {
+        let (stolen, mut first) = (keys(&scene.stolen), scene.top());
+        scene.admin.revoke(&scene.stolen).await.unwrap();
+        for _ in 0..40 {
+            first.rotations = scene.issue(&stolen, &first, |_| {}).rotations;
+            scene.world.sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(scene.admin.stage(&scene.stolen), Some(Stage::Done));
+    });
+}
+
+impl Scene {
+    /// After `done`, has the thief issue an epoch with a new folder to a device that slept through
+    /// the revocation, and wakes that device.
+    async fn ambush_sleeper(&mut self, change: impl FnOnce(&mut Epoch)) -> Node {
+        let sleeper = self.cluster.join(&self.admin, Role::Writer).await;
+        self.world.sleep(A_WHILE).await;
+        sleeper.crash();
+        let (stolen, before) = (keys(&self.stolen), self.top());
+        self.revoke().await;
+
+        self.victim = sleeper.clone();
+        let rogue = self.issue(&stolen, &before, change);
+        self.plant_folder(&stolen, &rogue);
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        self.world.sleep(A_WHILE / 2).await;
+        sleeper
+    }
+}
+
+#[test]
+fn after_done_a_thief_cannot_write_to_a_device_that_slept_through_it() {
+    theft(async |scene| {
+        let sleeper = scene.ambush_sleeper(|_| {}).await;
+        sleeper.write("awake.txt", "a new source").await.unwrap();
+        scene.admin.sync().await.unwrap();
+        assert_eq!(sleeper.entries(), scene.admin.entries());
+        assert_eq!(sleeper.space().status().epoch, scene.top().id());
+    });
+}
+
+/// This pins a limit. The sleeper cannot tell which of the two admins is the thief.
+#[test]
+fn a_thief_that_revokes_its_revoker_stops_a_sleeper_and_learns_nothing() {
+    theft(async |scene| {
+        let admin = keys(&scene.admin).identity();
+        let revoke_admin = |epoch: &mut Epoch| {
+            epoch.admins.retain(|other| *other != admin);
+            epoch.revocations.insert(admin.id(), epoch.recipients.clone());
+            epoch.stratum.excluded.insert(admin.id());
+        };
+        let sleeper = scene.ambush_sleeper(revoke_admin).await;
+        let refusal = sleeper.write("awake.txt", "a new source").await.unwrap_err();
+        assert!(refusal.to_string().contains("two admins have revoked each other"), "{refusal}");
+        let loot = scene.stolen.steal_keys().unwrap();
+        assert!(loot.epoch_keys().all(|key| *key != scene.top().stratum.key));
     });
 }
