@@ -36,7 +36,7 @@ pub struct Loot {
     pub(crate) homes: BTreeSet<StoreId>,
     /// Epoch keys by their commit's name, since a grant gives a key without its id.
     pub(crate) keys: BTreeMap<Name, EpochKey>,
-    pub(crate) epochs: BTreeSet<EpochId>,
+    pub(crate) strata: BTreeMap<EpochId, Stratum>,
     /// The longest that each device's log is known to have been, in any epoch.
     pub(crate) logs: Vector,
     pub(crate) identities: BTreeMap<DeviceId, Identity>,
@@ -70,7 +70,7 @@ impl Loot {
             stores: anchor.homes.clone(),
             homes: anchor.homes.iter().map(|home| home.id).collect(),
             keys: BTreeMap::new(),
-            epochs: BTreeSet::new(),
+            strata: BTreeMap::new(),
             logs: Vector::new(),
             identities: BTreeMap::new(),
             rotations: BTreeMap::new(),
@@ -117,7 +117,7 @@ impl Loot {
 
     pub(crate) fn learn_stratum(&mut self, stratum: &Stratum) {
         self.learn_key(&stratum.key);
-        self.epochs.insert(stratum.id);
+        self.strata.entry(stratum.id).or_insert_with(|| stratum.clone());
         self.homes.extend(&stratum.homes);
     }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{
-    DeviceId, Name,
+    DeviceId, Name, StoreId,
     document::BlobId,
     envelope::Place,
     epoch::StoreSpec,
+    layout::Layout,
     news::{DIGEST_SLOTS, LANES},
 };
 
@@ -15,13 +16,21 @@ use crate::{Kind, Loot};
 /// How far past the last known log entry or grant to look, so that a short gap hides nothing.
 const LOOKAHEAD: u32 = 4;
 
+/// Up to this many stores, each is asked for every blob, so that a stray copy is found too. With
+/// more, that would take millions of requests, and only those where it can be placed are asked.
+const ASK_ALL_STORES_MAX: usize = 12;
+
 /// A name, with what it takes to open the object there.
 pub(crate) enum Target {
     Share(Place),
     Notice(Place),
     Request(Place),
     Answer(Place),
-    Grant { name: Name, issuer: DeviceId, number: u32 },
+    Grant {
+        name: Name,
+        issuer: DeviceId,
+        number: u32,
+    },
     Draft(Place),
     Commit(Place),
     Log(Place),
@@ -29,7 +38,8 @@ pub(crate) enum Target {
     Digest(Place),
     Marker(Place),
     Link(Place),
-    Blob(Place, BlobId),
+    /// With the stores that may hold it, if not all are to be asked.
+    Blob(Place, BlobId, Option<Vec<StoreId>>),
 }
 
 impl Target {
@@ -47,7 +57,7 @@ impl Target {
             | Self::Digest(place)
             | Self::Marker(place)
             | Self::Link(place)
-            | Self::Blob(place, _) => place.name,
+            | Self::Blob(place, ..) => place.name,
         }
     }
 
@@ -69,11 +79,16 @@ impl Target {
 }
 
 impl Loot {
-    /// The stores worth asking for a target. Placement is ignored, so a stray copy is found too.
-    pub(crate) fn stores_for(&self, target: &Target) -> impl Iterator<Item = (usize, &StoreSpec)> {
-        let anywhere = matches!(target.kind(), Kind::Blob | Kind::Marker | Kind::Link);
-        let stores = self.stores.iter().enumerate();
-        stores.filter(move |(_, store)| anywhere || self.homes.contains(&store.id))
+    /// The stores worth asking for a target.
+    pub(crate) fn stores_for<'a>(
+        &'a self,
+        target: &'a Target,
+    ) -> impl Iterator<Item = (usize, &'a StoreSpec)> {
+        self.stores.iter().enumerate().filter(move |(_, store)| match target {
+            Target::Blob(.., sites) => sites.as_ref().is_none_or(|sites| sites.contains(&store.id)),
+            Target::Marker(_) | Target::Link(_) => true,
+            _ => self.homes.contains(&store.id),
+        })
     }
 
     /// Everything but blobs.
@@ -124,8 +139,14 @@ impl Loot {
 
     /// The places of some blobs in every epoch.
     pub(crate) fn blob_targets(&self, blobs: BTreeSet<BlobId>) -> impl Iterator<Item = Target> {
-        let places = |blob| self.keys.values().map(move |key| Target::Blob(key.blob(blob), blob));
-        blobs.into_iter().flat_map(places)
+        let blobs = Vec::from_iter(blobs);
+        self.keys.values().flat_map(move |key| {
+            let stratum = self.strata.values().find(|stratum| stratum.key == *key);
+            let stratum = stratum.filter(|_| self.stores.len() > ASK_ALL_STORES_MAX);
+            blobs.clone().into_iter().map(move |blob| {
+                Target::Blob(key.blob(blob), blob, stratum.map(|it| Layout::new(it, blob).stores))
+            })
+        })
     }
 
     fn add_grants(&self, targets: &mut Vec<Target>) {

@@ -58,7 +58,11 @@ pub async fn crack(
     if reach == Reach::Everything {
         walk.report.documents = walk.blobs.documents(loot);
     }
-    Report { epochs: loot.epochs.clone(), titles: loot.titles.clone(), ..walk.report }
+    Report {
+        epochs: loot.strata.keys().copied().collect(),
+        titles: loot.titles.clone(),
+        ..walk.report
+    }
 }
 
 #[derive(Default)]
@@ -148,7 +152,7 @@ impl Walk {
                 digest.entries.iter().for_each(|entry| loot.learn_entry(entry));
                 digest.logs.iter().for_each(|(_, lengths)| loot.learn_logs(lengths));
             }
-            Target::Blob(place, blob) => self.blobs.open(place, *blob, bytes)?,
+            Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }
         Ok(())
     }
