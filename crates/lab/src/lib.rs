@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod catalogue;
 pub mod check;
+pub mod cooperative;
 pub mod crack;
 pub mod host;
 pub mod load;

@@ -21,6 +21,7 @@ enum Command {
     Crack(cranny_lab::crack::Args),
     Check(cranny_lab::check::Args),
     Load(Box<cranny_lab::load::Args>),
+    Cooperative(cranny_lab::cooperative::Args),
     #[command(hide = true)]
     Host(cranny_lab::host::Args),
     Plot(cranny_lab::plot::Args),
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
         Command::Crack(args) => cranny_lab::crack::run(args),
         Command::Check(args) => cranny_lab::check::run(args),
         Command::Load(args) => cranny_lab::load::run(*args),
+        Command::Cooperative(args) => cranny_lab::cooperative::run(args),
         Command::Host(args) => cranny_lab::host::run(args),
         Command::Plot(args) => cranny_lab::plot::run(args),
         Command::Replay(args) => cranny_lab::replay::run(args),

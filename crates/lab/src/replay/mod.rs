@@ -66,7 +66,8 @@ pub struct Args {
 }
 
 /// How to run a trace.
-#[derive(clap::Parser, Clone, Debug)]
+#[derive(clap::Args, Clone, Debug)]
+#[group(id = "replay")]
 pub struct Options {
     /// Where the disks of stores and devices go. The default is the temporary directory.
     #[arg(long)]
@@ -83,6 +84,9 @@ pub struct Options {
     /// Tells devices of each change, where a machine has too few folder watchers for them all.
     #[arg(long)]
     pub no_watch: bool,
+    /// Does not say how far it has come.
+    #[arg(long)]
+    pub quiet: bool,
     /// Uses running stores, in this order, and starts none. `served` reads their logs.
     #[arg(long = "store", value_name = "URL", value_delimiter = ',')]
     pub stores: Vec<String>,
@@ -124,7 +128,10 @@ pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entr
     if options.keep {
         eprintln!("Keeping {}", root.path().display());
     }
-    let runtime = tokio::runtime::Runtime::new()?;
+    // Crackers keep threads busy. Anything else needs few, and many replays may run at once.
+    let threads = trace.targets().len().clamp(1, 4) + 1;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _context = runtime.enter();
     let rig = Arc::new(Rig::new(trace, options, program.to_owned(), root.path().canonicalize()?)?);
     runtime.block_on(async {
@@ -148,7 +155,11 @@ pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entr
 
 async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     let began = Instant::now();
-    let say = |what: &str| eprintln!("{:7.1} s  {what}", began.elapsed().as_secs_f64());
+    let say = |what: &str| {
+        if !rig.options.quiet {
+            eprintln!("{:7.1} s  {what}", began.elapsed().as_secs_f64());
+        }
+    };
     let (loaded, timed) =
         rig.trace.events.split_at(rig.trace.events.partition_point(|event| event.t < 0.0));
     let player = set_up(rig, loaded, say).await?;

@@ -120,7 +120,9 @@ impl Rig {
             threads: if devices.len() == 1 { 2 } else { 4 },
             watch: self.devices().count() <= WATCHERS_MAX && !self.options.no_watch
                 || setup.measure.contains(&devices[0]),
-            sample: setup.devices as usize * writes <= SAMPLED_MAX && setup.measure.is_empty(),
+            sample: setup.devices as usize * writes <= SAMPLED_MAX
+                && setup.measure.is_empty()
+                && devices.len() == 1,
             targets: self.trace.targets(),
             revokers: revokers.chain(setup.admins.iter().copied()).collect(),
         };

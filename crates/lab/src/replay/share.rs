@@ -34,6 +34,14 @@ pub(super) struct Meeting {
 }
 
 impl Share {
+    /// All of a replay.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// This share's items, when they are dealt out in turn.
+    pub fn deal<T>(self, items: impl Iterator<Item = T>) -> Vec<T> {
+        items.skip(self.index).step_by(self.count).collect()
+    }
+
     /// Whether this is the whole replay.
     pub(super) fn is_whole(self) -> bool {
         self.count == 1
