@@ -70,11 +70,12 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
 
 fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
     // Stores count by whole seconds, so only the seconds inside the trace are used.
-    let from = (timeline.start + SECOND - 1) / SECOND * SECOND;
+    let warm_up_s = timeline.setup.warm_up_s;
+    let from = (timeline.start / SECOND + 1 + warm_up_s as Micros) * SECOND;
     let to = timeline.stop / SECOND * SECOND;
     let mut sum = Requests::default();
     let (mut cpu_s, mut memory_mb, mut hosted) = (0.0, 0.0, 0.0);
-    let seconds = timeline.seconds(timeline.stop).max(1.0);
+    let seconds = (timeline.seconds(timeline.stop) - warm_up_s).max(1.0);
     for Entry { t, fact } in entries {
         match fact {
             Fact::Requests(requests) => {

@@ -170,8 +170,11 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     sleep_until(start).await;
     rig.record.add_at(t, Fact::Started(Box::new(rig.trace.setup.clone())));
     say("The clock starts");
-    let hosts: Vec<_> = rig.hosts().into_iter().map(|host| (host.process.usage(), host)).collect();
-    player.play(timed, Some(start)).await?;
+    let warm_up = async {
+        sleep_until(start + Duration::from_secs_f64(rig.trace.setup.warm_up_s)).await;
+        Ok(rig.hosts().into_iter().map(|host| (host.process.usage(), host)).collect::<Vec<_>>())
+    };
+    let (hosts, ()) = tokio::try_join!(warm_up, player.play(timed, Some(start)))?;
     rig.record.add(Fact::Stopped);
     for (before, host) in hosts {
         if let Some((before, after)) = before.zip(host.process.usage()) {

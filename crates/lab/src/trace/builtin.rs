@@ -106,7 +106,7 @@ impl Name {
     pub fn trace(self, seed: u64, scale: &Scale) -> Result<Trace> {
         let (shape, devices_min, add_faults): (_, _, fn(&mut Builder)) = match self {
             Self::Calm => (SMALL, 1, |_| {}),
-            Self::Idle => (Shape { writers: 0, seconds: 600.0, ..SMALL }, 1, idle),
+            Self::Idle => (Shape { writers: 0, seconds: 480.0, ..SMALL }, 1, idle),
             Self::RevokeUnderLoad => (Shape { devices: 220, ..HUNDREDS }, 6, revoke_under_load),
             Self::StaleHeads => (HUNDREDS, 2, stale_heads),
             Self::CompactAway => (Shape { seconds: 120.0, ..SMALL }, 6, compact_away),
@@ -152,7 +152,9 @@ impl Scale {
     }
 }
 
+/// Devices slow down over their first five quiet minutes, so those are not counted.
 fn idle(b: &mut Builder) {
+    b.setup.warm_up_s = b.part(0.7);
     b.setup.measure = vec![b.shape.devices - 1];
 }
 

@@ -65,6 +65,8 @@ pub struct Setup {
     /// The read lease, if not the default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lease_s: Option<f64>,
+    /// Requests and CPU are counted only from this time on.
+    pub warm_up_s: f64,
     /// Devices that get a process to themselves, so that their memory and CPU are reported.
     pub measure: Vec<DeviceNo>,
 }
@@ -255,7 +257,9 @@ impl Setup {
         let [median, tail] = self.latency_ms;
         ensure!(median <= tail, "latency_ms is the median and then the 99th percentile");
         let lease = self.lease_s.unwrap_or_default();
-        [median, tail, self.stale_s, self.history_s, lease].into_iter().try_for_each(check_seconds)
+        [median, tail, self.stale_s, self.history_s, self.warm_up_s, lease]
+            .into_iter()
+            .try_for_each(check_seconds)
     }
 
     fn check_device(&self, device: DeviceNo) -> Result<()> {
