@@ -109,9 +109,9 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
             }
             Fact::Cracked { who, ref kinds, .. } => {
                 let case = cases.entry(who.device()).or_default();
-                // A thief also knows where the notices of its owner's other devices go.
-                let notices = kinds.iter().filter(|(_, kind)| kind == "Notice");
-                case.harmless.extend(notices.map(|(name, _)| name));
+                // A stated limit: a thief may know other devices' pickups, and cannot open them.
+                let pickups = kinds.iter().filter(|(_, kind)| kind == "Notice" || kind == "Share");
+                case.harmless.extend(pickups.map(|(name, _)| name));
                 case.kinds.extend(kinds.iter().cloned());
             }
             Fact::Asked { device, name } => {
