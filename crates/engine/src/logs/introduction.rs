@@ -62,6 +62,12 @@ impl Space {
 
     /// Adopts what this device's introduction proves, and returns whether any of it is new.
     pub(super) async fn read_introduction(&self) -> Result<bool> {
+        // Every later rotation knows of a device that a settled epoch granted to.
+        if self.with(|state| {
+            state.standing.is_settled() && state.standing.top.recipients.contains(&self.me)
+        }) {
+            return Ok(false);
+        }
         let Some(name) = self.introduction_name(self.me)? else { return Ok(false) };
         let homes: Vec<StoreId> = self.top().stratum.homes.clone();
         let open = |bytes: Bytes| unwrap::<Vec<Signed<Epoch>>>(&self.keys, name, &bytes).ok();

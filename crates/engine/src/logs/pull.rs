@@ -14,7 +14,10 @@ use crate::{
 /// One device's log in one epoch.
 pub(crate) type Log = (EpochId, DeviceId);
 
-const LOGS_AT_ONCE: usize = 256;
+/// Logs are read in batches that each commit once. Several overlap, so that one slow answer does
+/// not leave the link idle.
+const LOGS_PER_BATCH: usize = 128;
+const BATCHES_AT_ONCE: usize = 6;
 /// The most positions of one log that are asked for together.
 const READ_AHEAD_MAX: u64 = 32;
 /// A longer log is taken in several goes, to bound memory.
@@ -150,38 +153,47 @@ impl Space {
     async fn scan_with(&self, mut logs: BTreeSet<Log>, need: Need, guarded: bool) -> Result<()> {
         let mut result = Ok(());
         while !logs.is_empty() {
-            // No read may be left under way while a batch is accepted. It would keep its place in
+            let round = Vec::from_iter(std::mem::take(&mut logs));
+            // No read may be left unpolled while a batch is accepted. It would keep its place in
             // the store's queue, in front of the requests that accepting makes.
-            for batch in Vec::from_iter(std::mem::take(&mut logs)).chunks(LOGS_AT_ONCE) {
-                let read = |&log| async move { (log, self.read_log(log, need).await) };
-                let batch = concurrently(LOGS_AT_ONCE, batch.iter().map(read)).await;
-                let (mut entries, mut unfinished) = (Vec::new(), Vec::new());
-                for (log, read) in batch {
-                    match read {
-                        Ok((read, more)) => {
-                            unfinished.extend(
-                                read.last().filter(|_| more).map(|e| (log, e.manifest.position)),
-                            );
-                            entries.extend(read);
-                        }
-                        Err(error) => result = Err(error),
-                    }
-                }
-                // Older epochs first, so that few manifests have to wait for their predecessors.
-                entries.sort_by_key(|entry| entry.manifest.epoch);
-                if guarded {
-                    self.accept(entries).await?;
-                } else if !entries.is_empty() {
-                    self.hold_epoch().await?;
-                    self.accept_unguarded(entries).await?;
-                }
-                let taken = |((epoch, device), last): &(Log, u64)| {
-                    self.with(|state| state.chains.cursor(*epoch, *device)) > *last
-                };
-                logs.extend(unfinished.into_iter().filter(taken).map(|(log, _)| log));
+            let batches =
+                round.chunks(LOGS_PER_BATCH).map(|batch| self.scan_batch(batch, need, guarded));
+            for (unfinished, outcome) in concurrently(BATCHES_AT_ONCE, batches).await {
+                logs.extend(unfinished);
+                result = result.and(outcome);
             }
         }
         result
+    }
+
+    /// Reads some logs and accepts what they hold. Returns those that may go on.
+    async fn scan_batch(&self, logs: &[Log], need: Need, guarded: bool) -> (Vec<Log>, Result<()>) {
+        let read = |&log| async move { (log, self.read_log(log, need).await) };
+        let (mut entries, mut unfinished, mut result) = (Vec::new(), Vec::new(), Ok(()));
+        for (log, read) in concurrently(LOGS_PER_BATCH, logs.iter().map(read)).await {
+            match read {
+                Ok((read, more)) => {
+                    unfinished
+                        .extend(read.last().filter(|_| more).map(|e| (log, e.manifest.position)));
+                    entries.extend(read);
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        // Older epochs first, so that few manifests have to wait for their predecessors.
+        entries.sort_by_key(|entry| entry.manifest.epoch);
+        let accepted = async {
+            if guarded || entries.is_empty() {
+                return self.accept(entries).await;
+            }
+            self.hold_epoch().await?;
+            self.accept_unguarded(entries).await
+        };
+        let result = accepted.await.and(result);
+        let taken = |((epoch, device), last): &(Log, u64)| {
+            self.with(|state| state.chains.cursor(*epoch, *device)) > *last
+        };
+        (unfinished.into_iter().filter(taken).map(|(log, _)| log).collect(), result)
     }
 
     async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {

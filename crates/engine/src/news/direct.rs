@@ -20,7 +20,7 @@ impl Space {
                 listener.watch_until = None;
             }
         } else {
-            self.scan(self.hot_logs(listener, HOT_FOR[0]), Need::One).await?;
+            self.scan(self.hot_logs(listener, HOT_FOR[0]), Need::Peek(self.reach.turn())).await?;
         }
         Ok(DIRECT_PAUSE)
     }

@@ -157,7 +157,7 @@ impl Space {
     ) -> Result<Vec<Digest>> {
         let (sent, staleness) = (self.now(), self.staleness());
         // One store will do while the relay is on time. Before judging it gone, ask more.
-        let need = if lane.is_alive(sent + DIGEST_PAUSE) { Need::One } else { Need::Quorum };
+        let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
         let boards = self.read_boards(stratum, index, need).await?;
         let asked_before = lane.asked_at.replace(sent).filter(|at| sent < *at + 2 * DIGEST_PAUSE);
         let is_news = |board: &Board| {

@@ -169,7 +169,7 @@ impl Space {
         let logs =
             self.with(State::open_logs).into_iter().sample(&mut self.rng(), pace::SAMPLE_LOGS);
         let before = self.with_session(|session| session.tidings.loud_at);
-        self.scan(logs.into_iter().collect(), Need::One).await?;
+        self.scan(logs.into_iter().collect(), Need::Peek(self.reach.turn())).await?;
         if self.with_session(|session| session.tidings.loud_at) != before {
             self.reach.rare("a sample found news that the bell had not announced");
             self.ring(&lease).await?;

@@ -21,7 +21,7 @@ pub(super) const SWEEP_PAUSE: Duration = millis(4_000);
 pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(8_000)];
 
 /// How often a relay publishes, and others look.
-pub(super) const DIGEST_PAUSE: Duration = millis(2_500);
+pub(super) const DIGEST_PAUSE: Duration = millis(3_000);
 /// How often a relay rings on the writers' behalf. Some stores allow a name one write a second.
 pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
 /// Every so many digests, one lists the length of every log.

@@ -20,9 +20,9 @@ use super::{
 use crate::{Error, Result, Space, reach::Need, tasks::Signal};
 
 /// A sweep is spread over this many slices, with a look at recent writers in each.
-const SLICES: usize = 2;
+const SLICES: u32 = 2;
 /// A relay that has not finished a sweep for this long leaves the lane to another.
-const SWEEP_OVERDUE: Duration = Duration::from_secs(20);
+const SWEEP_OVERDUE: Duration = Duration::from_secs(25);
 
 /// One relay's time in one lane of one epoch.
 struct Term {
@@ -86,44 +86,53 @@ impl Space {
     }
 
     async fn keep_sweeping(&self, listener: &mut Listener, sweeps: &Signal<Sweeps>) -> Error {
-        let started = self.now();
-        loop {
-            let last = sweeps.get().began;
-            match self.sweep(listener, last.is_some()).await {
-                Ok(progress) if progress.finished.is_some() => {
-                    sweeps.change(|sweeps| *sweeps = progress);
-                    return std::future::pending().await;
+        let (started, mut previous) = (self.now(), None);
+        for turn in 0.. {
+            let began = self.now();
+            // Two peeks in a row are as good as a quorum, at half the requests.
+            let earlier =
+                previous.filter(|_| listener.watch_until.is_some_and(|until| began < until));
+            let need = earlier.map_or(Need::Quorum, |_| Need::Peek(turn));
+            let proven = earlier.unwrap_or(began);
+            let swept =
+                self.sweep(listener, need).await.and_then(|()| self.swept(listener, proven));
+            previous = swept.is_ok().then_some(began);
+            match swept {
+                Ok(ended) => {
+                    let finished = ended.then(|| listener.bells.clone());
+                    sweeps.change(|sweeps| *sweeps = Sweeps { began: Some(proven), finished });
+                    if ended {
+                        break;
+                    }
+                    self.clock().sleep_until(began + SWEEP_PAUSE).await;
                 }
-                Ok(progress) => sweeps.change(|sweeps| *sweeps = progress),
-                Err(error) if self.now() > last.unwrap_or(started) + SWEEP_OVERDUE => return error,
+                Err(error)
+                    if self.now() > sweeps.get().began.unwrap_or(started) + SWEEP_OVERDUE =>
+                {
+                    return error;
+                }
                 Err(_) => self.clock().sleep(DIGEST_PAUSE / 4).await,
             }
         }
+        std::future::pending().await
     }
 
-    /// Reads every log once. The first sweep of a term is not `paced`, since others wait for it.
-    async fn sweep(&self, listener: &mut Listener, paced: bool) -> Result<Sweeps> {
+    /// Reads every log once. Peeks are spread out. A quorum sweep is not, since others wait for it.
+    async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
         let began = self.now();
-        let mut logs = self.logs_to_sweep(listener);
-        let (all, mut result) = (logs.clone(), Ok(()));
-        for slice in 0..SLICES {
-            if paced {
-                self.clock().sleep_until(began + SWEEP_PAUSE * slice as u32 / SLICES as u32).await;
-            }
-            let share: std::collections::BTreeSet<_> =
-                logs.extract_if(.., |(_, id)| usize::from(id.0[0]) % SLICES == slice).collect();
-            let hot = &(&self.hot_logs(listener, HOT_FOR[1]) & &all) - &share;
-            let (bell, cold, hot) = tokio::join!(biased; self.listen(listener), self.scan(share, Need::Quorum), self.scan(hot, Need::One));
-            result = result.and(bell).and(cold).and(hot);
+        let all = self.logs_to_sweep(listener);
+        let (slices, mut result) = (if need == Need::Quorum { 1 } else { SLICES }, Ok(()));
+        for slice in 0..slices {
+            self.clock().sleep_until(began + SWEEP_PAUSE * slice / slices).await;
+            let hot = self.hot_logs(listener, HOT_FOR[1]);
+            let due = all
+                .iter()
+                .filter(|log| u32::from(log.1.0[0]) % slices == slice || hot.contains(log));
+            let (bell, logs) = tokio::join!(biased; self.listen(listener), self.scan(due.copied().collect(), need));
+            result = result.and(bell).and(logs);
         }
-        // Devices that were enrolled meanwhile.
         let newcomers = &self.logs_to_sweep(listener) - &all;
-        result.and(self.scan(newcomers, Need::Quorum).await)?;
-        let finished = self.swept(listener, began)?.then(|| listener.bells.clone());
-        if paced && finished.is_none() {
-            self.clock().sleep_until(began + SWEEP_PAUSE).await;
-        }
-        Ok(Sweeps { began: Some(began), finished })
+        result.and(self.scan(newcomers, Need::Quorum).await)
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.

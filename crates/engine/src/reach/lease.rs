@@ -68,7 +68,7 @@ impl Reach {
         self.lease.lock().discounted.clone()
     }
 
-    pub(super) fn turn(&self) -> usize {
+    pub fn turn(&self) -> usize {
         self.lease.lock().turn
     }
 

@@ -16,6 +16,9 @@ use crate::{Error, Result, Traffic, tasks::concurrently};
 pub(crate) enum Need {
     /// Any one store's. Enough for a hint.
     One,
+    /// One store's, and a quorum's if that store has the object. Consecutive numbers ask different
+    /// stores, so two peeks in a row miss nothing that a quorum has.
+    Peek(usize),
     /// Enough that one of them has seen every confirmed write.
     Quorum,
     /// A quorum that has the object, or else every store's answer.
@@ -75,12 +78,23 @@ impl Reach {
         if need != Need::Present {
             order.sort_by_key(|id| (self.is_shunned(*id), discounted.contains(id)));
         }
+        if let Need::Peek(turn) = need {
+            let sound = order
+                .iter()
+                .filter(|id| !self.is_shunned(**id) && !discounted.contains(id))
+                .count();
+            // With one sound store or none, the second choice must take its turn too.
+            let choices = sound.max(read_quorum(homes.len())).min(order.len());
+            order[..choices].sort();
+            order[..choices].rotate_left(turn % choices.max(1));
+        }
         let needed = match need {
-            Need::One => 1,
+            Need::One | Need::Peek(_) => 1,
             Need::Quorum | Need::Present => read_quorum(homes.len()),
             Need::All => order.len(),
         };
-        let needed = needed.min(order.len());
+        let quorum = read_quorum(homes.len()).min(order.len());
+        let mut needed = needed.min(order.len());
         let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
         let (mut order, mut asked, mut counted) = (order.into_iter(), Vec::new(), 0);
         let mut flight = FuturesUnordered::new();
@@ -105,6 +119,7 @@ impl Reach {
             match answer {
                 Ok(Some(value)) => {
                     counted += 1;
+                    needed = if matches!(need, Need::Peek(_)) { quorum } else { needed };
                     survey.found.push((store, value));
                 }
                 Ok(None) => {

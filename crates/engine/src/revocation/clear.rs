@@ -87,7 +87,7 @@ impl Space {
                 self.clock().sleep(REPORT_PAUSE / 2).await;
                 self.scan(
                     self.with(|state| state.logs_of(job.helpers.clone())),
-                    crate::reach::Need::One,
+                    crate::reach::Need::Peek(self.reach.turn()),
                 )
                 .await?;
                 return Ok(Next::Again);
