@@ -1,0 +1,38 @@
+# A link has its own copy
+
+A link must follow one document, survive rotations, open nothing else, and let its holder harm
+nothing but the link. On a store where knowing a name means being able to delete it, the last of
+these decides the design.
+
+| option | why not |
+|---|---|
+| Hand out the document's own name and read keys | The holder could delete the space's only copies. Small files share blobs, so the keys would open their neighbours. Every rotation would break the link. |
+| A copy that every member keeps up to date | Every device would know every link, so every revocation would end them all. |
+| A copy that only the sharing device keeps | It stops following when that laptop is shut, and nobody could delete it once the laptop is stolen. |
+| **A copy kept by the sharer's devices and the admins** | Chosen. These are exactly the devices that can open a pickup's ticket, so a link reuses the ticket, its sealing and its notice. |
+
+The cost is a second copy of the file, put whole at each edit.
+
+## Finding the copy again
+
+Nothing can be listed, and a holder can overwrite any index of the copy. One choice was to record
+each edition in the log first, as uploads are. That costs a manifest for each edit, and a keeper that
+dies holds `unshare` open. Instead a link may use only 257 names: a head, and two alternating sets of
+128 parts of 8 MiB. Ending it deletes them all. That caps a link at 1 GiB, and makes ending one cost
+about 1,550 requests on three stores.
+
+## What the simulator found
+
+Each of these passed the hand-written tests, and failed under `cranny-lab sim`.
+
+- **Ending never finished on flaky stores** (1 of 1,500 seeds). All 1,550 requests had to succeed in
+  one pass, which almost never happens when one in fifty fails. Each now gets five tries.
+- **A new device said `done` too early** (2 of 1,500 seeds, one of them the same). An epoch's record
+  told it that the old epochs were empty before the archive had told it of the link. `done` now
+  waits for the archive.
+- **A restored store brought ended links back** (6 of 4,000 seeds). The sweep knew only of epochs.
+  Three of a link's names are now deleted last, and the sweep looks for them.
+
+Reading the code found one more. An archive's facts rest on the closing admin's signature, so a
+stolen admin could have recorded a link of its own as an honest member's, and had it renewed after
+`done`. A link's record now keeps its sharer's signature, as an enrolment does.
