@@ -16,11 +16,12 @@ use crate::{
 pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) -> Result<()> {
     let crack = async |who: Who, loot: &mut Vec<Loot>, reach| {
         let connector = cranny_store::Connector::new().labelled(who.label());
+        let is_claimed = matches!(who, Who::Disk(_)) || !loot.is_empty();
         let (began, reports) = (record::now(), home.crack(loot, &connector, reach).await);
         let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>() as u64;
         let (gains, documents) = (sum(|one| one.gains().count()), sum(|one| one.documents.len()));
         let served = reports.iter().flat_map(|report| &report.served);
-        let fresh = served.filter(|served| served.fresh && reach == Reach::Everything);
+        let fresh = served.filter(|served| served.fresh && is_claimed);
         let kinds = fresh.map(|one| (record::id(&one.name.0), format!("{:?}", one.kind))).collect();
         rig.record.add(Fact::Cracked { who, began, gains, documents, kinds });
     };
@@ -34,7 +35,10 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
         let mut keys = Vec::new();
         crack(Who::Keys(device), &mut keys, Reach::Keys).await;
         if reached(&rig, device, Stage::Done).await? {
-            crack(Who::Keys(device), &mut keys, Reach::Everything).await;
+            // The short run comes first, since the long one may be stopped before it reports.
+            for reach in [Reach::Keys, Reach::Everything] {
+                crack(Who::Keys(device), &mut keys, reach).await;
+            }
         }
         Ok(())
     };
