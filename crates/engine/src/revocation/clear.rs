@@ -129,8 +129,12 @@ impl Space {
                     && (*device == self.me || age < patience || heard(device))
             };
             let alive = job.helpers.iter().copied().filter(is_alive).collect();
-            let crew =
-                Crew { helpers: &job.helpers, alive, left: progress.pieces_left().collect() };
+            let crew = Crew {
+                helpers: &job.helpers,
+                alive,
+                left: progress.pieces_left().collect(),
+                tallies: &progress.tallies,
+            };
             let mine = if job.helpers.contains(&self.me) {
                 crew.share(self.me, |ratio| age >= lag && age.mul_f64(ratio) > lag)
             } else if crew.alive.is_empty() && age >= patience * (1 + state.admin_rank()) {

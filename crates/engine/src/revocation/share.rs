@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cranny_format::{DeviceId, Hash, encode, manifest::JOB_PIECES};
+use cranny_format::{DeviceId, Hash, encode};
 
 /// A helper is relieved only while it has this many pieces left, so that its relief, working from
 /// the far end, does not meet it.
@@ -16,6 +16,8 @@ pub(super) struct Crew<'a> {
     pub alive: Vec<DeviceId>,
     /// The pieces that nobody has reported finished, in order.
     pub left: Vec<u16>,
+    /// How many each has reported.
+    pub tallies: &'a BTreeMap<DeviceId, usize>,
 }
 
 impl Crew<'_> {
@@ -34,10 +36,10 @@ impl Crew<'_> {
             return mine;
         }
         let idle: Vec<_> = self.alive.iter().filter(|id| !queues.contains_key(id)).collect();
-        let dealt = f64::from(JOB_PIECES) / self.helpers.len() as f64;
-        let behind = queues.into_values().filter(|queue| {
-            let left = queue.len() as f64;
-            queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(left / (dealt - left).max(1.0))
+        let behind = queues.into_iter().filter_map(|(helper, queue)| {
+            let done = self.tallies.get(&helper).copied().unwrap_or(0).max(1);
+            let ratio = queue.len() as f64 / done as f64;
+            (queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(ratio)).then_some(queue)
         });
         let far_halves =
             behind.flat_map(|mut queue| queue.split_off(queue.len().div_ceil(2)).into_iter().rev());
@@ -67,13 +69,16 @@ impl Crew<'_> {
 
 #[cfg(test)]
 mod tests {
+    use cranny_format::manifest::JOB_PIECES;
+
     use super::*;
 
     const HELPERS: [DeviceId; 4] =
         [DeviceId([0; 16]), DeviceId([1; 16]), DeviceId([2; 16]), DeviceId([3; 16])];
 
     fn shares(alive: &[DeviceId], left: &[u16], relief: bool) -> Vec<Vec<u16>> {
-        let crew = Crew { helpers: &HELPERS, alive: alive.to_vec(), left: left.to_vec() };
+        let tallies = &BTreeMap::new();
+        let crew = Crew { tallies, helpers: &HELPERS, alive: alive.to_vec(), left: left.to_vec() };
         alive.iter().map(|me| crew.share(*me, |_| relief)).collect()
     }
 

@@ -82,7 +82,10 @@ impl State {
             Fact::Unshare { link, finished } => self.links.end(update, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, job),
             Fact::Progress { below, moves, pieces } => {
-                self.jobs.edit(update, (*below, *moves), |job| job.finished.extend(pieces));
+                self.jobs.edit(update, (*below, *moves), |job| {
+                    job.finished.extend(pieces);
+                    *job.tallies.entry(origin.author).or_default() += pieces.len();
+                });
             }
             Fact::Cleared { below, moves } => {
                 self.jobs.edit(update, (*below, *moves), |job| job.cleared = true);

@@ -37,6 +37,8 @@ pub(crate) struct JobState {
     /// The job and the admin that started it.
     pub plan: Option<(DeviceId, Job)>,
     pub finished: BTreeSet<u16>,
+    /// How many pieces each device has reported.
+    pub tallies: BTreeMap<DeviceId, usize>,
     /// Pieces that this device half moved from its own files. Another try reads the stores, which
     /// show what is left, and does not send it all again.
     pub begun: BTreeSet<u16>,

@@ -1,6 +1,7 @@
 //! The engine's tests on virtual time, gathered in one binary.
 
 mod back_doors;
+mod bulk;
 mod credentials;
 mod hostile;
 mod links;
