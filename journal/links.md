@@ -23,11 +23,12 @@ about 1,550 requests on three stores.
 
 ## What the simulator found
 
-Each of these passed the hand-written tests, and failed under `cranny-lab sim`.
+Each of these passed the hand-written tests, and failed under `cranny-lab sim`. The first two
+together failed 2 of 1,500 seeds.
 
-- **Ending never finished on flaky stores** (1 of 1,500 seeds). All 1,550 requests had to succeed in
+- **Ending never finished on flaky stores.** All 1,550 requests had to succeed in
   one pass, which almost never happens when one in fifty fails. Each now gets five tries.
-- **A new device said `done` too early** (2 of 1,500 seeds, one of them the same). An epoch's record
+- **A new device said `done` too early.** An epoch's record
   told it that the old epochs were empty before the archive had told it of the link. `done` now
   waits for the archive.
 - **A restored store brought ended links back** (6 of 4,000 seeds). The sweep knew only of epochs.

@@ -233,11 +233,7 @@ impl Space {
     ) -> Result<T> {
         self.reach.check_running()?;
         let mut state = self.state.lock();
-        let news_age =
-            self.session.lock().covered.map(|covered| self.now().saturating_sub(covered));
-        let informed_at = news_age.map(|age| self.clock().wall().saturating_sub(age).as_secs());
         let mut update = Update {
-            informed_at: informed_at.unwrap_or(state.local.informed_at),
             tx: Tx::new(self.db.clone()),
             now: self.now(),
             wall: self.wall(),

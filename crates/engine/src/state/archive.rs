@@ -110,9 +110,11 @@ impl State {
         };
         let mut vouched =
             record.facts.iter().filter(|fact| !fact.is_membership() && fact.is_valid());
-        // An enrolment that is news was made since this device was last up to date. A stolen admin
-        // that could claim otherwise would have its accomplice spared by a revocation.
-        let recent = Origin { seen_at: seen_at.max(update.informed_at).min(update.wall), ..origin };
+        // Only a newcomer takes the archive's word for when a device was enrolled. A stolen admin
+        // could backdate its accomplice, and so have it spared by a revocation.
+        let is_kit = self.me == self.standing.top.settings.kit.0.id();
+        let is_newcomer = is_kit || !self.local.floor.is_empty();
+        let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
         for fact in proven.iter().flatten().filter(is_proven) {
             self.apply(update, recent, fact)?;
         }

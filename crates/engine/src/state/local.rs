@@ -49,8 +49,6 @@ pub struct Local {
     /// Wall times of the latest view and compaction, in seconds.
     pub(crate) viewed_at: u64,
     pub(crate) compacted_at: u64,
-    /// The wall time up to which this device had read everything, as of its latest view.
-    pub(crate) informed_at: u64,
 }
 
 /// A user's request to revoke a device.
@@ -94,7 +92,6 @@ impl Local {
             pickup_postdates: BTreeSet::new(),
             viewed_at: wall,
             compacted_at: wall,
-            informed_at: 0,
         }
     }
 }

@@ -58,8 +58,6 @@ pub(crate) struct Update {
     pub now: Duration,
     /// Wall time in seconds.
     pub wall: u64,
-    /// The wall time in seconds up to which this device had read everything before this change.
-    pub informed_at: u64,
     /// Whether this device has read its own log to the end in this run. From then on, a manifest
     /// of its own that it did not write is a clone's.
     pub settled: bool,

@@ -46,8 +46,8 @@ impl Space {
             Ok(Draft::from(vec![Fact::View { base: base.map(|(hash, _)| hash), beyond }]))
         };
         let note = |state: &mut State, update: &mut Update| {
-            let times = (update.wall, update.informed_at);
-            state.edit_local(update, |local| (local.viewed_at, local.informed_at) = times);
+            let wall = update.wall;
+            state.edit_local(update, |local| local.viewed_at = wall);
             Ok(())
         };
         match self.publish_with(draft, note).await {

@@ -220,28 +220,32 @@ fn a_thief_cannot_rule_through_an_admin_that_was_never_enrolled() {
 
 #[test]
 fn a_thief_cannot_backdate_an_enrolment_to_before_the_theft() {
-    theft(async |scene| {
-        let Scene { world, cluster, admin, stolen, .. } = &*scene;
-        let stolen_at = admin.space().runtime().wall().as_secs();
-        world.sleep(A_WHILE).await;
-        admin.machine().set_online(false);
+    for admin_left_first in [false, true] {
+        theft(async |scene| {
+            let Scene { world, cluster, admin, stolen, .. } = &*scene;
+            admin.machine().set_online(!admin_left_first);
+            world.sleep(A_WHILE).await;
+            let stolen_at = admin.space().runtime().wall().as_secs();
+            world.sleep(A_WHILE).await;
+            admin.machine().set_online(false);
 
-        // The honest admin will learn of the accomplice only from the thief's own closing.
-        stolen.skew_clock(-1800);
-        stolen.start();
-        stolen.opened().await.unwrap();
-        let accomplice = cluster.join_mine(stolen, Role::Writer).await;
-        let epoch = stolen.space().status().epoch;
-        stolen.space().set_role(accomplice.id(), Role::ReadOnly).unwrap();
-        world.sleep(3 * A_WHILE).await;
-        assert_ne!(stolen.space().status().epoch, epoch);
+            // The honest admin will learn of the accomplice only from the thief's own closing.
+            stolen.skew_clock(-1800);
+            stolen.start();
+            stolen.opened().await.unwrap();
+            let accomplice = cluster.join_mine(stolen, Role::Writer).await;
+            let epoch = stolen.space().status().epoch;
+            stolen.space().set_role(accomplice.id(), Role::ReadOnly).unwrap();
+            world.sleep(3 * A_WHILE).await;
+            assert_ne!(stolen.space().status().epoch, epoch);
 
-        admin.machine().set_online(true);
-        world.sleep(A_WHILE).await;
-        admin.revoke_all(std::slice::from_ref(stolen), Some(stolen_at)).await.unwrap();
-        admin.reach(stolen, Stage::Done).await;
-        assert_eq!(admin.stage(&accomplice), Some(Stage::Done));
-    });
+            admin.machine().set_online(true);
+            world.sleep(A_WHILE).await;
+            admin.revoke_all(std::slice::from_ref(stolen), Some(stolen_at)).await.unwrap();
+            admin.reach(stolen, Stage::Done).await;
+            assert_eq!(admin.stage(&accomplice), Some(Stage::Done));
+        });
+    }
 }
 
 #[test]
