@@ -7,8 +7,8 @@ mod samples;
 use std::{fs, io, path::Path};
 
 use cranny_format::{
-    Signed, code::Kit, encode, enrolment::Welcome, envelope::wrap, epoch::Grant, link::Link,
-    pickup::Share,
+    Signed, code::Kit, encode, enrolment::Welcome, envelope::wrap, epoch::Grant, layout::Pieces,
+    link::Link, pickup::Share,
 };
 use samples::*;
 
@@ -44,7 +44,8 @@ fn main() -> io::Result<()> {
         ],
     )?;
 
-    write("shares", [encode(&Share::split(&secret("laptop"), 3, &mut rng()))])?;
+    let shards: Pieces = (3..8).map(|rank| (rank, TEXT.into())).collect();
+    write("shares", [encode(&Share::split(&secret("laptop"), 3, &mut rng())), encode(&shards)])?;
 
     let kit = Kit { space: space(), secret: secret("kit"), founder: signer, homes: vec![store()] };
     let link = Link { key: ticket().link_key(), signer, stores: vec![store()] };

@@ -17,6 +17,7 @@ use cranny_format::{
     link::{LinkId, Shared},
     manifest::{Fact, LogEntry, Manifest, Vector},
     names::EpochKey,
+    news::Digest,
     pickup::{Anchor, SealedTicket, Ticket},
 };
 use serde::{Deserialize, Serialize};
@@ -140,6 +141,11 @@ impl Loot {
         for manifest in manifests.filter_map(|signed| signed.unverified().ok()) {
             self.learn_manifest(&manifest);
         }
+    }
+
+    pub(crate) fn learn_digest(&mut self, digest: &Digest) {
+        digest.entries.iter().for_each(|entry| self.learn_entry(entry));
+        digest.logs.iter().for_each(|(_, lengths)| self.learn_logs(lengths));
     }
 
     pub(crate) fn learn_manifest(&mut self, manifest: &Manifest) {

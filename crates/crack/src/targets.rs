@@ -34,7 +34,9 @@ pub(crate) enum Target {
     Draft(Place),
     Commit(Place),
     Log(Place),
-    Hint(Place),
+    Bell(Place),
+    Board(Place),
+    Introduction(Name),
     Digest(Place),
     Marker(Place),
     Link(Place),
@@ -45,7 +47,7 @@ pub(crate) enum Target {
 impl Target {
     pub(crate) fn name(&self) -> Name {
         match self {
-            Self::Grant { name, .. } => *name,
+            Self::Grant { name, .. } | Self::Introduction(name) => *name,
             Self::Share(place)
             | Self::Notice(place)
             | Self::Request(place)
@@ -53,7 +55,8 @@ impl Target {
             | Self::Draft(place)
             | Self::Commit(place)
             | Self::Log(place)
-            | Self::Hint(place)
+            | Self::Bell(place)
+            | Self::Board(place)
             | Self::Digest(place)
             | Self::Marker(place)
             | Self::Link(place)
@@ -66,11 +69,11 @@ impl Target {
             Self::Share(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
             Self::Request(_) | Self::Answer(_) => Kind::Entry,
-            Self::Grant { .. } => Kind::Grant,
+            Self::Grant { .. } | Self::Introduction(_) => Kind::Grant,
             Self::Draft(_) => Kind::Draft,
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
-            Self::Hint(_) | Self::Digest(_) => Kind::News,
+            Self::Bell(_) | Self::Board(_) | Self::Digest(_) => Kind::News,
             Self::Link(_) => Kind::Link,
             Self::Marker(_) => Kind::Marker,
             Self::Blob(..) => Kind::Blob,
@@ -112,9 +115,9 @@ impl Loot {
         for key in self.keys.values() {
             targets.push(Target::Commit(key.commit()));
             targets.push(Target::Marker(key.marker()));
-            targets.push(Target::Hint(key.bell()));
+            targets.push(Target::Bell(key.bell()));
             for lane in 0..LANES {
-                targets.push(Target::Hint(key.board(lane)));
+                targets.push(Target::Board(key.board(lane)));
                 targets
                     .extend((0..DIGEST_SLOTS).map(|slot| Target::Digest(key.digest(lane, slot))));
             }
@@ -153,6 +156,8 @@ impl Loot {
         let Some(keys) = self.device_keys() else { return };
         let numbers = |issuer| 1..=self.rotations.get(&issuer).map_or(0, |n| *n) + LOOKAHEAD;
         targets.extend(numbers(keys.id()).map(|number| Target::Draft(keys.draft(number))));
+        targets
+            .extend(self.tickets.iter().map(|ticket| Target::Introduction(ticket.introduction())));
         // Any device may have become an admin since the theft.
         for (&issuer, identity) in &self.identities {
             let pair = keys.pair(identity);

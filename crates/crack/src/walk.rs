@@ -17,7 +17,7 @@ use cranny_format::{
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
-    news::Digest,
+    news::Board,
     pickup::Share,
 };
 use futures::{StreamExt, stream};
@@ -120,7 +120,7 @@ impl Walk {
         match target {
             Target::Share(place) => drop(self.shares.insert(place.name, place.open(bytes)?)),
             Target::Notice(place)
-            | Target::Hint(place)
+            | Target::Bell(place)
             | Target::Marker(place)
             | Target::Link(place) => {
                 decrypt(place, bytes)?;
@@ -147,10 +147,12 @@ impl Walk {
                 loot.learn_epoch(&epoch.unverified()?);
             }
             Target::Log(place) => loot.learn_entry(&place.open::<LogEntry>(bytes)?),
-            Target::Digest(place) => {
-                let digest: Digest = place.open(bytes)?;
-                digest.entries.iter().for_each(|entry| loot.learn_entry(entry));
-                digest.logs.iter().for_each(|(_, lengths)| loot.learn_logs(lengths));
+            Target::Board(place) => loot.learn_digest(&place.open::<Board>(bytes)?.digest),
+            Target::Digest(place) => loot.learn_digest(&place.open(bytes)?),
+            Target::Introduction(name) => {
+                for commit in unwrap::<Vec<Signed<Epoch>>>(&keys(loot)?, *name, &bytes)? {
+                    loot.learn_epoch(&commit.unverified()?);
+                }
             }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }

@@ -8,12 +8,15 @@ use std::{fmt::Debug, fs, path::Path, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
-    FormatError, Hash, Name, Signable, Signed,
+    FormatError, Hash, Name, Signable, Signed, StoreId,
     code::{Invite, Kit},
-    decode, encode,
+    decode,
+    document::UploadId,
+    encode,
     enrolment::{Answer, Request, Welcome},
     envelope::{Place, unwrap, wrap},
-    epoch::Grant,
+    epoch::{Grant, Stratum},
+    layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
     news::{Board, Digest, Ring},
     pickup::{Anchor, Notice, SealedTicket, Share},
@@ -144,6 +147,34 @@ fn log_and_archive() {
 fn blob_and_marker() {
     check_bytes("blob", &epoch_key().blob(UPLOAD.blob(0)));
     check_sealed("marker", &epoch_key().marker(), ());
+}
+
+#[test]
+fn shards() {
+    let stores = (0..8).map(|index| StoreId([index; 4])).collect();
+    let upload = UploadId { shift: SHARDED_SHIFT_MIN, ..UPLOAD };
+    let layout = Layout::new(&Stratum { stores, ..epoch().stratum }, upload.blob(0));
+    let order = format!("{:?}", layout.stores);
+    assert_eq!(frozen("shard-stores", &order), order, "blobs would be looked for elsewhere");
+
+    // Parity alone, so that a change to the erasure code shows.
+    let plain = &TEXT[..32];
+    let fresh = layout.seal(plain, &[4, 5, 6, 7], &mut rng());
+    let thaw = |(rank, fresh): (usize, Bytes)| {
+        let bytes = frozen_object(&format!("shard-{rank}"), layout.name(), &fresh);
+        (rank, open_intact(bytes, |bytes| layout.open(rank, bytes)))
+    };
+    let pieces = fresh.into_iter().map(thaw).collect();
+    assert_eq!(layout.scheme.join(&pieces, |_| true).unwrap(), plain);
+}
+
+#[test]
+fn introduction() {
+    let (name, commits) = (ticket().introduction(), vec![signed(&epoch())]);
+    let fresh = wrap(&laptop().wrap_key(), name, &commits, &mut rng()).unwrap();
+    let bytes = frozen_object("introduction", name, &fresh);
+    let opened: Vec<Signed<_>> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
+    assert_eq!(opened, commits);
 }
 
 #[test]
