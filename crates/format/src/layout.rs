@@ -60,8 +60,7 @@ pub struct Layout {
 impl Scheme {
     /// The scheme for blobs of `1 << shift` bytes in an epoch with this many stores.
     pub fn of(stores: usize, shift: u8) -> Self {
-        let _ = (stores, shift);
-        COPIES
+        if stores >= SHARDS.sites && shift >= SHARDED_SHIFT_MIN { SHARDS } else { COPIES }
     }
 
     /// The pieces of all ranks, not yet encrypted.

@@ -56,7 +56,8 @@ impl Cutter {
 
     /// The length of the first chunk of `bytes`, or of all of them if they hold no cut.
     fn first_cut(&self, bytes: &[u8]) -> usize {
-        let _ = (&self.table, &self.shifted_table, MASKS[GAP_BITS], cut_gear);
-        bytes.len().min(2 * CHUNK_BYTES_MIN)
+        let (min, max, mask) = (CHUNK_BYTES_MIN, CHUNK_BYTES_MAX, MASKS[GAP_BITS]);
+        let (table, shifted) = (&self.table, &self.shifted_table);
+        cut_gear(bytes, min, min, max, mask, mask, mask << 1, mask << 1, table, shifted).1
     }
 }

@@ -12,7 +12,7 @@ const LARGE_FILE_BYTES: u64 = 16 << 20;
 const MEDIUM_FILE_BYTES: u64 = 2 << 20;
 
 /// The most bytes of files that share an upload. It keeps each upload's record small.
-const SHARED_BYTES_MAX: u64 = 0;
+const SHARED_BYTES_MAX: u64 = 1 << 30;
 
 /// The most files read in one step: enough to hide the hop to a worker, few enough to use them all.
 const BATCH_FILES_MAX: usize = 128;
