@@ -261,9 +261,9 @@ impl Context {
         self.invocation.interactive
     }
 
-    /// Whether results go to a terminal, as opposed to a file or a log.
-    pub fn is_on_screen(&self) -> bool {
-        self.invocation.on_screen
+    /// The terminal's width, unless results go to a file or a log.
+    pub fn columns(&self) -> Option<usize> {
+        self.invocation.columns
     }
 
     /// Asks for a line of text.

@@ -96,7 +96,7 @@ impl From<&EngineError> for Failure {
                 _ => "Nothing is lost. Check the connection and try again.",
             }),
             EngineError::Revoked => Self::new(Kind::Revoked, error)
-                .hint("Your files stay where they are, and no longer sync. Join again with a new invite, or clear the space away with `cranny forget`."),
+                .hint("Your files stay. Join again with a new invite, or run `cranny forget FOLDER`."),
             EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
             EngineError::Missing => {
                 failure.hint("Run `cranny check --repair` where a copy exists.")

@@ -145,7 +145,8 @@ impl Report {
     /// [`Self::brief`], with the cause of any trouble and the state of the stores.
     pub fn in_full(&self) -> String {
         let mut text = self.brief();
-        indent(&mut text, self.trouble.iter().map(|trouble| safe(trouble.in_full())));
+        let trouble = self.trouble.iter().filter(|_| self.state != State::Revoked);
+        indent(&mut text, trouble.map(|trouble| safe(trouble.in_full())));
         indent(&mut text, self.open.iter().flat_map(Details::background));
         text
     }

@@ -21,6 +21,12 @@ pub fn print(text: &str) {
     let _ = writeln!(io::stdout(), "{text}");
 }
 
+/// The width of standard output, if that is a terminal.
+pub fn columns() -> Option<usize> {
+    let size = || terminal_size::terminal_size_of(io::stdout()).map(|(width, _)| width.0.into());
+    io::stdout().is_terminal().then(|| size().unwrap_or(80))
+}
+
 /// Standard output, with a line of progress below it.
 pub struct Terminal {
     out: BufWriter<Stdout>,

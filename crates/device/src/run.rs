@@ -76,7 +76,8 @@ impl Device {
                 }
             };
             let told = Some(error.to_string());
-            let asked_for = matches!(error, Error::Engine(cranny_engine::Error::Closed));
+            let asked_for =
+                matches!(error, Error::Leaving | Error::Engine(cranny_engine::Error::Closed));
             if told != last_told && !asked_for {
                 observe(Event::Stopped(&slot, &error));
                 last_told = told;

@@ -66,13 +66,11 @@ async fn host(landing: Landing, cx: &Context) -> Result<()> {
     })?;
     let meeting = Meeting::new(cx.device(), first)?;
     let code = meeting.code().to_string();
-    cx.explain(
-        "On the new device, run `cranny init DEVICE`, and then this. The QR code holds the same.\n",
-    );
-    cx.say(json!({"code": code}), format!("cranny pair {code}\n"));
-    if let Some(picture) = qr(&code).filter(|_| cx.is_on_screen()) {
+    if let Some(picture) = cx.columns().and_then(|columns| qr(&code, columns)) {
         cx.explain(picture);
     }
+    cx.explain("On the new device, run `cranny init DEVICE`, and then:\n");
+    cx.say(json!({"code": code}), format!("cranny pair {code}\n"));
     let caught_up = try_join_all(sessions.iter().map(|session| cx.catch_up(session)));
     let (caller, _) =
         futures::try_join!(poll(cx, "the new device", || meeting.caller()), caught_up)?;
@@ -156,9 +154,13 @@ async fn poll<T, F: Future<Output = cranny_device::Result<Option<T>>>>(
 }
 
 /// The code as text for a terminal, in black on white whatever the terminal's own colours.
-fn qr(code: &str) -> Option<String> {
+fn qr(code: &str, columns: usize) -> Option<String> {
     // Capitals fit QR's alphanumeric mode, which is a third smaller. Parsing ignores case.
     let qr = QrCode::with_error_correction_level(code.to_ascii_uppercase(), EcLevel::L).ok()?;
     let picture = qr.render::<Dense1x2>().build();
+    let width = picture.lines().next()?.chars().count();
+    if width > columns {
+        return Some(format!("(A window {width} columns wide would also show a QR code.)"));
+    }
     Some(picture.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m\n")).collect())
 }

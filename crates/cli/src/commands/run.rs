@@ -35,7 +35,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "Running. Stop with Ctrl-C.",
         ),
     }
-    let log = Log { cx, names: args.show_names || cx.is_on_screen() };
+    let log = Log { cx, names: args.show_names || cx.columns().is_some() };
     let (sender, mut news) = unbounded_channel();
     let running = cx.device().run(move |event| {
         let _ = sender.send(match event {

@@ -41,7 +41,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             format!("Your {name} is revoked from some spaces and not others. If it is lost, run `cranny revoke {name}`."),
         );
     }
-    if !cx.is_running() && !slots.is_empty() {
+    if !cx.is_running() && cx.slots(None)?.iter().any(|slot| slot.anchor().is_some()) {
         cx.explain(
             "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",
         );

@@ -112,7 +112,7 @@ impl Client {
             env: env::vars_os().filter_map(text).filter(wanted).collect(),
             timeout: self.deadline.map(|deadline| deadline.duration_since(Instant::now())),
             interactive: !self.json && io::stdin().is_terminal() && io::stderr().is_terminal(),
-            on_screen: io::stdout().is_terminal(),
+            columns: terminal::columns(),
         }
     }
 

@@ -23,8 +23,8 @@ pub struct Invocation {
     pub timeout: Option<Duration>,
     /// Whether someone can answer a prompt.
     pub interactive: bool,
-    /// Whether results go to a terminal, as opposed to a file or a log.
-    pub on_screen: bool,
+    /// The terminal's width, unless results go to a file or a log.
+    pub columns: Option<usize>,
 }
 
 /// A line from the host.

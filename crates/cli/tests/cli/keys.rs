@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{World, field, holds_text};
+use crate::harness::{World, field, files, holds_text};
 
 #[test]
 fn a_passphrase_seals_the_device_file() {
@@ -65,4 +65,22 @@ fn a_device_whose_pickup_is_lost_joins_again_and_adopts_its_folder() {
     assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt", "unsaved.txt"]);
     desk.ok("revoke laptop");
     assert_eq!(desk.state_of("news", "laptop"), ["revoked"; 2]);
+}
+
+#[test]
+fn a_home_restored_from_a_backup_loses_nothing() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    let saved: Vec<_> =
+        files(&laptop.home()).into_iter().map(|f| (fs::read(&f).unwrap(), f)).collect();
+    laptop.write("news/before.txt", "saved after the backup");
+    laptop.ok("sync");
+    // The home directory alone goes back to a backup, so the device must not reuse a number.
+    saved.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    laptop.write("news/after.txt", "written after the restore");
+    laptop.ok("sync");
+    desk.ok("sync");
+    assert_eq!(field(&desk.json("ls news"), "path"), ["after.txt", "before.txt", "draft.txt"]);
 }

@@ -136,7 +136,10 @@ impl Db for Database {
         let mut open = self.lock()?;
         // Folding comes first, so that an error always means that the batch was not applied.
         let allowance = open.overlay.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
-        open.fold_past(allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX))?;
+        let allowance = allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX);
+        open.fold_past(allowance)?;
+        // The journal holds the overlay's bytes without their overhead.
+        open.tables.allow_log(allowance / 2)?;
         open.tables.append(&batch, durable)?;
         open.overlay.apply(batch);
         open.written = true;

@@ -24,7 +24,6 @@ const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = WAL;
-    PRAGMA wal_autocheckpoint = 256;
     PRAGMA journal_size_limit = 1500000;
     PRAGMA temp_store = MEMORY;
     PRAGMA secure_delete = OFF;
@@ -40,7 +39,9 @@ const SETUP: &str = "
 /// decrypts one leaf at most.
 const PAGES_PER_CACHED_PAGE: i64 = 16;
 
-/// The least and most pages to cache, of 4 KiB each.
+const PAGE_BYTES: usize = 4096;
+
+/// The least and most pages to cache.
 const CACHED_PAGES: (i64, i64) = (128, 8192);
 
 /// The tree of rows and the journal of batches that it does not hold yet.
@@ -49,6 +50,7 @@ pub(super) struct Tables {
     filter: Filter,
     /// Whether SQLite is set to sync each commit.
     syncing: bool,
+    log_pages: i64,
 }
 
 impl Tables {
@@ -74,7 +76,7 @@ impl Tables {
         };
         let filter = connection.query_row("SELECT keys, bits FROM filter", [], read).optional();
         let filter = filter.map_err(explain)?.unwrap_or(Filter::sized_for(0));
-        let tables = Self { connection, filter, syncing: false };
+        let tables = Self { connection, filter, syncing: false, log_pages: 0 };
         tables.size_cache().map_err(explain)?;
         Ok(tables)
     }
@@ -122,6 +124,17 @@ impl Tables {
             if !visit(row.map_err(explain)?) {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Lets the log grow to about this size before it is copied into the main file.
+    ///
+    /// The journal's pages are reused by the fold, so copying them any earlier is wasted.
+    pub(super) fn allow_log(&mut self, bytes: usize) -> Result<(), DiskError> {
+        let pages = (bytes / PAGE_BYTES).next_power_of_two() as i64;
+        if std::mem::replace(&mut self.log_pages, pages) != pages {
+            self.connection.pragma_update(None, "wal_autocheckpoint", pages).map_err(explain)?;
         }
         Ok(())
     }

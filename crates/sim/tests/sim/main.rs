@@ -7,6 +7,7 @@ mod hostile;
 mod links;
 mod merge;
 mod news;
+mod pairing;
 mod world;
 
 use std::time::Duration;

@@ -1,0 +1,68 @@
+//! What pairing and travel ask of the engine.
+
+use cranny_engine::{Error, InviteTerms, Space, Stage};
+use cranny_format::{DeviceTag, enrolment::Role};
+use cranny_sim::{Cluster, Setup, simulate};
+
+use crate::secs;
+
+const TERMS: InviteTerms = InviteTerms { role: Role::Writer, mine: true, valid_for: secs(3600) };
+
+/// The tag that the cluster gives the device on its next machine.
+fn next_tag(cluster: &Cluster) -> DeviceTag {
+    let last = cluster.nodes().pop().unwrap();
+    let mut roster = last.space().devices().into_iter();
+    let tag = roster.find(|device| device.id == last.id()).unwrap().profile.tag;
+    DeviceTag((u64::from_be_bytes(tag.0) + 1).to_be_bytes())
+}
+
+#[test]
+fn an_invite_for_one_device_admits_no_other() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, Setup::default()).await;
+        let (sponsor, tag) = (cluster.node(0).space(), next_tag(&cluster));
+        let invites = [(); 2].map(|()| sponsor.invite_device(TERMS, tag).unwrap());
+        let [meant, stranger] = invites.map(|invite| cluster.accept(invite));
+        meant.opened().await.unwrap();
+        world.sleep(secs(120)).await;
+        assert!(stranger.try_space().is_none());
+        assert_eq!(sponsor.devices().len(), 2);
+    });
+}
+
+#[test]
+fn a_withdrawn_invite_admits_nobody() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, Setup::default()).await;
+        let (sponsor, tag) = (cluster.node(0).space(), next_tag(&cluster));
+        let invite = sponsor.invite_device(TERMS, tag).unwrap();
+        assert!(sponsor.awaits(tag).unwrap());
+        sponsor.withdraw_invites(tag).await.unwrap();
+        let late = cluster.accept(invite);
+        world.sleep(secs(120)).await;
+        assert!(late.try_space().is_none() && !sponsor.awaits(tag).unwrap());
+    });
+}
+
+#[test]
+fn travel_leaves_a_disk_that_opens_nothing_and_shortens_no_revocation() {
+    for seed in 0..20 {
+        simulate(seed, async |world| {
+            let cluster = Cluster::create(&world, Setup::default()).await;
+            let admin = cluster.node(0);
+            let traveller = cluster.join_mine(&admin, Role::Writer).await;
+            traveller.write("notes.txt", "saved before the border").await.unwrap();
+            let anchor = traveller.machine().with_disk(|disk| disk.anchor.clone()).unwrap();
+            let process = traveller.machine().boot();
+            Space::destroy_pickup(&process.env(), &anchor).await.unwrap();
+            assert_eq!(Space::open(process.env(), anchor).await.err(), Some(Error::PickupLost));
+
+            let before = admin.space().status().epoch;
+            admin.revoke(&traveller).await.unwrap();
+            assert_eq!(admin.stage(&traveller), Some(Stage::Pending));
+            admin.reach(&traveller, Stage::Done).await;
+            assert!(admin.space().status().epoch > before);
+            assert_eq!(admin.read("notes.txt").await.unwrap(), b"saved before the border");
+        });
+    }
+}
