@@ -11,7 +11,7 @@ const PARALLEL_ITEMS_MIN: usize = 16;
 
 /// About how many threads share one list. More would only queue for the locks of the database and
 /// of the file system.
-const WAYS: usize = 4;
+const WAYS: usize = 8;
 
 /// Runs blocking work through the runtime.
 pub async fn offload<T: Send + 'static>(

@@ -65,7 +65,15 @@ impl Space {
     pub(crate) async fn catch_up(&self) -> Result<()> {
         let began = self.now();
         self.recheck_epoch().await?;
-        self.look_for_closings().await?;
+        // With one open epoch no log can have closed, and the admins' are read with the rest.
+        let is_plain = |state: &State| {
+            state.standing.open.len() == 1 && state.roster.devices.contains_key(&self.me)
+        };
+        if self.with(is_plain) {
+            self.read_closings().await?;
+        } else {
+            self.look_for_closings().await?;
+        }
         self.scan_all(State::open_logs, Need::Quorum).await?;
         self.mark_covered(began.saturating_sub(self.staleness()))?;
         self.with_session(|session| session.caught_up_from = Some(began));
