@@ -95,11 +95,13 @@ impl History {
             || children.iter().any(|child| self.is_seen(space, *child))
     }
 
-    /// When the oldest version was written whose chunks this one may reuse.
-    pub fn content_born_at(&self, version: VersionRef) -> Duration {
+    /// A write, and those whose chunks it may reuse.
+    pub fn lineage(&self, version: VersionRef) -> Vec<&Write> {
         let parents = self.writes.iter().filter(|(_, write)| write.children.contains(&version));
-        let earliest = parents.map(|(parent, _)| self.content_born_at(*parent)).min();
-        earliest.unwrap_or(self.writes[&version].written_at)
+        parents
+            .flat_map(|(parent, _)| self.lineage(*parent))
+            .chain([&self.writes[&version]])
+            .collect()
     }
 
     /// Whether a thief enrolled this device, directly or not.

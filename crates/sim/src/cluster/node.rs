@@ -35,6 +35,8 @@ pub(crate) struct State {
     /// Whether its disk was ever replaced by an older or another machine's image.
     pub restored: bool,
     pub view: View,
+    /// Whether it is off for good.
+    pub away: bool,
     /// Whether it was an admin when last seen.
     pub is_admin: bool,
     /// When it entered the space.
@@ -129,6 +131,12 @@ impl Node {
     /// Cuts its power.
     pub fn crash(&self) {
         self.0.machine.crash();
+    }
+
+    /// Cuts its power for good. Healing does not start it, and nobody revokes it.
+    pub fn go_away(&self) {
+        self.crash();
+        self.state().away = true;
     }
 
     /// Stops a device that has lost its pickup. Its engine only warns, and keeps trying.

@@ -1,11 +1,13 @@
 //! What a thief does with a device.
 
+use bytes::Bytes;
 use cranny_crack::{Loot, Reach, Report, Vandalism, crack, vandalise};
-use cranny_engine::Disk;
+use cranny_engine::{Connector, Disk, Traffic};
+use cranny_format::Name;
 use futures::FutureExt;
 
 use super::{Node, history::Strike};
-use crate::{World, Xray};
+use crate::{Process, World, Xray};
 
 impl Node {
     /// Takes the device's live keys, or follows those taken earlier as far as they now lead.
@@ -33,16 +35,27 @@ impl Node {
     /// Spoils what the device's live keys can name, from a machine of the thief's own.
     pub async fn vandalise(&self, plan: Vandalism) {
         let Some(loot) = self.steal_keys() else { return };
+        vandalise(&loot, &self.begin_strike(plan.blobs, plan.pickups), plan).await;
+    }
+
+    /// Puts or deletes one control object on every store, as a thief with the device's keys.
+    pub async fn tamper(&self, name: Name, bytes: Option<Bytes>) {
+        self.steal_keys();
+        let thief = self.begin_strike(false, false);
+        for store in self.world().stores().iter().map(|store| thief.connect(&store.spec())) {
+            let outcome = match bytes.clone() {
+                Some(bytes) => store.put(name, bytes, Traffic::Control).await,
+                None => store.delete(name, Traffic::Control).await,
+            };
+            outcome.expect("the stores are up");
+        }
+    }
+
+    fn begin_strike(&self, blobs: bool, pickups: bool) -> Process {
         let process = self.world().add_machine().boot();
-        let strike = Strike {
-            from: process.machine().id(),
-            keys_of: self.id(),
-            at: self.world().now(),
-            blobs: plan.blobs,
-            pickups: plan.pickups,
-        };
-        self.history().strikes.push(strike);
-        vandalise(&loot, &process, plan).await;
+        let (from, keys_of, at) = (process.machine().id(), self.id(), self.world().now());
+        self.history().strikes.push(Strike { from, keys_of, at, blobs, pickups });
+        process
     }
 }
 

@@ -10,6 +10,10 @@ use crate::{Node, cluster::history::History};
 /// Judges the answer to one read.
 pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u8>>) {
     match answer {
+        // The engine itself writes a version to undo one whose content a vandal destroyed.
+        _ if !node.history().writes.contains_key(&version) => {
+            demand!(Views, !node.history().strikes.is_empty(), "nobody wrote {version:?}");
+        }
         Ok(bytes) => {
             let written = node.bytes_of(version);
             demand!(Retention, written.as_deref() == Some(bytes), "{version:?} has wrong bytes");
@@ -54,11 +58,16 @@ fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
         .collect()
 }
 
-/// Until `done`, a vandal can destroy content. Simulated devices hold no copy to repair it from.
-fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
+/// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
+/// It can also erase the record of an upload by a lost device, which no move then carries.
+pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
     let done_at = |keys_of| history.cases[keys_of].done_at;
-    history.harmful_strikes().filter(|strike| strike.blobs).any(|strike| {
-        done_at(&strike.keys_of).is_none_or(|at| history.content_born_at(version) < at)
+    let sources = history.lineage(version);
+    history.harmful_strikes().any(|strike| {
+        sources.iter().any(|source| {
+            (strike.blobs || history.is_leaving(source.author))
+                && done_at(&strike.keys_of).is_none_or(|at| source.written_at < at)
+        })
     })
 }
 

@@ -69,7 +69,7 @@ impl Cluster {
             store.tune(|profile| profile.failure_chance = 0.0);
             store.start();
         }
-        for node in self.nodes() {
+        for node in self.nodes().iter().filter(|node| !node.state().away) {
             node.machine().resume();
             node.machine().set_online(true);
             if !node.machine().is_running() || !node.state().tended {
@@ -85,7 +85,9 @@ impl Cluster {
         let is_stranded = |node: &&Node| node.fate().is_none() && may_have_lost_pickup(node);
         nodes.iter().filter(is_stranded).for_each(Node::give_up);
         let open: Vec<_> = nodes.iter().filter(|node| node.try_space().is_some()).collect();
-        let is_opening = |node: &&Node| node.try_space().is_none() && node.fate().is_none();
+        let is_opening = |node: &&Node| {
+            node.try_space().is_none() && node.fate().is_none() && !node.state().away
+        };
         if let Some(node) = nodes.iter().filter(is_opening).find(|node| node.device().is_some()) {
             return Err(format!("{node} does not open"));
         }
@@ -201,5 +203,5 @@ pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
     (0..homes.len()).filter(opens).count() < read_quorum(homes.len())
         && (homes.iter().any(|home| home.damage().lost_at.is_some())
             || history.strikes.iter().any(|strike| strike.pickups)
-            || history.copied.contains(&node.id()))
+            || node.device().is_some_and(|device| history.copied.contains(&device)))
 }

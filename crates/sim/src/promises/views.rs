@@ -2,7 +2,7 @@
 
 use cranny_engine::Space;
 
-use super::demand;
+use super::{demand, retention::may_be_destroyed};
 use crate::Node;
 
 /// Checks that no head is below one that the device has shown before.
@@ -42,7 +42,8 @@ pub(super) fn check_converged(nodes: &[Node]) {
     for (version, write) in history.writes.iter().filter(|(_, write)| write.bytes.is_some()) {
         let superseded = write.children.iter().any(|child| history.is_seen(&space, *child));
         let live = history.is_seen(&space, *version) && !superseded;
-        demand!(Views, shown(*version) == live, "{version:?} should be live: {live}");
+        let undone = live && may_be_destroyed(&history, *version);
+        demand!(Views, shown(*version) == live || undone, "{version:?} should be live: {live}");
     }
 }
 

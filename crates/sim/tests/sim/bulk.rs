@@ -8,7 +8,7 @@ use cranny_format::{DocPath, Name, enrolment::Role};
 use cranny_sim::{Action, Cluster, Exchange, Node, Setup, Verb, World, simulate};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::secs;
+use crate::script::secs;
 
 const MIB: usize = 1 << 20;
 const FILM: &str = "interview.mov";

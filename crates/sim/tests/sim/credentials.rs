@@ -4,7 +4,7 @@ use cranny_engine::{Remedy, Stage, StoreErrorKind};
 use cranny_format::{enrolment::Role, epoch::StoreSpec};
 use cranny_sim::{Cluster, Node, Setup, SimStore, simulate};
 
-use crate::secs;
+use crate::script::secs;
 
 /// Two admins and a laptop, in a space whose fourth store, not a home, can list under `token`.
 struct Scene {

@@ -8,10 +8,6 @@ mod links;
 mod merge;
 mod news;
 mod pairing;
+mod races;
+mod script;
 mod world;
-
-use std::time::Duration;
-
-const fn secs(seconds: u64) -> Duration {
-    Duration::from_secs(seconds)
-}

@@ -13,7 +13,7 @@ use cranny_sim::{Action, Cluster, Node, Setup, StoreProfile, Verb, World, simula
 use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::secs;
+use crate::script::secs;
 
 /// Devices in a space that reads its logs directly, and in one that uses relays.
 const SIZES: [usize; 2] = [5, 24];

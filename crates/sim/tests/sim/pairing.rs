@@ -4,7 +4,7 @@ use cranny_engine::{Error, InviteTerms, Space, Stage};
 use cranny_format::{DeviceTag, enrolment::Role};
 use cranny_sim::{Cluster, Setup, simulate};
 
-use crate::secs;
+use crate::script::secs;
 
 const TERMS: InviteTerms = InviteTerms { role: Role::Writer, mine: true, valid_for: secs(3600) };
 

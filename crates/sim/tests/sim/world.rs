@@ -7,7 +7,7 @@ use cranny_engine::{Batch, Connector, Db, Runtime, Store, Traffic::Control};
 use cranny_format::Name;
 use cranny_sim::{Action, Fault, Process, StoreProfile, Verb, World, simulate};
 
-use crate::secs;
+use crate::script::secs;
 
 const NAME: Name = Name([7; 20]);
 const VALUE: Bytes = Bytes::from_static(b"value");

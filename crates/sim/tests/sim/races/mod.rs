@@ -1,0 +1,7 @@
+//! Sequences that break a promise in a design that looks right. Each test forces its order, and the
+//! checkers watch throughout. A, B and C are the home stores.
+
+mod compaction;
+mod delivery;
+mod revocation;
+mod views;

@@ -1,0 +1,195 @@
+//! Races that would make views diverge or move back.
+
+use cranny_engine::{Error, Safeguard, StoreErrorKind::Unreachable};
+use cranny_format::{
+    DocId, Signed, VersionId,
+    document::{self, Body, Version},
+    enrolment::Role::*,
+    manifest::{Fact, LogEntry, Manifest},
+};
+use cranny_sim::{Action, Cluster, Node, Promise, Setup, Verb, simulate};
+use futures::future::join_all;
+
+use crate::script::*;
+
+/// Has each writer save, while every other get of the reader's is stale and the reader restarts.
+async fn alternate_old_and_new(cluster: &Cluster, reader: &Node, writers: &[Node]) {
+    let mut stale = false;
+    on(cluster, Action::Stale, (reader, Verb::Get), move |_| {
+        stale = !stale;
+        stale
+    });
+    for round in 0..2 {
+        let saves =
+            writers.iter().map(async |writer| writer.write(&format!("{writer}/{round}"), "").await);
+        assert!(join_all(saves).await.iter().all(Result::is_ok));
+        for _ in 0..4 {
+            reader.start();
+            cluster.world().sleep(STALENESS / 4).await;
+        }
+    }
+    until(cluster, "the reader has all", || reader.entries().len() == 2 * writers.len()).await;
+}
+
+#[test]
+fn r23_stale_heads_alternate_while_the_reader_restarts() {
+    play_needing(Safeguard::HighWaterMark, Promise::Views, setup(), async |cluster| {
+        let (reader, writers) = team(cluster, [Writer; 4]).await;
+        alternate_old_and_new(cluster, &reader, &writers).await;
+    });
+}
+
+#[test]
+fn r23_stale_heads_alternate_across_200_devices() {
+    simulate(0, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let reader = cluster.node(0);
+        let joins = (0..200).map(async |_| {
+            let writer = cluster.begin_join(&reader, Writer, false).await.unwrap();
+            writer.opened().await.unwrap();
+            // Writers that followed the news too would only make the test slower.
+            writer.start_idle();
+            writer.opened().await.unwrap();
+            writer.insist(async |space| space.refresh().await).await.unwrap();
+            writer
+        });
+        alternate_old_and_new(&cluster, &reader, &join_all(joins).await).await;
+    });
+}
+
+#[test]
+fn r23_a_reader_copies_back_a_manifest_that_one_store_has() {
+    play_needing(Safeguard::WriteBack, Promise::Progress, setup(), async |cluster| {
+        let (admin, [reader, writer]) = team(cluster, [ReadOnly, Writer]).await;
+        admin.crash();
+        let in_log = named(log_of(&writer));
+        let lost = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), move |it| {
+            it.store > 0 && in_log(it)
+        });
+        writer.write("queued", "").await.unwrap_err();
+        writer.go_away();
+        lost.release();
+        while reader.entry("queued").is_none() {
+            reader.insist(async |space| space.refresh().await).await.unwrap();
+        }
+        cluster.store(0).wipe();
+    });
+}
+
+/// The reader accepts a manifest that the thief then erases, and sleeps through the revocation.
+async fn sleep_with_an_erased_manifest(cluster: &Cluster) -> [Node; 2] {
+    let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+    laptop.write("plan", "first draft").await.unwrap();
+    sees(cluster, &admin, "plan").await;
+    admin.machine().pause();
+    let last = laptop.write("plan", "second draft").await.unwrap();
+    until(cluster, "the reader has it", || {
+        reader.entry("plan").is_some_and(|it| it.version == last)
+    })
+    .await;
+    let name = log_of(&laptop)[log_end(cluster, &laptop) - 1];
+    reader.machine().pause();
+    laptop.machine().pause();
+    laptop.tamper(name, None).await;
+    cluster.world().sleep(STALENESS).await;
+    // A restart drops the replies that were on their way.
+    admin.start();
+    admin.opened().await.unwrap();
+    revoke(&admin, &laptop).await;
+    assert_eq!(admin.read("plan").await.unwrap(), b"first draft");
+    [admin, reader]
+}
+
+#[test]
+fn r24_the_closing_misses_a_manifest_that_a_reader_accepted() {
+    play_needing(Safeguard::Forwarding, Promise::Progress, setup(), async |cluster| {
+        let [admin, _] = sleep_with_an_erased_manifest(cluster).await;
+        cluster.settle().await;
+        assert_eq!(admin.read("plan").await.unwrap(), b"second draft");
+    });
+}
+
+#[test]
+fn r24_limit_the_reader_sleeps_until_the_missed_manifests_chunks_are_gone() {
+    play(setup(), async |cluster| {
+        let [admin, reader] = sleep_with_an_erased_manifest(cluster).await;
+        assert!(compact(cluster, &admin).await.blobs_freed > 0);
+        cluster.settle().await;
+        assert!(took(cluster, "a version with no chunks was undone"));
+        assert_eq!(reader.read("plan").await.unwrap(), b"first draft");
+    });
+}
+
+#[test]
+fn r25_a_reader_wakes_after_done_to_a_fresh_manifest_by_the_thief() {
+    play(setup(), async |cluster| {
+        let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+        laptop.write("plan", "").await.unwrap();
+        sees(cluster, &reader, "plan").await;
+        let (key, end, space) =
+            (epoch_key(&laptop), log_end(cluster, &laptop) as u64, admin.space().id());
+        let last = key.log(laptop.id(), end - 1);
+        let last: LogEntry = last.open(cluster.store(0).peek(last.name).unwrap()).unwrap();
+        reader.machine().pause();
+        revoke(&admin, &laptop).await;
+
+        let node = Some(document::Node { path: "forged".parse().unwrap(), body: Body::Folder });
+        let (doc, id) = (DocId([1; 12]), VersionId([1; 12]));
+        let before = last.manifest.unverified().unwrap();
+        let manifest = Manifest {
+            sequence: before.sequence + 1,
+            previous: last.manifest.hash(),
+            position: end,
+            facts: vec![Fact::Version(Version { doc, id, parents: vec![], generation: 0, node })],
+            ..before
+        };
+        let keys = laptop.steal_keys().unwrap().device_keys().unwrap();
+        let entry = LogEntry { manifest: Signed::new(&manifest, space, &keys), ..last };
+        let place = key.log(laptop.id(), end);
+        laptop
+            .tamper(place.name, Some(place.seal(&entry, &mut admin.space().runtime().rng())))
+            .await;
+        cluster.world().sleep(STALENESS).await;
+        cluster.settle().await;
+        assert_eq!(reader.entry("forged"), None);
+    });
+}
+
+#[test]
+fn r26_a_store_swaps_objects_and_serves_another_spaces() {
+    let foreign = simulate(99, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        cluster.node(0).write("plan", "another space").await.unwrap();
+        cluster.store(0).backup()
+    });
+    for stores in [3, 1] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            admin.write("plan", "secret").await.unwrap();
+            let old_epoch = cluster.store(0).backup();
+            revoke(&admin, &laptop).await;
+            let version = admin.write("list", "names").await.unwrap();
+            cluster.world().sleep(STALENESS).await;
+            let truth = cluster.store(0).backup();
+            for lies in [truth.clone(), old_epoch, foreign.clone()] {
+                let lies = lies.values().cycle().skip(1).cloned();
+                let mut served: cranny_sim::Backup = truth.keys().copied().zip(lies).collect();
+                served.extend(
+                    shares(&admin)
+                        .iter()
+                        .filter_map(|name| Some((*name, truth.get(name)?.clone()))),
+                );
+                cluster.store(0).restore(served);
+                let read = admin.call(async |space| space.read(version).await).await;
+                assert_eq!(
+                    read,
+                    if stores == 1 { Err(Error::Missing) } else { Ok(b"names".to_vec()) }
+                );
+                let check = admin.call(async |space| space.check(false).await).await.unwrap();
+                assert!(check.bad_copies >= check.objects);
+            }
+            assert!(took(cluster, "tampering reported"));
+            cluster.store(0).restore(truth);
+        });
+    }
+}

@@ -1,0 +1,205 @@
+//! Tools for scripting a cluster by hand.
+
+use std::{
+    collections::BTreeSet,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_crack::{Loot, Reach, Report, crack};
+use cranny_engine::{Compaction, Safeguard, Stage, Traffic};
+use cranny_format::{Name, enrolment::Role, epoch::EpochId, names::EpochKey, pickup::Anchor};
+use cranny_sim::{
+    Action, Cluster, Node, Promise, Request, Rule, Setup, StoreProfile, Verb, Xray, simulate,
+};
+
+/// Each script runs under these seeds, which vary the keys and the timing around its forced order.
+const SEEDS: std::ops::Range<u64> = 0..2;
+
+/// Far longer than any script needs. It turns a hang into a failure.
+const SCRIPT_TIME_MAX: Duration = secs(30 * 86_400);
+
+/// The staleness bound of [`setup`]. It is longer than the read lease, so neither wait hides the other.
+pub const STALENESS: Duration = secs(3);
+
+/// Long enough for the checker of the 30 s promise to judge every write so far.
+pub const PAST_THE_PROMISE: Duration = secs(35);
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Three stale stores, and no history period.
+pub fn setup() -> Setup {
+    let profile = StoreProfile { staleness: STALENESS, ..StoreProfile::default() };
+    Setup { profile, history: Duration::ZERO, ..Setup::default() }
+}
+
+/// Runs a script on a new cluster, which then has to settle.
+pub fn play(setup: Setup, script: impl AsyncFn(&Cluster)) {
+    for seed in SEEDS {
+        simulate(seed, async |world| {
+            let cluster = Cluster::create(&world, setup.clone()).await;
+            let ended = tokio::time::timeout(SCRIPT_TIME_MAX, script(&cluster)).await;
+            ended.expect("the script ends");
+            cluster.settle().await;
+        });
+    }
+}
+
+/// Runs a script as it is, and again without a safeguard, when a checker must find `promise` broken.
+pub fn play_needing(
+    safeguard: Safeguard,
+    promise: Promise,
+    setup: Setup,
+    script: impl AsyncFn(&Cluster),
+) {
+    play(setup.clone(), &script);
+    let setup = Setup { adapt: Arc::new(move |env| env.sabotage = Some(safeguard)), ..setup };
+    let outcome = catch_unwind(AssertUnwindSafe(|| play(setup, &script)));
+    let panic = outcome.expect_err("a checker misses the safeguard");
+    let why = panic.downcast_ref::<String>().map_or("no message", String::as_str);
+    assert!(why.starts_with(&format!("{promise:?} is broken")), "without {safeguard:?}: {why}");
+}
+
+/// The founder, and a new member for each role. Nothing is under way when it returns.
+pub async fn team<const N: usize>(cluster: &Cluster, roles: [Role; N]) -> (Node, [Node; N]) {
+    let founder = cluster.node(0);
+    let joins = roles.map(|role| cluster.join(&founder, role));
+    let members = futures::future::join_all(joins).await;
+    cluster.settle().await;
+    if roles.contains(&Role::Admin) {
+        // Naming an admin is a rotation, whose drain and purge follow.
+        cluster.world().sleep(secs(60)).await;
+    }
+    (founder, members.try_into().unwrap_or_else(|_| unreachable!("there is one for each role")))
+}
+
+/// Waits for something that must happen.
+pub async fn until(cluster: &Cluster, what: &str, condition: impl FnMut() -> bool) {
+    assert!(cluster.world().until(secs(600), condition).await, "never: {what}");
+}
+
+/// Waits until a rule has caught `count` requests.
+pub async fn caught(cluster: &Cluster, rule: &Rule, count: usize) {
+    tokio::select! {
+        biased;
+        () = rule.wait_for(count) => {}
+        () = cluster.world().sleep(secs(600)) => panic!("the rule caught {:?}", rule.caught()),
+    }
+}
+
+/// Waits until a device shows a path.
+pub async fn sees(cluster: &Cluster, node: &Node, path: &str) {
+    until(cluster, &format!("{node} sees {path}"), || node.entry(path).is_some()).await;
+}
+
+/// Revokes a device through to `done`.
+pub async fn revoke(by: &Node, target: &Node) {
+    by.revoke(target).await.unwrap();
+    by.reach(target, Stage::Done).await;
+}
+
+/// Has every running device publish its view, and then one of them compact.
+pub async fn compact(cluster: &Cluster, by: &Node) -> Compaction {
+    for node in cluster.nodes().iter().filter(|node| node.machine().is_running()) {
+        if node.fate().is_none() {
+            node.sync().await.unwrap();
+        }
+    }
+    by.insist(async |space| space.compact().await).await.unwrap()
+}
+
+/// Whether the engines have taken an uncommon path.
+pub fn took(cluster: &Cluster, path: &str) -> bool {
+    cluster.rare_paths().contains_key(path)
+}
+
+/// Acts on one device's requests with one verb, if `filter` accepts them.
+pub fn on(
+    cluster: &Cluster,
+    action: Action,
+    (node, verb): (&Node, Verb),
+    mut filter: impl FnMut(&Request) -> bool + Send + 'static,
+) -> Rule {
+    let from = node.machine().id();
+    cluster.world().rule(action, move |it| (it.from, it.verb) == (from, verb) && filter(it))
+}
+
+/// Makes every get as stale as it may be.
+pub fn all_stale(cluster: &Cluster) -> Rule {
+    cluster.world().rule(Action::Stale, |request| request.verb == Verb::Get)
+}
+
+/// Accepts requests for these names.
+pub fn named<I: IntoIterator<Item = Name>>(names: I) -> impl Fn(&Request) -> bool + Send + use<I> {
+    let names = BTreeSet::from_iter(names);
+    move |request| names.contains(&request.name)
+}
+
+pub fn is_content(request: &Request) -> bool {
+    request.traffic == Traffic::Content
+}
+
+pub fn is_move(request: &Request) -> bool {
+    request.traffic == Traffic::Move
+}
+
+/// Whether any store holds a name.
+pub fn is_stored(cluster: &Cluster, name: Name) -> bool {
+    cluster.world().stores().iter().any(|store| store.peek(name).is_some())
+}
+
+/// The epoch that a device writes in.
+pub fn epoch(node: &Node) -> EpochId {
+    node.space().status().epoch
+}
+
+/// That epoch's key.
+pub fn epoch_key(node: &Node) -> EpochKey {
+    let loot = node.steal_keys().unwrap();
+    loot.epoch_keys().find(|key| EpochId::new(key, &[]).tag == epoch(node).tag).unwrap().clone()
+}
+
+/// The names of a device's log in its epoch, written or not.
+pub fn log_of(node: &Node) -> Vec<Name> {
+    let key = epoch_key(node);
+    (0..200).map(|position| key.log(node.id(), position).name).collect()
+}
+
+/// The first position of a device's log that no store holds.
+pub fn log_end(cluster: &Cluster, node: &Node) -> usize {
+    log_of(node).iter().position(|name| !is_stored(cluster, *name)).unwrap()
+}
+
+/// The names of the grants that an admin may issue to a device.
+pub fn grants(admin: &Node, to: &Node) -> Vec<Name> {
+    let keys = |node: &Node| node.steal_keys().unwrap().device_keys().unwrap();
+    let pair = keys(admin).pair(&keys(to).identity());
+    (1..20).map(|number| pair.grant(admin.space().id(), admin.id(), number)).collect()
+}
+
+/// What a device's disk holds in the clear.
+pub fn anchor(node: &Node) -> Anchor {
+    node.machine().snapshot().anchor.unwrap()
+}
+
+/// The names of a device's pickup shares, by home store.
+pub fn shares(node: &Node) -> Vec<Name> {
+    let ticket = anchor(node).ticket;
+    (0..ticket.homes.len()).map(|index| ticket.share_name(index)).collect()
+}
+
+/// What a thief with this loot can get at this instant.
+pub async fn haul(cluster: &Cluster, mut loot: Loot) -> Report {
+    crack(&mut loot, &Xray(cluster.world().clone()), None, Reach::Everything).await
+}
+
+/// Bytes that do not compress.
+pub fn noise(size: usize) -> Vec<u8> {
+    use rand::{RngExt, SeedableRng};
+    let mut bytes = vec![0; size];
+    cranny_sim::SimRng::seed_from_u64(size as u64).fill(&mut bytes[..]);
+    bytes
+}
