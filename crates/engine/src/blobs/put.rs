@@ -194,8 +194,9 @@ impl Space {
         if !self.landed_in_time(&lease).await? {
             return Err(Error::Waiting("the keys changed during an upload"));
         }
-        self.reach.put(store, name, bytes, traffic).await?;
-        self.sweep_if_late(&lease, name, vec![store]).await
+        // A put that failed may have landed all the same.
+        let put = self.reach.put(store, name, bytes, traffic).await;
+        self.sweep_if_late(&lease, name, vec![store]).await.and(put)
     }
 }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     Signed, VersionId,
-    document::{UploadId, Version},
+    document::{Chunk, UploadId, Version},
     enrolment::Role,
     manifest::{Fact, Manifest},
 };
@@ -210,10 +210,15 @@ impl Space {
         }
         for fact in &manifest.facts {
             let Fact::Version(version) = fact else { continue };
-            if version
-                .content()
-                .is_some_and(|c| c.chunks.iter().any(|chunk| lost.contains(&chunk.upload)))
-            {
+            let mut is_whole = true;
+            let chunks = version.content().into_iter().flat_map(|content| &content.chunks);
+            for blob in chunks.flat_map(Chunk::blobs) {
+                // A compactor that never saw this version may have freed what it needs.
+                let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+                is_whole &=
+                    !lost.contains(&blob.upload) && row.is_none_or(|row| row.is_wanted(blob.index));
+            }
+            if !is_whole {
                 facts.extend(self.revival(version)?.map(Fact::Version));
             }
         }

@@ -33,16 +33,21 @@ pub(crate) enum When {
     Emptied(EpochId),
 }
 
+/// Litter, and how many times it has been recorded.
+type Row = (Litter, u64);
+
 impl Litter {
     pub fn record(mut self, update: &mut Update) {
         let key = Table::Litter.key(self.name);
         // An unreadable row is replaced, which is all that could be done with it.
-        if let Ok(Some(old)) = update.tx.get::<Self>(&key) {
+        let mut times = 1;
+        if let Ok(Some((old, before))) = update.tx.get::<Row>(&key) {
+            times += before;
             self.stores.extend(old.stores);
             self.stores.sort();
             self.stores.dedup();
         }
-        update.tx.put(key, &self);
+        update.tx.put(key, &(self, times));
         update.standing_changed = true;
     }
 }
@@ -67,11 +72,11 @@ impl Space {
 
     /// Deletes what is due. A store that is out keeps its objects on the list.
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
-        let mut due = tables::values::<Litter>(&self.db, Table::Litter.key(()))
-            .collect::<Result<Vec<_>>>()?;
+        let rows = tables::values::<Row>(&self.db, Table::Litter.key(()));
+        let mut due = rows.collect::<Result<Vec<_>>>()?;
         let mut waits_for_save = false;
         self.with(|state| {
-            due.retain(|litter| match litter.when {
+            due.retain(|(litter, _)| match litter.when {
                 When::Saved(sequence) => {
                     waits_for_save |= state.chains.saved < sequence;
                     state.chains.saved >= sequence
@@ -79,15 +84,18 @@ impl Space {
                 When::Emptied(epoch) => state.standing.emptied.contains(&epoch),
             });
         });
-        let deletions = due.into_iter().map(|litter| async move {
-            self.reach
-                .delete_all(&litter.stores, litter.name, Traffic::Move)
-                .await
-                .map(|()| litter.name)
+        let deletions = due.into_iter().map(|(litter, times)| async move {
+            let deleted = self.reach.delete_all(&litter.stores, litter.name, Traffic::Move).await;
+            deleted.map(|()| (Table::Litter.key(litter.name), times))
         });
         let results = concurrently(DELETIONS_AT_ONCE, deletions).await;
         self.update(|_, update| {
-            results.iter().flatten().for_each(|name| update.tx.remove(Table::Litter.key(*name)));
+            for (key, times) in results.iter().flatten() {
+                // One that was recorded again meanwhile may have landed after the deletion.
+                if update.tx.get::<Row>(key)?.is_some_and(|(_, now)| now == *times) {
+                    update.tx.remove(key.clone());
+                }
+            }
             Ok(())
         })?;
         Ok(match (waits_for_save, results.iter().all(Result::is_ok)) {
