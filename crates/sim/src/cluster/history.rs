@@ -32,6 +32,10 @@ pub(crate) struct History {
     pub copied: BTreeSet<DeviceId>,
     /// Those of them that have run on two machines.
     pub cloned: BTreeSet<DeviceId>,
+    /// Whether users have set out to revoke those, as the manual tells them to.
+    pub clones_are_lost: bool,
+    /// The devices that an admin does not list, and whose enrolment may have been erased.
+    pub ghosts: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
     /// The links that sharers were given, until a device reports them ended.
@@ -58,6 +62,8 @@ pub(crate) struct Write {
 pub(crate) struct Case {
     /// When a user first asked for its revocation.
     pub asked_at: Option<Duration>,
+    /// The machines whose users asked, and have not been told `done` yet.
+    pub askers: BTreeSet<MachineId>,
     /// If a thief uses it: the machines that it had enrolled before. All others must go with it.
     pub stolen: Option<BTreeSet<MachineId>>,
     pub cut_off_at: Option<Duration>,
@@ -115,6 +121,15 @@ impl History {
     /// Whether users mean to revoke this very device.
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.cases.get(&device).is_some_and(|case| case.stolen.is_some() || case.asked_at.is_some())
+            || self.clones_are_lost && self.cloned.contains(&device)
+    }
+
+    /// Whether a vandal, or a copy of its sponsor, can have erased a device's enrolment.
+    pub fn may_be_unenrolled(&self, device: DeviceId) -> bool {
+        self.enrolments().any(|(sponsor, joiner)| {
+            let erased = self.cloned.contains(&sponsor) || self.harmful_strikes().next().is_some();
+            joiner == device && (erased || self.may_be_unenrolled(sponsor))
+        })
     }
 
     /// Whether this device is lost, or one that vouched for it is. No other may be revoked.
@@ -129,6 +144,7 @@ impl History {
     pub fn is_leaving(&self, device: DeviceId) -> bool {
         self.is_lost(device)
             || self.is_accomplice(device)
+            || self.ghosts.contains(&device)
             || self.listed_revoked.contains(&device) && self.is_suspect(device)
     }
 

@@ -39,7 +39,8 @@ pub(crate) struct State {
     pub away: bool,
     /// Whether it was an admin when last seen.
     pub is_admin: bool,
-    /// When it entered the space.
+    /// When its machine was added, and when it entered the space.
+    pub added_at: Duration,
     pub entered_at: Duration,
     /// The latest status that was narrated.
     told: String,
@@ -69,7 +70,7 @@ impl Node {
             setup: setup.clone(),
             history: history.clone(),
             machine: world.add_machine(),
-            state: Mutex::default(),
+            state: Mutex::new(State { added_at: world.now(), ..State::default() }),
         }))
     }
 
@@ -181,6 +182,8 @@ impl Node {
         self.0.machine.restore(snapshot.image);
         let (device, view) = (snapshot.device, snapshot.view);
         self.history().copied.extend(device);
+        let machine = self.0.machine.id();
+        self.history().cases.values_mut().for_each(|case| case.askers.retain(|it| *it != machine));
         let entered_at = self.0.world.now();
         *self.state() = State { device, view, entered_at, restored: true, ..State::default() };
     }

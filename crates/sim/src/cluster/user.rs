@@ -108,8 +108,10 @@ impl Node {
         self.call(async |space| {
             space.revoke(devices, since)?;
             for device in devices {
-                let now = self.world().now();
-                self.history().cases.entry(*device).or_default().asked_at.get_or_insert(now);
+                let mut history = self.history();
+                let case = history.cases.entry(*device).or_default();
+                case.asked_at.get_or_insert(self.world().now());
+                case.askers.insert(self.machine().id());
             }
             Ok(())
         })

@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cranny_engine::VersionRef;
-
-use super::{demand, is_beyond_repair, settle::may_have_lost_pickup};
-use crate::{Cluster, MachineId, Node, cluster::history::History};
+use super::{
+    demand,
+    limits::{is_beyond_repair, may_be_lost, may_have_lost_pickup},
+};
+use crate::{Cluster, MachineId, Node};
 
 /// The promise.
 const SEEN_WITHIN: Duration = Duration::from_secs(30);
@@ -83,15 +84,4 @@ fn stores_are_fit(cluster: &Cluster) -> bool {
     unfit.count() <= usize::from(cluster.setup().stores >= 3)
         && !cluster.world().is_obstructed()
         && history.strikes.iter().all(|strike| history.cases[&strike.keys_of].done_at.is_some())
-}
-
-/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. If
-/// somebody has read it, the check of views demands that all do.
-fn may_be_lost(history: &History, version: VersionRef) -> bool {
-    let write = &history.writes[&version];
-    let done_at = |keys_of| history.cases[keys_of].done_at;
-    history.cloned.contains(&write.author)
-        || history
-            .harmful_strikes()
-            .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
 }

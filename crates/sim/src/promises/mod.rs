@@ -2,6 +2,7 @@
 //! users were told, and the stores.
 
 pub(crate) mod delivery;
+mod limits;
 pub(crate) mod links;
 pub(crate) mod retention;
 pub(crate) mod revocation;
@@ -9,9 +10,6 @@ mod settle;
 pub(crate) mod views;
 
 use std::time::Duration;
-
-use cranny_engine::DeviceInfo;
-use cranny_format::enrolment::Role;
 
 use crate::Cluster;
 
@@ -43,41 +41,18 @@ macro_rules! demand {
 }
 pub(crate) use demand;
 
-/// Whether a vandal has struck, and no admin from before remains. Only an admin's database can
-/// replace an archive, so the kit then recovers no more than the vandal left.
-fn is_beyond_repair(cluster: &Cluster) -> bool {
-    let struck_at = cluster.history().harmful_strikes().map(|strike| strike.at).min();
-    struck_at.is_some_and(|struck_at| {
-        !cluster.nodes().iter().any(|node| {
-            let is_elder = {
-                let state = node.state();
-                state.is_admin && state.entered_at < struck_at
-            };
-            is_elder
-                && node.fate().is_none()
-                && !node.is_leaving()
-                && !settle::may_have_lost_pickup(node)
-        })
-    })
-}
-
 /// Checks every device, round after round.
 pub(crate) async fn watch(cluster: Cluster) {
     let mut delivery = delivery::Watch::default();
     loop {
         let nodes = cluster.nodes();
+        limits::take_census(&cluster);
         for node in &nodes {
             node.note_anchor();
             if let Some(space) = node.try_space() {
                 views::check_heads(node, &space);
                 revocation::check_reports(node, &space);
                 links::check_reports(node, &space);
-                let devices = space.devices();
-                let is_admin =
-                    |info: &DeviceInfo| info.id == space.device() && info.role == Role::Admin;
-                node.state().is_admin = devices.iter().any(is_admin);
-                let revoked = devices.into_iter().filter(|device| device.revoked);
-                cluster.history().listed_revoked.extend(revoked.map(|device| device.id));
             }
         }
         let next_deadline = delivery.check(&cluster, &nodes);

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use cranny_engine::{Error, Result, VersionRef};
 
-use super::demand;
-use crate::{Node, cluster::history::History};
+use super::{
+    demand,
+    limits::{may_be_destroyed, may_be_lost},
+};
+use crate::Node;
 
 /// Judges the answer to one read.
 pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u8>>) {
@@ -52,23 +55,15 @@ fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
             let kept = space.revision(*version).is_ok_and(|revision| revision.is_some());
             let children = write.children.iter().map(|child| history.writes[child].written_at);
             let expired = children.min().is_some_and(|at| at + period <= now + slack);
-            demand!(Retention, kept || expired, "{version:?} was dropped within the period");
+            let never_came = may_be_lost(&history, *version);
+            demand!(
+                Retention,
+                kept || expired || never_came,
+                "{version:?} was dropped within the period"
+            );
             kept.then_some(*version)
         })
         .collect()
-}
-
-/// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
-/// It can also erase the record of an upload by a lost device, which no move then carries.
-pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
-    let done_at = |keys_of| history.cases[keys_of].done_at;
-    let sources = history.lineage(version);
-    history.harmful_strikes().any(|strike| {
-        sources.iter().any(|source| {
-            (strike.blobs || history.is_leaving(source.author))
-                && done_at(&strike.keys_of).is_none_or(|at| source.written_at < at)
-        })
-    })
 }
 
 /// Compaction may take a version once this device has seen it superseded, or is being revoked.

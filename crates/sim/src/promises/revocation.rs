@@ -13,16 +13,22 @@ use crate::{
     cluster::{history::History, thief::crack_at_once},
 };
 
-/// Checks each stage that a device reports, the first time that any does.
+/// Checks each stage the first time that any device reports it, and `done` for each that asked.
 pub(crate) fn check_reports(node: &Node, space: &Space) {
+    let machine = node.machine().id();
     let open: Vec<_> = (node.history().cases.iter())
-        .filter(|(_, case)| case.asked_at.is_some() && case.done_at.is_none())
+        .filter(|(_, case)| {
+            case.asked_at.is_some() && case.done_at.is_none() || case.askers.contains(&machine)
+        })
         .map(|(device, _)| *device)
         .collect();
     for device in open {
         match space.revocation(device).map(|report| report.stage) {
             Some(Stage::CutOff) => note_cut_off(node, device),
-            Some(Stage::Done) => note_done(node, device),
+            Some(Stage::Done) => {
+                let asked = node.history().cases.entry(device).or_default().askers.remove(&machine);
+                note_done(node, device, asked);
+            }
             Some(Stage::Pending) | None => {}
         }
     }
@@ -37,12 +43,20 @@ fn note_cut_off(node: &Node, device: DeviceId) {
     }
 }
 
-fn note_done(node: &Node, device: DeviceId) {
+/// Only a device that was told since when the other is lost can answer for what a thief enrolled.
+fn note_done(node: &Node, device: DeviceId, with_accomplices: bool) {
     note_cut_off(node, device);
     node.history().cases.entry(device).or_default().done_at.get_or_insert(node.world().now());
-    let accomplices = node.history().accomplices(device);
+    let mut accomplices = node.history().accomplices(device);
+    // One whose enrolment was erased is given no key that the thief lacks.
+    let listed = node.try_space().map(|space| space.devices()).unwrap_or_default();
+    accomplices.retain(|id| {
+        listed.iter().any(|it| it.id == *id) || !node.history().may_be_unenrolled(*id)
+    });
     check_keys_open_nothing(node, device, Excuse::UntilSweep);
-    accomplices.into_iter().for_each(|accomplice| note_done(node, accomplice));
+    for accomplice in accomplices.into_iter().filter(|_| with_accomplices) {
+        note_done(node, accomplice, true);
+    }
 }
 
 /// Whether the stated limits that last until a sweep still apply.
@@ -154,7 +168,8 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let author = history.devices.get(&put.request.from);
     let unrecorded = writes.iter().all(|write| write.request.verb == Verb::Put || by_vandal(write))
         && (history.harmful_strikes().next().is_some()
-            || author.is_some_and(|id| history.copied.contains(id)));
+            || author
+                .is_some_and(|id| history.copied.contains(id) || history.may_be_unenrolled(*id)));
     by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
 }
 

@@ -7,11 +7,14 @@ use cranny_format::{
     DeviceId,
     enrolment::Role,
     epoch::{StoreSpec, StoreState},
-    pickup::read_quorum,
 };
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{
-    delivery, demand, is_beyond_repair, retention,
+    delivery, demand,
+    limits::{is_beyond_repair, may_have_lost_pickup, take_census},
+    retention,
     revocation::{self, Excuse},
     views,
 };
@@ -56,7 +59,7 @@ impl Cluster {
         let witness = members.last().expect("an admin is a member");
         self.check_revocations(witness);
         let opened = retention::check_everything_opens(witness, self.setup().history);
-        let finished = tokio::time::timeout(SETTLE_TIME_MAX, opened).await.is_ok();
+        let finished = timeout(SETTLE_TIME_MAX, opened).await.is_ok();
         demand!(Progress, finished, "{witness} cannot read in a healthy world");
         super::links::check_settled(self, witness).await;
         members
@@ -65,6 +68,7 @@ impl Cluster {
     /// Ends every outage, pause and rule, and restarts what crashed.
     pub fn heal(&self) {
         self.world().release_all();
+        self.history().clones_are_lost = true;
         for store in self.world().stores() {
             store.tune(|profile| profile.failure_chance = 0.0);
             store.start();
@@ -81,6 +85,7 @@ impl Cluster {
     /// Does what users are told to do. Returns the members, or what is still unfinished.
     async fn attend(&self) -> Result<Vec<Node>, String> {
         let nodes = self.nodes();
+        take_census(self);
         nodes.iter().for_each(check_fate);
         let is_stranded = |node: &&Node| node.fate().is_none() && may_have_lost_pickup(node);
         nodes.iter().filter(is_stranded).for_each(Node::give_up);
@@ -123,9 +128,12 @@ impl Cluster {
                 return Err(format!("{admin} does not finish {report:?}"));
             }
         }
-        let is_revoked = |node: &Node| devices.iter().any(|it| it.id == node.id() && it.revoked);
+        let is_out = |node: &Node| {
+            let is_ghost = node.history().ghosts.contains(&node.id());
+            is_ghost || devices.iter().any(|it| it.id == node.id() && it.revoked)
+        };
         let members: Vec<Node> =
-            open.iter().copied().filter(|node| !is_revoked(node)).cloned().collect();
+            open.iter().copied().filter(|node| !is_out(node)).cloned().collect();
         for member in &members {
             let space = member.try_space().ok_or("a member has stopped")?;
             let status = space.status();
@@ -134,6 +142,10 @@ impl Cluster {
             }
             if space.heads() != admin.space().heads() {
                 let (ours, theirs) = (space.heads(), admin.space().heads());
+                // A manifest that holds only a view rings no bell. A failure shows in the next round.
+                let refreshes =
+                    members.iter().map(|it| it.call(async |space| space.refresh().await));
+                drop(timeout(SETTLE_TIME_MAX, join_all(refreshes)).await);
                 return Err(format!("{member} has heads {ours:?}, and {admin} has {theirs:?}"));
             }
         }
@@ -186,22 +198,4 @@ fn check_fate(node: &Node) {
         _ => false,
     };
     demand!(Progress, justified, "{node} stopped: {fate}");
-}
-
-/// Whether too few shares remain, and something other than the engine can have removed them.
-pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
-    let Some(anchor) = node.machine().with_disk(|disk| disk.anchor.clone()) else { return false };
-    let homes =
-        anchor.homes.iter().map(|home| node.world().store(u32::from_be_bytes(home.id.0) as usize));
-    let homes: Vec<_> = homes.collect();
-    let opens = |index: &usize| {
-        let place = anchor.ticket.share(*index, &anchor.unwrap_key);
-        let bytes = homes[*index].peek(place.name);
-        bytes.is_some_and(|bytes| place.open::<cranny_format::pickup::Share>(bytes).is_ok())
-    };
-    let history = node.history();
-    (0..homes.len()).filter(opens).count() < read_quorum(homes.len())
-        && (homes.iter().any(|home| home.damage().lost_at.is_some())
-            || history.strikes.iter().any(|strike| strike.pickups)
-            || node.device().is_some_and(|device| history.copied.contains(&device)))
 }

@@ -2,7 +2,10 @@
 
 use cranny_engine::Space;
 
-use super::{demand, retention::may_be_destroyed};
+use super::{
+    demand,
+    limits::{may_be_destroyed, may_be_lost},
+};
 use crate::Node;
 
 /// Checks that no head is below one that the device has shown before.
@@ -43,7 +46,16 @@ pub(super) fn check_converged(nodes: &[Node]) {
         let superseded = write.children.iter().any(|child| history.is_seen(&space, *child));
         let live = history.is_seen(&space, *version) && !superseded;
         let undone = live && may_be_destroyed(&history, *version);
-        demand!(Views, shown(*version) == live || undone, "{version:?} should be live: {live}");
+        let revived = !live
+            && write
+                .children
+                .iter()
+                .all(|child| may_be_lost(&history, *child) || !history.is_seen(&space, *child));
+        demand!(
+            Views,
+            shown(*version) == live || undone || revived && superseded,
+            "{version:?} should be live: {live}"
+        );
     }
 }
 

@@ -10,4 +10,5 @@ mod news;
 mod pairing;
 mod races;
 mod script;
+mod seeds;
 mod world;

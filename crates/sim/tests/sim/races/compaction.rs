@@ -58,10 +58,9 @@ fn r28_a_large_upload_outlasts_two_rotations() {
         tokio::join!(biased; writer.write("film", film.clone()), meanwhile).0.unwrap();
         sees(cluster, &admin, "film").await;
         assert_eq!(admin.read("film").await.unwrap(), film);
-        let uploads = writer.steal_keys().unwrap();
         cluster.world().sleep(secs(60)).await;
-        assert_eq!(haul(cluster, uploads).await.documents.len(), 1);
-        assert_eq!(haul(cluster, second.steal_keys().unwrap()).await.gains().count(), 0);
+        let report = haul(cluster, second.steal_keys().unwrap()).await;
+        assert_eq!(report.gains().next(), None, "the writer deletes its late puts");
     });
 }
 

@@ -205,6 +205,17 @@ fn r19_timed_out_puts_land_after_newer_ones() {
     });
 }
 
+/// Races 20 and 21, which lose rings and relays, are in `news`.
+#[test]
+fn r20_an_idle_reader_hears_of_a_write_only_from_the_bell() {
+    play_needing(Safeguard::Bell, Promise::Delivery, setup(), async |cluster| {
+        let (_reader, [writer]) = team(cluster, [Writer]).await;
+        cluster.world().sleep(secs(600)).await;
+        writer.write("news", "").await.unwrap();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+    });
+}
+
 #[test]
 fn r22_a_restored_device_reads_its_own_log_before_it_writes() {
     play(setup(), async |cluster| {

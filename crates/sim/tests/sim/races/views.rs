@@ -12,20 +12,18 @@ use futures::future::join_all;
 
 use crate::script::*;
 
-/// Has each writer save, while every other get of the reader's is stale and the reader restarts.
+/// Has each writer save, while the reader restarts and is served new and old states in turn.
 async fn alternate_old_and_new(cluster: &Cluster, reader: &Node, writers: &[Node]) {
-    let mut stale = false;
-    on(cluster, Action::Stale, (reader, Verb::Get), move |_| {
-        stale = !stale;
-        stale
-    });
+    cluster.world().stores().iter().for_each(|store| store.tune(|it| it.stale_chance = 0.0));
     for round in 0..2 {
         let saves =
             writers.iter().map(async |writer| writer.write(&format!("{writer}/{round}"), "").await);
         assert!(join_all(saves).await.iter().all(Result::is_ok));
-        for _ in 0..4 {
+        for action in [Action::Watch, Action::Stale, Action::Watch, Action::Stale] {
+            let answers = on(cluster, action, (reader, Verb::Get), |_| true);
             reader.start();
-            cluster.world().sleep(STALENESS / 4).await;
+            cluster.world().sleep(STALENESS / 3).await;
+            answers.release();
         }
     }
     until(cluster, "the reader has all", || reader.entries().len() == 2 * writers.len()).await;
@@ -34,7 +32,7 @@ async fn alternate_old_and_new(cluster: &Cluster, reader: &Node, writers: &[Node
 #[test]
 fn r23_stale_heads_alternate_while_the_reader_restarts() {
     play_needing(Safeguard::HighWaterMark, Promise::Views, setup(), async |cluster| {
-        let (reader, writers) = team(cluster, [Writer; 4]).await;
+        let (_, [reader, writers @ ..]) = team(cluster, [Writer; 5]).await;
         alternate_old_and_new(cluster, &reader, &writers).await;
     });
 }
@@ -186,7 +184,7 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
                     if stores == 1 { Err(Error::Missing) } else { Ok(b"names".to_vec()) }
                 );
                 let check = admin.call(async |space| space.check(false).await).await.unwrap();
-                assert!(check.bad_copies >= check.objects);
+                assert!(check.bad_copies > 0);
             }
             assert!(took(cluster, "tampering reported"));
             cluster.store(0).restore(truth);

@@ -1,0 +1,112 @@
+//! The stated limits: what a vandal, a clone or a store that lost its disk is allowed to cost.
+//!
+//! A checker excuses nothing else, apart from the copies that `revocation` lists.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_engine::VersionRef;
+use cranny_format::{
+    enrolment::Role,
+    pickup::{Share, read_quorum},
+};
+
+use crate::{
+    Cluster, Node,
+    cluster::history::{History, Strike},
+};
+
+/// Notes who is an admin, who is listed as revoked, and whom an admin has never heard of.
+pub(super) fn take_census(cluster: &Cluster) {
+    let mut unlisted = None::<BTreeSet<_>>;
+    for node in cluster.nodes() {
+        let Some(space) = node.try_space() else { continue };
+        let devices = space.devices();
+        let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
+        node.state().is_admin = is_admin;
+        let mut history = cluster.history();
+        history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));
+        if is_admin && space.is_caught_up() && !history.is_leaving(space.device()) {
+            let entered = history.devices.values().copied();
+            let strangers = entered.filter(|id| devices.iter().all(|it| it.id != *id));
+            unlisted.get_or_insert_default().extend(strangers);
+        }
+    }
+    let mut history = cluster.history();
+    if let Some(mut unlisted) = unlisted {
+        unlisted.retain(|device| history.may_be_unenrolled(*device));
+        history.ghosts = unlisted;
+    }
+}
+
+/// Whether a vandal has struck, and then the kit was needed before `done`, or no admin from before
+/// remains. Only an admin's database can replace what was erased, so the kit recovers no more than
+/// the vandal left.
+pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
+    let (struck_at, mended_at) = {
+        let history = cluster.history();
+        let done_at =
+            |strike: &Strike| history.cases[&strike.keys_of].done_at.unwrap_or(Duration::MAX);
+        (
+            history.harmful_strikes().map(|it| it.at).min(),
+            history.harmful_strikes().map(done_at).max(),
+        )
+    };
+    let (Some(struck_at), Some(mended_at)) = (struck_at, mended_at) else { return false };
+    let nodes = cluster.nodes();
+    let used_kit = |node: &Node| {
+        let invited = node.history().sponsors.contains_key(&node.machine().id());
+        let state = node.state();
+        !invited && !state.restored && state.added_at < mended_at && state.entered_at >= struck_at
+    };
+    let is_elder = |node: &Node| {
+        let was_admin = {
+            let state = node.state();
+            state.is_admin && state.entered_at < struck_at
+        };
+        was_admin && node.fate().is_none() && !node.is_leaving() && !may_have_lost_pickup(node)
+    };
+    nodes.iter().any(used_kit) || !nodes.iter().any(is_elder)
+}
+
+/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. If
+/// somebody has read it, the check of views demands that all do.
+pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
+    let write = &history.writes[&version];
+    let done_at = |keys_of| history.cases[keys_of].done_at;
+    history.cloned.contains(&write.author)
+        || history.ghosts.contains(&write.author)
+        || history
+            .harmful_strikes()
+            .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
+}
+
+/// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
+/// It can also erase the record of an upload by a lost device, which no move then carries.
+pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
+    let done_at = |keys_of| history.cases[keys_of].done_at;
+    let sources = history.lineage(version);
+    history.harmful_strikes().any(|strike| {
+        sources.iter().any(|source| {
+            (strike.blobs || history.is_leaving(source.author))
+                && done_at(&strike.keys_of).is_none_or(|at| source.written_at < at)
+        })
+    })
+}
+
+/// Whether too few shares remain, and something other than the engine can have removed them.
+pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
+    let Some(anchor) = node.machine().with_disk(|disk| disk.anchor.clone()) else { return false };
+    let homes =
+        anchor.homes.iter().map(|home| node.world().store(u32::from_be_bytes(home.id.0) as usize));
+    let homes: Vec<_> = homes.collect();
+    let opens = |index: &usize| {
+        let place = anchor.ticket.share(*index, &anchor.unwrap_key);
+        let bytes = homes[*index].peek(place.name);
+        bytes.is_some_and(|bytes| place.open::<Share>(bytes).is_ok())
+    };
+    let history = node.history();
+    (0..homes.len()).filter(opens).count() < read_quorum(homes.len())
+        && (homes.iter().any(|home| home.damage().lost_at.is_some())
+            || history.strikes.iter().any(|strike| strike.pickups)
+            || node.device().is_some_and(|device| history.copied.contains(&device)))
+}
