@@ -30,10 +30,11 @@ pub const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-/// Three stale stores, and no history period.
+/// Three stale stores, and no history period. Setting `NARRATE` makes a failing test tell its story.
 pub fn setup() -> Setup {
     let profile = StoreProfile { staleness: STALENESS, ..StoreProfile::default() };
-    Setup { profile, history: Duration::ZERO, ..Setup::default() }
+    let narrate = std::env::var_os("NARRATE").is_some();
+    Setup { profile, narrate, history: Duration::ZERO, ..Setup::default() }
 }
 
 /// Runs a script on a new cluster, which then has to settle.
