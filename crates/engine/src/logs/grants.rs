@@ -111,7 +111,7 @@ async fn follow(
     lead: Lead,
 ) -> Result<Option<Followed>> {
     let issuer = lead.issuer.id();
-    let name = keys.pair(&lead.issuer).grant(space, issuer, lead.number);
+    let name = reach.pair(keys, &lead.issuer).grant(space, issuer, lead.number);
     let open_grant = |bytes: bytes::Bytes| {
         let grant =
             unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
@@ -222,6 +222,20 @@ impl Space {
         }
         self.reach.rare("a put outlasted its epoch lease");
         Ok(self.hold_epoch().await?.epoch.id() == lease.epoch.id())
+    }
+
+    /// Starts a put only if its epoch is still the newest. The caller may have been paused since it
+    /// took the lease, and what it put now could outlast a revocation.
+    pub(crate) async fn while_current<T>(
+        &self,
+        lease: &EpochLease,
+        put: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.reach.hold_lease().await?;
+        match self.landed_in_time(lease).await? {
+            true => put.await,
+            false => Err(Error::Waiting("the keys changed during a write")),
+        }
     }
 
     /// The lease from the latest look, which may have run out.

@@ -127,12 +127,11 @@ impl Space {
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
-            self.announced(
-                &lease,
-                &manifest,
-                self.reach.put_quorum(&stratum.homes, place.name, bytes),
-            )
-            .await?;
+            let put = self.reach.put_quorum(&stratum.homes, place.name, bytes);
+            match self.announced(&lease, &manifest, put).await {
+                Err(_) if self.top().id() != stratum.id => continue,
+                result => drop(result?),
+            }
             if self.landed_in_time(&lease).await? {
                 self.update(|state, update| {
                     state.chains.set_saved(&mut update.tx, manifest.sequence);

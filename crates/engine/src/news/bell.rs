@@ -46,13 +46,13 @@ impl Space {
         put: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if !is_loud(manifest) || !self.keeps(Safeguard::Bell) {
-            return put.await;
+            return self.while_current(lease, put).await;
         }
         self.herald(lease).await?;
         if !self.is_covered(lease, RING_MARGIN) {
             self.ring(lease).await?;
         }
-        let result = put.await?;
+        let result = self.while_current(lease, put).await?;
         if !self.is_covered(lease, Duration::ZERO) && self.landed_in_time(lease).await? {
             self.reach.rare("a put outlasted its ring");
             self.ring(&self.hold_epoch().await?).await?;

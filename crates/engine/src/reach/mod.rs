@@ -12,8 +12,9 @@ use std::{
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    DeviceId, Name, StoreId,
     epoch::{StoreSpec, StoreState},
+    keys::{DeviceKeys, Identity, PairSecret},
     limits::{RECORD_BYTES_MAX, SMALL_RECORD_BYTES_MAX},
     pickup::Anchor,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub trailing: Signal<usize>,
     /// Stores that failed and then answered, and so may have come back with another disk.
     pub returned: Mutex<BTreeSet<StoreId>>,
+    pairs: Mutex<BTreeMap<(DeviceId, Identity), PairSecret>>,
     subscribers: Mutex<Vec<mpsc::UnboundedSender<Event>>>,
 }
 
@@ -82,6 +84,7 @@ impl Reach {
             changed: Signal::new(0),
             trailing: Signal::new(0),
             returned: Mutex::default(),
+            pairs: Mutex::default(),
             subscribers: Mutex::default(),
         }));
         reach.describe(stores);
@@ -111,6 +114,11 @@ impl Reach {
     pub fn introduce(&self, specs: &[StoreSpec]) {
         let unknown: Vec<_> = specs.iter().filter(|spec| self.spec(spec.id).is_none()).collect();
         self.describe(unknown);
+    }
+
+    /// The secret that names an admin's grants. Every look for grants needs it, and it is costly.
+    pub fn pair(&self, keys: &DeviceKeys, admin: &Identity) -> PairSecret {
+        self.pairs.lock().entry((keys.id(), *admin)).or_insert_with(|| keys.pair(admin)).clone()
     }
 
     pub fn spec(&self, store: StoreId) -> Option<StoreSpec> {

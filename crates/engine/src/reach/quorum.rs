@@ -1,5 +1,7 @@
 //! Reading and writing control objects on the home stores.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
@@ -96,12 +98,15 @@ impl Reach {
         let quorum = read_quorum(homes.len()).min(order.len());
         let mut needed = needed.min(order.len());
         let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
-        let (mut order, mut asked, mut counted) = (order.into_iter(), Vec::new(), 0);
+        let (mut order, mut asked, mut counted) = (VecDeque::from(order), Vec::new(), 0);
+        // With one store out, a single dropped request to another would fail a scan of many logs.
+        let mut second_tries = BTreeSet::from_iter(order.iter().copied());
+        second_tries.retain(|store| self.trouble(*store).is_none());
         let mut flight = FuturesUnordered::new();
         let mut hedged = false;
         while counted < needed {
             while hedged || counted + flight.len() < needed {
-                let Some(store) = order.next() else { break };
+                let Some(store) = order.pop_front() else { break };
                 let request = ask(store);
                 asked.push(store);
                 flight.push(async move { (store, request.await) });
@@ -128,7 +133,10 @@ impl Reach {
                     counted += usize::from(counts);
                     survey.lacking.push(store);
                 }
-                Err(error) => survey.error = Some(error),
+                Err(error) => {
+                    order.extend(second_tries.take(&store));
+                    survey.error = Some(error);
+                }
             }
         }
         if hedged {

@@ -10,7 +10,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Result, Safeguard, Space, Traffic,
     reach::Need,
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
@@ -200,26 +200,5 @@ impl Space {
         let names = names.chain(self.introduction_name(device)?);
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)
-    }
-
-    /// Reads deletions back. The caller has waited out staleness.
-    pub(crate) async fn confirm_gone(
-        &self,
-        deleted: Vec<(StoreId, Name)>,
-        traffic: Traffic,
-    ) -> Result<()> {
-        if !self.keeps(Safeguard::StalenessWait) {
-            return Ok(());
-        }
-        let checks = futures::stream::iter(deleted).map(|(store, name)| async move {
-            match self.reach.holds(store, name, traffic).await? {
-                true => {
-                    Err(Error::Waiting("a store still serves an object that it confirmed deleting"))
-                }
-                false => Ok(()),
-            }
-        });
-        futures::TryStreamExt::try_collect(checks.buffer_unordered(4 * REQUESTS_AT_ONCE).boxed())
-            .await
     }
 }

@@ -4,6 +4,7 @@ mod clear;
 mod cut_off;
 mod drain;
 mod pieces;
+mod read_back;
 mod request;
 mod rotate;
 mod share;
