@@ -52,7 +52,8 @@ impl Watch {
                 demand!(
                     Delivery,
                     history.is_seen(&space, *version) || may_be_lost(&history, *version),
-                    "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}"
+                    "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}: {:?}",
+                    space.status().warnings
                 );
             }
         }
