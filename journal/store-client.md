@@ -72,3 +72,16 @@ to open is kept longer. One run each of the SOCKS test, with timers added, on a 
 | first `sync`, one file each way | 44 s | 30 s |
 | `sync` with nothing to do | 29 s | 17 s |
 | save to file on the other device under `run`, four saves | 35, 12, 7, 9 s | 10, 9, 4, 6 s |
+
+## Thin links
+
+Windows first started at 64 requests of any size, which suits a fast link. On a link shaped to
+1 Mbit/s (`tc qdisc add dev lo root tbf rate 1mbit burst 16k latency 300ms` in a network namespace,
+three stores, one 150 MB file), that sent over a hundred 4 MiB puts at once. In 200 s, 140 of them
+failed and none was stored. A window that adapts on completions learns nothing if nothing completes.
+
+The first guess was that our own minimum speed cut them off. Sharing that minimum among slow requests
+changed nothing: 136 failed. The puts were starving one another. So large transfers have windows of
+their own, which start at 4 and gain 32 slots for each transfer that ends within half a second. On
+the same link no put failed in 330 s, and at 8 Mbit/s none in 200 s. A fast link pays for this with
+one transfer's time at the start, which was not measured separately.

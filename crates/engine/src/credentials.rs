@@ -73,7 +73,7 @@ impl Outstanding {
         let wish = match self.remedy() {
             Remedy::Replace => "replace and cancel the credential",
             Remedy::Cancel => "cancel the old credential",
-            Remedy::CancelAndConfirm => "confirm that the device has lost its access",
+            Remedy::CancelAndConfirm => "confirm that you have cancelled the device's credential",
         };
         format!("you to {wish} for {}, which lets it {power}", self.store.url)
     }

@@ -37,9 +37,6 @@ const GETS_PER_HEDGE: u32 = 20;
 /// How many hedges can be saved up.
 const HEDGES_SAVED_MAX: u32 = 4;
 
-/// How long a request waits for its turn. It bounds every call, however many are queued.
-const QUEUE_TIME_MAX: Duration = Duration::from_secs(120);
-
 pub(crate) struct Client {
     backend: Box<dyn Backend>,
     pacer: Pacer,
@@ -127,16 +124,21 @@ impl Client {
         traffic: Traffic,
         patience: Duration,
     ) -> Result<Answer, Failure> {
-        let turn = tokio::time::timeout(QUEUE_TIME_MAX, self.pacer.admit(traffic, patience)).await;
-        let slot = turn.unwrap_or_else(|_| Err(timed_out())).map_err(Failure::last)?;
+        let (sent, wanted) = match verb {
+            Verb::Put(bytes) => (bytes.len(), 0),
+            Verb::Get { limit } => (0, *limit),
+            Verb::Delete => (0, 0),
+        };
+        let slot =
+            self.pacer.admit(traffic, sent + wanted, patience).await.map_err(Failure::last)?;
         let outcome = self.backend.send(key, verb, traffic).await;
         match &outcome {
-            Ok(_) => {
+            Ok(answer) => {
                 if matches!(verb, Verb::Get { .. }) {
                     self.get_times[traffic as usize].lock().add(slot.elapsed());
                 }
                 self.failures_in_a_row.store(0, Relaxed);
-                slot.succeed();
+                slot.succeed(answer.object.as_ref().map_or(sent, Bytes::len));
             }
             Err(failure) if failure.error.kind == StoreErrorKind::Throttled => {
                 self.throttlings.fetch_add(1, Relaxed);
@@ -147,8 +149,8 @@ impl Client {
             }
             Err(failure) => {
                 self.failures_in_a_row.fetch_add(1, Relaxed);
-                if failure.error == timed_out() && traffic > Traffic::Control {
-                    slot.strain();
+                if failure.error == timed_out() {
+                    slot.time_out(traffic);
                 }
             }
         }

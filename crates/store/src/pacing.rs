@@ -1,22 +1,38 @@
 //! Decides when a request may go to a store: concurrency windows, a rate limit, and pauses.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use cranny_engine::{StoreError, StoreErrorKind, Traffic};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
+
+use crate::http::timed_out;
 
 /// A window's first size. It doubles with each round trip until the store shows strain.
 const WINDOW_START: usize = 64;
+
+/// Transfers from this size up have windows of their own, which follow the link's speed.
+const LARGE_BYTES_MIN: usize = 256 << 10;
+
+/// The first size of those windows. A hundred large transfers on a slow link starve one another,
+/// and all fail before any ends.
+const LARGE_WINDOW_START: usize = 4;
+
+/// A large transfer this quick shows room for many more, and adds [`QUICK_GROWTH`] slots.
+const QUICK_TIME_MAX: Duration = Duration::from_millis(500);
+const QUICK_GROWTH: usize = 32;
 
 /// The largest window. It bounds the connections that one device opens to one store.
 const WINDOW_MAX: usize = 256;
 
 /// A transfer this slow is queueing somewhere, and would delay leases on the same link.
 const TRANSFER_TIME_MAX: Duration = Duration::from_secs(8);
+
+/// How long a request queues behind others that time out. Behind slow ones it waits its turn.
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// The longest `Retry-After` that is obeyed. A wrong one must not silence a store for good.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
@@ -28,6 +44,8 @@ const BURST: Duration = Duration::from_millis(250);
 pub(crate) struct Pacer {
     /// One for each kind of traffic, so that none waits for another's slots.
     windows: [Window; 4],
+    /// For large transfers of content, and for large moves.
+    large_windows: [Window; 2],
     interval: Option<Duration>,
     clock: Mutex<Clock>,
 }
@@ -41,6 +59,8 @@ struct Clock {
 
 /// A limit on concurrent requests that grows while they succeed, and halves when they do not.
 struct Window {
+    /// The size to which it recovers even when it is not full.
+    start: usize,
     slots: Semaphore,
     state: Mutex<WindowState>,
 }
@@ -52,6 +72,8 @@ struct WindowState {
     /// Successes since it last grew.
     successes: usize,
     shrunk_at: Option<Instant>,
+    /// Whether a request has timed out since the last answer.
+    is_stuck: bool,
 }
 
 /// Permission to send one request.
@@ -65,19 +87,27 @@ impl Pacer {
     pub fn new(rate: Option<u32>) -> Self {
         let now = Instant::now();
         Self {
-            windows: std::array::from_fn(|_| Window::new()),
+            windows: std::array::from_fn(|_| Window::new(WINDOW_START)),
+            large_windows: std::array::from_fn(|_| Window::new(LARGE_WINDOW_START)),
             interval: rate.map(|rate| Duration::from_secs(1) / rate),
             clock: Mutex::new(Clock { resume_at: now, paid_at: [now; 2] }),
         }
     }
 
-    /// Waits for a request's turn. It fails at once if the store is paused beyond `patience`.
+    /// Waits for the turn of a request that may move `bytes`. It fails at once if the store is
+    /// paused beyond `patience`.
     pub async fn admit(
         &self,
         traffic: Traffic,
+        bytes: usize,
         patience: Duration,
     ) -> Result<Slot<'_>, StoreError> {
-        let mut slot = self.windows[traffic as usize].enter().await;
+        let window = match traffic {
+            Traffic::Content if bytes >= LARGE_BYTES_MIN => &self.large_windows[0],
+            Traffic::Move if bytes >= LARGE_BYTES_MIN => &self.large_windows[1],
+            _ => &self.windows[traffic as usize],
+        };
+        let mut slot = window.enter().await?;
         while let Some(until) = self.turn(traffic, patience)? {
             sleep_until(until).await;
         }
@@ -115,15 +145,23 @@ impl Pacer {
 }
 
 impl Window {
-    fn new() -> Self {
-        let state = WindowState { size: WINDOW_START, excess: 0, successes: 0, shrunk_at: None };
-        Self { slots: Semaphore::new(WINDOW_START), state: Mutex::new(state) }
+    fn new(start: usize) -> Self {
+        let state =
+            WindowState { size: start, excess: 0, successes: 0, shrunk_at: None, is_stuck: false };
+        Self { start, slots: Semaphore::new(start), state: Mutex::new(state) }
     }
 
-    async fn enter(&self) -> Slot<'_> {
-        self.slots.acquire().await.expect("the semaphore is never closed").forget();
-        let was_crowded = self.slots.available_permits() == 0;
-        Slot { window: self, taken_at: Instant::now(), was_crowded }
+    async fn enter(&self) -> Result<Slot<'_>, StoreError> {
+        let mut acquire = pin!(self.slots.acquire());
+        loop {
+            match timeout(QUEUE_TIME_MAX, &mut acquire).await {
+                Ok(permit) => break permit.expect("the semaphore is never closed").forget(),
+                Err(_) if self.state.lock().is_stuck => return Err(timed_out()),
+                Err(_) => {}
+            }
+        }
+        let was_crowded = self.slots.available_permits() < LARGE_WINDOW_START;
+        Ok(Slot { window: self, taken_at: Instant::now(), was_crowded })
     }
 
     fn release(&self, state: &mut WindowState) {
@@ -140,17 +178,31 @@ impl Slot<'_> {
         self.taken_at.elapsed()
     }
 
-    /// Notes that the store answered.
-    pub fn succeed(self) {
+    /// Notes that the store answered, and that `bytes` were moved.
+    pub fn succeed(self, bytes: usize) {
+        self.window.state.lock().is_stuck = false;
         if self.elapsed() > TRANSFER_TIME_MAX {
             return self.strain();
         }
         let mut state = self.window.state.lock();
         state.successes += 1;
         let is_due = state.shrunk_at.is_none() || state.successes >= state.size.min(8);
-        if is_due && state.size < if self.was_crowded { WINDOW_MAX } else { WINDOW_START } {
+        let is_quick = bytes >= LARGE_BYTES_MIN && self.elapsed() < QUICK_TIME_MAX;
+        let growth =
+            if is_quick && state.shrunk_at.is_none() { QUICK_GROWTH } else { is_due.into() };
+        let most = if self.was_crowded { WINDOW_MAX } else { self.window.start };
+        for _ in 0..growth.min(most.saturating_sub(state.size)) {
             (state.size, state.successes) = (state.size + 1, 0);
             self.window.release(&mut state);
+        }
+    }
+
+    /// Notes that the store did not answer in time.
+    pub fn time_out(self, traffic: Traffic) {
+        self.window.state.lock().is_stuck = true;
+        // Small requests time out in an outage, not from crowding, and are all wanted when it ends.
+        if traffic > Traffic::Control {
+            self.strain();
         }
     }
 
@@ -187,7 +239,12 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(5);
 
     fn fill(pacer: &Pacer, traffic: Traffic) -> Vec<Slot<'_>> {
-        let admit = || tokio::task::unconstrained(pacer.admit(traffic, PATIENCE)).now_or_never();
+        fill_with(pacer, traffic, 0)
+    }
+
+    fn fill_with(pacer: &Pacer, traffic: Traffic, bytes: usize) -> Vec<Slot<'_>> {
+        let admit =
+            || tokio::task::unconstrained(pacer.admit(traffic, bytes, PATIENCE)).now_or_never();
         std::iter::from_fn(admit).map(Result::unwrap).collect()
     }
 
@@ -213,16 +270,38 @@ mod tests {
         fill(&pacer, Traffic::Content).into_iter().for_each(Slot::strain);
         assert_eq!(fill(&pacer, Traffic::Content).len(), WINDOW_START / 2);
         for _ in 0..40 {
-            fill(&pacer, Traffic::Content).into_iter().for_each(Slot::succeed);
+            fill(&pacer, Traffic::Content).into_iter().for_each(|slot| slot.succeed(0));
         }
         assert!(fill(&pacer, Traffic::Content).len() > WINDOW_START);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_outwaits_slow_requests_but_not_stuck_ones() {
+        let pacer = Pacer::new(None);
+        let mut slots = fill(&pacer, Traffic::Content);
+        let mut queued = pin!(pacer.admit(Traffic::Content, 0, PATIENCE));
+        assert!(timeout(QUEUE_TIME_MAX * 10, &mut queued).await.is_err());
+        slots.pop().unwrap().time_out(Traffic::Content);
+        assert_eq!(queued.await.err(), Some(timed_out()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_transfers_multiply_only_on_a_link_that_carries_them() {
+        for (time, expected) in [(Duration::from_millis(100), 132), (Duration::from_secs(60), 2)] {
+            let pacer = Pacer::new(None);
+            let first = fill_with(&pacer, Traffic::Content, 4 << 20);
+            assert_eq!(first.len(), LARGE_WINDOW_START);
+            tokio::time::advance(time).await;
+            first.into_iter().for_each(|slot| slot.succeed(4 << 20));
+            assert_eq!(fill_with(&pacer, Traffic::Content, 4 << 20).len(), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_rate_limit_holds() {
         let (pacer, start) = (Pacer::new(Some(100)), Instant::now());
         for _ in 0..1000 {
-            pacer.admit(Traffic::Content, PATIENCE).await.unwrap();
+            pacer.admit(Traffic::Content, 0, PATIENCE).await.unwrap();
         }
         assert_eq!((start.elapsed() + BURST).as_secs_f64().round(), 10.0);
     }
@@ -231,10 +310,10 @@ mod tests {
     async fn a_short_pause_is_waited_out_and_a_long_one_fails_at_once() {
         let (pacer, start) = (Pacer::new(None), Instant::now());
         pacer.pause(PATIENCE / 2);
-        pacer.admit(Traffic::Control, PATIENCE).await.unwrap();
+        pacer.admit(Traffic::Control, 0, PATIENCE).await.unwrap();
         assert!(start.elapsed() >= PATIENCE / 2);
         pacer.pause(PATIENCE * 2);
-        let refused = pacer.admit(Traffic::Control, PATIENCE).now_or_never().unwrap();
+        let refused = pacer.admit(Traffic::Control, 0, PATIENCE).now_or_never().unwrap();
         assert_eq!(refused.err().unwrap().kind, StoreErrorKind::Throttled);
     }
 }

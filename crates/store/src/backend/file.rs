@@ -93,9 +93,10 @@ fn require_root(directory: &Directory) -> io::Result<()> {
 fn explain(error: io::Error) -> StoreError {
     let (kind, message) = match error.kind() {
         io::ErrorKind::FileTooLarge => return too_large(),
-        io::ErrorKind::NotFound => {
-            (StoreErrorKind::Unreachable, "the directory is missing: is its drive mounted?".into())
-        }
+        io::ErrorKind::NotFound => (
+            StoreErrorKind::Unreachable,
+            "the directory is missing, or its drive is not mounted".into(),
+        ),
         io::ErrorKind::PermissionDenied => (StoreErrorKind::Refused, error.to_string()),
         _ if is_full(&error) => (StoreErrorKind::Full, error.to_string()),
         _ => (StoreErrorKind::Unreachable, error.to_string()),

@@ -4,7 +4,7 @@ use std::{
     io::{self, IoSlice},
     pin::{Pin, pin},
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, Waker},
@@ -41,6 +41,10 @@ const BUFFERED_BYTES_MAX: u64 = 512 << 10;
 
 /// The largest buffer that hyper keeps for a connection.
 const BUFFER_BYTES_MAX: usize = 256 << 10;
+
+/// Each slow exchange holds a clone. They share one link, so each is owed only its share of the
+/// slowest speed: timing them all out would throw away every byte sent.
+static SLOW_EXCHANGES: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -178,14 +182,17 @@ impl Meter {
         let start = Instant::now();
         let patience = time_allowed(sent.min(BUFFERED_BYTES_MAX) / 4);
         let (mut moved, mut moved_at) = (self.moved.load(Relaxed), start);
+        sleep(STALL_MAX / 4).await;
+        let (counted, mut crowd) = (SLOW_EXCHANGES.clone(), 1);
         loop {
-            sleep(STALL_MAX / 4).await;
+            crowd = crowd.max(Arc::strong_count(&counted) as u64 - 1);
             if moved != self.moved.load(Relaxed) {
                 (moved, moved_at) = (self.moved.load(Relaxed), Instant::now());
             }
-            if moved_at.elapsed() >= patience || start.elapsed() >= time_allowed(moved) {
+            if moved_at.elapsed() >= patience || start.elapsed() >= time_allowed(moved * crowd) {
                 return;
             }
+            sleep(STALL_MAX / 4).await;
         }
     }
 
