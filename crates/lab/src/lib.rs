@@ -5,6 +5,7 @@ pub mod catalogue;
 pub mod check;
 pub mod cooperative;
 pub mod crack;
+pub mod envelope;
 pub mod host;
 pub mod load;
 pub mod plot;

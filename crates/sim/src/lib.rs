@@ -21,6 +21,7 @@
 //! ```
 
 mod cluster;
+pub mod envelope;
 mod promises;
 mod scenario;
 mod sweep;

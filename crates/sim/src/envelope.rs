@@ -1,0 +1,146 @@
+//! Measures how late saved writes are seen on stores that are always as stale as they may be.
+//!
+//! No checker runs, because the point is to go past the conditions under which the promise holds.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cranny_engine::{Batch, Change, Error, Event, InviteTerms, NewSpace, Space, Target};
+use cranny_format::{
+    DeviceTag, DocPath,
+    enrolment::{Profile, Role},
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::RngExt;
+
+use crate::{Action, Process, StoreProfile, Verb, World, simulate};
+
+const STORES: usize = 5;
+const SAVES: u32 = 40;
+/// Long enough for every device to slow to its idle pace.
+const QUIET: Duration = Duration::from_secs(400);
+const BUSY: Duration = Duration::from_secs(2);
+
+/// What a space goes through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// Each save comes after minutes of silence.
+    Quiet,
+    /// A device drawn at random saves every two seconds.
+    Busy,
+    /// As busy, and halfway every relay loses power.
+    RelaysDie,
+}
+
+/// One point to measure.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// The number of devices, at least four.
+    pub devices: usize,
+    /// How the stores behave.
+    pub profile: StoreProfile,
+    /// What happens.
+    pub weather: Weather,
+}
+
+/// When each path was reported saved, and when the last device saw it.
+#[derive(Default)]
+struct Times {
+    saved: BTreeMap<DocPath, Duration>,
+    seen: BTreeMap<DocPath, Duration>,
+}
+
+/// The longest time from a write being saved to the last device seeing it, or `None` if some
+/// running device never did.
+pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
+    simulate(seed, async |world| {
+        let mut devices = start(&world, conditions).await;
+        let times = Arc::new(Mutex::new(Times::default()));
+        devices.iter().for_each(|(process, space)| note_sightings(&world, process, space, &times));
+        world.rule(Action::Stale, |request| request.verb == Verb::Get);
+        world.sleep(QUIET).await;
+        let mut rng = world.fork_rng();
+        for index in 0..SAVES {
+            if conditions.weather == Weather::RelaysDie && index == SAVES / 2 {
+                let relays = devices.extract_if(.., |(_, space)| space.status().relaying);
+                relays.for_each(|(process, _)| process.machine().crash());
+            }
+            let (process, space) = &devices[rng.random_range(0..devices.len())];
+            process.start(save(world.clone(), space.clone(), index, times.clone()));
+            world.sleep(if conditions.weather == Weather::Quiet { QUIET } else { BUSY }).await;
+        }
+        world.sleep(QUIET).await;
+        let Times { saved, seen } = &*times.lock();
+        let everywhere =
+            |path| devices.iter().all(|(_, space)| matches!(space.entry(path), Ok(Some(_))));
+        let waits =
+            saved.iter().map(|(path, at)| everywhere(path).then(|| seen[path].saturating_sub(*at)));
+        waits.collect::<Option<Vec<_>>>()?.into_iter().max()
+    })
+}
+
+async fn start(world: &World, conditions: Conditions) -> Vec<(Process, Space)> {
+    let profile = |index: usize| Profile {
+        device: index.to_string(),
+        member: index.to_string(),
+        tag: DeviceTag((index as u64).to_le_bytes()),
+    };
+    let new = NewSpace {
+        stores: (0..STORES).map(|_| world.add_store(conditions.profile).spec()).collect(),
+        lease: Duration::from_secs(2),
+        history: 1000 * QUIET,
+    };
+    let first = world.add_machine().boot();
+    let created = first.run(Space::create(first.env(), profile(0), new)).await;
+    let (founder, _) = created.expect("nothing crashes yet").expect("the stores are up");
+    keep_running(&first, &founder);
+    let joins = (1..conditions.devices).map(|index| {
+        let terms = InviteTerms { role: Role::Writer, mine: false, valid_for: 10 * QUIET };
+        let invite = founder.invite(terms).expect("the founder is an admin");
+        let process = world.add_machine().boot();
+        let env = process.env();
+        let join = async move {
+            let anchor = Space::request_entry(&env, profile(index), invite).await?;
+            loop {
+                match Space::open(env.clone(), anchor.clone()).await {
+                    Err(Error::Waiting(_)) => env.runtime.sleep(BUSY).await,
+                    opened => return opened,
+                }
+            }
+        };
+        async move {
+            let space =
+                process.run(join).await.expect("nothing crashes yet").expect("the invite is good");
+            keep_running(&process, &space);
+            (process, space)
+        }
+    });
+    let mut devices = join_all(joins).await;
+    devices.push((first, founder));
+    devices
+}
+
+fn keep_running(process: &Process, space: &Space) {
+    let space = space.clone();
+    process.start(async move { drop(space.run().await) });
+}
+
+fn note_sightings(world: &World, process: &Process, space: &Space, times: &Arc<Mutex<Times>>) {
+    let (world, mut events, times) = (world.clone(), space.subscribe(), times.clone());
+    process.start(async move {
+        while let Some(event) = events.recv().await {
+            if let Event::Accepted { paths, .. } = event {
+                times.lock().seen.extend(paths.iter().map(|path| (path.clone(), world.now())));
+            }
+        }
+    });
+}
+
+async fn save(world: World, space: Space, index: u32, times: Arc<Mutex<Times>>) {
+    let path = DocPath::new(&format!("note-{index}")).expect("the path is plain");
+    let source = Arc::new(index.to_le_bytes().to_vec());
+    let target = Target::File { path: path.clone(), attributes: Default::default(), source };
+    if space.save(vec![Change { base: Vec::new(), target }], |_| Batch::new()).await.is_ok() {
+        times.lock().saved.insert(path, world.now());
+    }
+}
