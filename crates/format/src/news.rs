@@ -65,7 +65,8 @@ pub struct Digest {
     pub number: u32,
     /// The log entries.
     pub entries: Vec<LogEntry>,
-    /// Lengths of logs, for entries that are not included. Some digests give all, so that a reader
-    /// can start there.
+    /// Lengths of logs, for entries that are not included.
     pub logs: Vec<(EpochId, Vector)>,
+    /// Whether `logs` gives every log, so that a reader needs no earlier digest.
+    pub complete: bool,
 }

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::{
     Listener,
-    pace::{self, BACKLOG_MAX, DIGEST_PAUSE, KEYFRAME_EVERY},
+    pace::{self, BACKLOG_MAX, DIGEST_PAUSE},
 };
 use crate::{
     Result, Space, Traffic,
@@ -31,6 +31,10 @@ pub(super) struct Lane {
     /// The relay's term, and the next digest that this device lacks of it.
     term: Option<Hash>,
     next: u32,
+    /// Whether this device has read a complete digest of the term.
+    anchored: bool,
+    /// Whether the previous poll left a digest unread.
+    is_stuck: bool,
     /// The latest board's digest number.
     latest: u32,
     /// When the board was last asked for.
@@ -59,7 +63,7 @@ impl Lane {
     }
 
     fn is_read(&self) -> bool {
-        self.next > self.latest
+        self.anchored && self.next > self.latest
     }
 
     /// Whether its relay stopped with nothing left to find, given what the bell now says.
@@ -172,9 +176,8 @@ impl Space {
             if lane.term.replace(digest.term) != Some(digest.term)
                 || digest.number.saturating_sub(lane.next) > BACKLOG_MAX
             {
-                let oldest =
-                    digest.number.saturating_sub(BACKLOG_MAX).next_multiple_of(KEYFRAME_EVERY);
-                lane.next = first.max(oldest);
+                lane.next = first.max(digest.number.saturating_sub(BACKLOG_MAX));
+                lane.anchored = false;
             }
             // With no earlier look to date the board by, the wall clock gives a hint.
             let patience = pace::relay_patience(staleness);
@@ -201,12 +204,14 @@ impl Space {
         digests.extend(concurrently(BACKLOG_MAX as usize, reads).await.into_iter().flatten());
         digests.sort_by_key(|digest| digest.number);
         for digest in &digests {
-            if digest.number == lane.next
-                || digest.number > lane.next && digest.number % KEYFRAME_EVERY == 0
-            {
+            // A missing digest may only be stale, so it is given one more poll before it is skipped.
+            let skips = digest.complete && digest.number > lane.next && lane.is_stuck;
+            if digest.number == lane.next || skips {
                 lane.next = digest.number.saturating_add(1);
+                lane.anchored |= digest.complete;
             }
         }
+        lane.is_stuck = lane.next <= lane.latest;
         Ok(digests)
     }
 

@@ -24,10 +24,12 @@ pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(8_000)];
 pub(super) const DIGEST_PAUSE: Duration = millis(3_000);
 /// How often a relay rings on the writers' behalf. Some stores allow a name one write a second.
 pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
-/// Every so many digests, one lists the length of every log.
-pub(super) const KEYFRAME_EVERY: u32 = 8;
+/// A digest lists the length of every log if there are at most this many, and otherwise every so
+/// many digests do. A follower that has lost a digest then fetches what it held from the logs.
+pub(super) const LOGS_ALWAYS_LISTED: usize = 1024;
+pub(super) const COMPLETE_EVERY: u32 = 3;
 /// The most digests that a follower reads to catch up. It is well below the number of slots.
-pub(super) const BACKLOG_MAX: u32 = 3 * KEYFRAME_EVERY;
+pub(super) const BACKLOG_MAX: u32 = 16;
 /// A larger entry is not copied into a digest. Followers fetch it from its log.
 pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;

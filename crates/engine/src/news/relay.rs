@@ -14,7 +14,8 @@ use rand::RngExt;
 use super::{
     Listener,
     pace::{
-        DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, KEYFRAME_EVERY, RELAY_RING_PAUSE, SWEEP_PAUSE,
+        COMPLETE_EVERY, DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, LOGS_ALWAYS_LISTED,
+        RELAY_RING_PAUSE, SWEEP_PAUSE,
     },
 };
 use crate::{Error, Result, Space, reach::Need, tasks::Signal};
@@ -60,7 +61,7 @@ impl Space {
             let Some(epoch) = listener.epoch else { return Ok(()) };
             let mut rng = self.rng();
             // Rivals start far apart, so that they seldom overwrite each other's digests.
-            let first = rng.random_range(1..1 << 16) * KEYFRAME_EVERY;
+            let first = rng.random_range(0..1 << 20);
             let replaced = listener.lanes[usize::from(lane)].term();
             let term = Term {
                 id: Hash::random(&mut rng),
@@ -147,7 +148,7 @@ impl Space {
             let (rang, loud_at) =
                 self.with_session(|session| (session.tidings.rang, session.tidings.loud_at));
             let rang = rang.filter(|(epoch, _)| *epoch == term.epoch).map(|(_, at)| at);
-            let digest = self.next_digest(&mut term);
+            let digest = self.next_digest(&mut term, finished.is_some());
             let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
             let sealed = slot.seal(&digest, &mut self.rng());
             let board = Board {
@@ -201,7 +202,7 @@ impl Space {
     }
 
     /// What has been accepted since the term's previous digest.
-    fn next_digest(&self, term: &mut Term) -> Digest {
+    fn next_digest(&self, term: &mut Term, is_last: bool) -> Digest {
         let number = term.next;
         term.next += 1;
         let (mut entries, mut logs, mut bytes) =
@@ -225,10 +226,13 @@ impl Space {
             }
             fresh > recent.len()
         });
-        if overflowed || number.is_multiple_of(KEYFRAME_EVERY) {
-            logs = self.with(|state| state.saved_log_lengths());
-        }
-        Digest { term: term.id, number, entries, logs: logs.into_iter().collect() }
+        let all = self.with(|state| state.saved_log_lengths());
+        let complete = overflowed
+            || is_last
+            || (number - term.first).is_multiple_of(COMPLETE_EVERY)
+            || all.values().map(Vector::len).sum::<usize>() <= LOGS_ALWAYS_LISTED;
+        let logs = if complete { all } else { logs }.into_iter().collect();
+        Digest { term: term.id, number, entries, logs, complete }
     }
 }
 

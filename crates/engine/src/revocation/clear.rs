@@ -50,6 +50,19 @@ impl Space {
         if wanted && self.is_resident() && self.is_caught_up() {
             self.publish(vec![Fact::Volunteer(top.id())]).await?;
         }
+        // The job comes with the closing, and reaches a volunteer seconds sooner than through a relay.
+        let awaits = |state: &State| {
+            let offered =
+                state.jobs.volunteers.get(&top.id()).is_some_and(|all| all.contains(&self.me));
+            offered && state.standing.top.id() == top.id() && state.standing.open.len() > 1
+        };
+        while self.with(awaits)
+            && self.waited("volunteer", top.id()) < 2 * self.with(State::drain_time)
+        {
+            self.clock().sleep(REPORT_PAUSE / 2).await;
+            self.scan([(top.id(), top.issuer)].into(), crate::reach::Need::Peek(self.reach.turn()))
+                .await?;
+        }
         Ok(Next::Idle)
     }
 

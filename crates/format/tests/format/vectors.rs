@@ -186,7 +186,7 @@ fn news() {
         Ring { nonce: term, writer: relay, superseded: true },
     );
     let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
-    let digest = Digest { term, number: 70, entries, logs };
+    let digest = Digest { term, number: 70, entries, logs, complete: true };
     check_sealed("digest", &epoch_key().digest(1, 6), digest.clone());
     let finished = Some([(cranny_format::StoreId([1; 4]), Some(term))].into());
     let board =

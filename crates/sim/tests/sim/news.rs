@@ -9,7 +9,11 @@ use cranny_format::{
     names::EpochKey,
     news::{Board, Digest},
 };
-use cranny_sim::{Action, Cluster, Node, Setup, StoreProfile, Verb, World, simulate};
+use cranny_sim::{
+    Action, Cluster, Node, Setup, StoreProfile, Verb, World,
+    envelope::{Conditions, Weather, longest_wait},
+    simulate,
+};
 use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -144,6 +148,7 @@ fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
                         number,
                         entries: Vec::new(),
                         logs: Vec::new(),
+                        complete: true,
                     };
                     let (time, lag) = (nodes[0].space().runtime().wall().as_secs(), Some(secs(1)));
                     let board = Board {
@@ -235,4 +240,18 @@ fn a_revocation_in_a_relayed_space_leaves_no_board_or_digest() {
         }
         cluster.settle().await;
     });
+}
+
+/// Rival relays overwrite each other's first digests, which a late waker then cannot read.
+#[test]
+fn a_device_that_wakes_to_a_lost_digest_is_still_in_time() {
+    let latency = Duration::from_millis(60);
+    let profile = StoreProfile {
+        latency,
+        latency_tail: 5 * latency,
+        staleness: secs(3),
+        ..StoreProfile::default()
+    };
+    let wait = longest_wait(0, Conditions { devices: 30, profile, weather: Weather::Quiet });
+    assert!(wait.is_some_and(|wait| wait <= PROMISE), "{wait:?}");
 }
