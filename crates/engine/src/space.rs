@@ -276,7 +276,7 @@ impl Space {
             // If this fails, the duty that keeps the pickup tries again and reports it.
             let _ = self.reach.restate_anchor();
         }
-        if update.standing_changed || !state.chains.forked.is_empty() {
+        if update.standing_changed {
             self.reach.announce_change();
         }
         result

@@ -31,7 +31,8 @@ impl Space {
             (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
         let homes: Vec<_> = kit.homes.iter().map(|home| home.id).collect();
         let first = Lead { issuer: kit.founder, number: 1, homes };
-        let found = walk(&reach, &kit_keys, kit.space, [first].into()).await?;
+        let found =
+            walk(&reach, &kit_keys, (kit.space, kit_keys.identity()), [first].into()).await?;
         if found.epochs.is_empty() {
             return Err(Error::Invalid(
                 "the kit's stores hold no trace of its space; check that they are the same stores"

@@ -178,6 +178,10 @@ impl Space {
         facts.retain(|fact| !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_))));
         let identity = self.with(|state| state.identity(author)).filter(|_| !proven.is_empty());
         let proof = identity.map(|identity| (identity, row.signed));
+        // One that carried others stays, so that a reader who missed it does not skip their page.
+        if facts.is_empty() && proof.is_none() && manifest.carried.is_empty() {
+            return Ok(None);
+        }
         Ok(Some(Record { author, head, time: manifest.time, seen_at: row.seen_at, facts, proof }))
     }
 
@@ -277,9 +281,6 @@ impl<'a> LayerWriter<'a> {
     }
 
     async fn push(&mut self, record: Record) -> Result<()> {
-        if record.facts.is_empty() && record.proof.is_none() {
-            return Ok(());
-        }
         self.page_bytes += encode(&record).len();
         self.records.push(record);
         if self.page_bytes >= PAGE_BYTES {

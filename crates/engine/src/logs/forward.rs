@@ -131,29 +131,28 @@ impl Space {
 
     /// The applied manifests that no open log and no archive is known to hold.
     pub(crate) fn missed_manifests(&self) -> Result<Vec<(Manifest, Signed<Manifest>)>> {
-        let suspect = |state: &State| state.chains.unchecked || !state.chains.forked.is_empty();
-        if !self.with(suspect) || !self.keeps(Safeguard::Forwarding) || !self.is_caught_up() {
+        let unchecked = self.with(|state| state.chains.unchecked);
+        if !unchecked || !self.keeps(Safeguard::Forwarding) || !self.is_caught_up() {
             return Ok(Vec::new());
         }
         let mut state = self.state.lock();
         let (mut missed, mut bytes) = (Vec::new(), 0);
         let standing = &state.standing;
         let none_closed = standing.closed.is_empty() && standing.shunned.is_empty();
+        let none_forked = state.chains.iter().all(|(_, chain)| chain.forked == 0);
         let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));
         // Reading every manifest of a large space takes longer than the rest of a restart.
-        for row in
-            rows.take(if none_closed && state.chains.forked.is_empty() { 0 } else { usize::MAX })
-        {
+        for row in rows.take(if none_closed && none_forked { 0 } else { usize::MAX }) {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
                 || state.standing.shunned.contains(&row.epoch);
-            if !closed && state.chains.forked.is_empty() {
+            if !closed && (none_forked || row.carried) {
                 continue;
             }
             let manifest = row.signed.unverified()?;
             let Manifest { author, sequence, .. } = manifest;
             let applied = !state.chains.waiting.contains(&(author, sequence, row.signed.hash()));
-            if applied && (closed || state.chains.forked.contains(&(author, sequence))) {
+            if applied && (closed || sequence <= state.chains.get(author).forked) {
                 bytes += row.signed.size();
                 missed.push((manifest, row.signed));
                 if bytes > CARRIED_BYTES_MAX {
@@ -163,7 +162,6 @@ impl Space {
         }
         if missed.is_empty() {
             state.chains.unchecked = false;
-            state.chains.forked.clear();
         }
         Ok(missed)
     }

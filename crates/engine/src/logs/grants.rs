@@ -49,11 +49,11 @@ pub(crate) struct EpochLease {
 }
 
 /// Follows grants from each lead until none is left. A grant whose commit is gone still names the
-/// next admins, so a device can sleep through any number of epochs.
+/// next admins, so a device can sleep through any number of epochs. The kit is an admin in each.
 pub(crate) async fn walk(
     reach: &Reach,
     keys: &DeviceKeys,
-    space: SpaceId,
+    (space, kit): (SpaceId, Identity),
     leads: BTreeSet<Lead>,
 ) -> Result<Walk> {
     let (mut seen, mut next) = (leads.clone(), leads);
@@ -68,7 +68,7 @@ pub(crate) async fn walk(
             next.insert(Lead { number, ..lead.clone() });
             let Some(offer) = offer else { continue };
             let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
-            next.extend(offer.admins.iter().chain([&lead.issuer]).map(|&issuer| {
+            next.extend(offer.admins.iter().chain([&lead.issuer, &kit]).map(|&issuer| {
                 let number = offer.rotations.get(&issuer.id()).map_or(1, |n| n.saturating_add(1));
                 Lead { issuer, number, homes: homes.clone() }
             }));
@@ -259,7 +259,8 @@ impl Space {
     async fn walk_grants(&self) -> Result<()> {
         self.reach.hold_lease().await?;
         let sent = self.now();
-        let follow_leads = || walk(&self.reach, &self.keys, self.space, self.with(State::leads));
+        let space = (self.space, self.top().settings.kit.0);
+        let follow_leads = || walk(&self.reach, &self.keys, space, self.with(State::leads));
         let (walk, introduced) = tokio::join!(biased; follow_leads(), self.read_introduction());
         let walk = if introduced? { follow_leads().await? } else { walk? };
         self.update(|state, update| {

@@ -71,7 +71,7 @@ impl Space {
     /// Rings the bell of the leased epoch.
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
-        self.put_ring(stratum, false).await?;
+        self.while_current(lease, self.put_ring(stratum, false)).await?;
         let first_in_a_while = self.with_session(|session| {
             session.tidings.rang = Some((stratum.id, sent));
             session

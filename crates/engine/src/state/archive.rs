@@ -13,6 +13,7 @@ use cranny_format::{
 
 use super::{
     State, Update,
+    chains::ManifestRow,
     facts::{Origin, raise},
     snapshot::{is_restated, restated},
 };
@@ -81,12 +82,26 @@ pub(super) fn keep_proof(
 impl State {
     /// Whether a page of `closing` with this coverage may hold anything new.
     pub fn lacks_page(&self, closing: &Closing, covers: &Vector) -> bool {
-        let forked = |device| {
-            let mine = self.chains.get(device).head;
-            let theirs = closing.heads.get(&device);
-            theirs.is_some_and(|head| head.sequence == mine.sequence && head.hash != mine.hash)
+        let may_differ = |device: &DeviceId| {
+            let (mine, theirs) = (self.chains.get(*device), closing.heads.get(device));
+            mine.forked > mine.archived
+                || theirs
+                    .is_some_and(|head| head.sequence == mine.head.sequence && *head != mine.head)
         };
-        !self.chains.covers(covers) || covers.keys().copied().any(forked)
+        !self.chains.covers(covers) || covers.keys().any(may_differ)
+    }
+
+    /// Notes a fork if this device has read as far as `head` in a chain, and never saw it there.
+    fn compare_chain(&mut self, update: &mut Update, device: DeviceId, head: Head) -> Result<()> {
+        let (chain, id) = (self.chains.get(device), (device, head.sequence, head.hash));
+        if (chain.archived + 1..=chain.head.sequence).contains(&head.sequence)
+            && chain.head != head
+            && update.tx.get::<ManifestRow>(&Table::Manifest.key(id))?.is_none()
+            && tables::any(&*update.tx.db, &Table::Manifest.key((device, head.sequence)))?
+        {
+            self.chains.note_fork(update, device, chain.head.sequence);
+        }
+        Ok(())
     }
 
     /// Applies one archived manifest.
@@ -120,6 +135,7 @@ impl State {
         }
         vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
         if !is_restated(record) {
+            self.compare_chain(update, author, head)?;
             self.raise_from_archive(update, author, head, origin.seen_at);
         }
         Ok(())
@@ -132,24 +148,29 @@ impl State {
         hash: Hash,
         closing: &Arc<Closing>,
     ) -> Result<()> {
+        let below = self.epochs.ancestors(closing.below);
         for (&device, &head) in &closing.heads {
+            self.compare_chain(update, device, head)?;
             self.raise_from_archive(update, device, head, update.wall);
             let chain = self.chains.get(device);
-            let forked = chain.head.sequence == head.sequence && chain.head.hash != head.hash;
-            if forked {
-                self.chains.forked.insert((device, head.sequence));
+            if head.sequence > chain.archived {
+                self.chains.edit(&mut update.tx, device, |chain| chain.archived = head.sequence);
             }
-            if chain.archived >= head.sequence {
-                continue;
-            }
-            self.chains.edit(&mut update.tx, device, |chain| chain.archived = head.sequence);
+            let (forks_end, end) =
+                (chain.forked.saturating_add(1), head.sequence.saturating_add(1));
             for row in tables::rows(&update.tx.db, Table::Manifest.key(device)) {
-                let key = tables::Key(row?.0);
-                let last = if forked { head.sequence } else { head.sequence + 1 };
-                if key >= Table::Manifest.key((device, last)) {
+                let (key, value) = row?;
+                let key = tables::Key(key);
+                if key >= Table::Manifest.key((device, end)) {
                     break;
                 }
-                update.tx.remove(key);
+                // The closer is sure to have one side of a fork only if it was carried in time.
+                let is_safe = |row: ManifestRow| row.carried && below.contains(&row.epoch);
+                if key >= Table::Manifest.key((device, forks_end))
+                    || is_safe(tables::parse(&value)?)
+                {
+                    update.tx.remove(key);
+                }
             }
         }
         for (epoch, logs) in &closing.logs {
@@ -164,7 +185,6 @@ impl State {
             update.tx.remove(Table::Closing.key(*replaced));
         }
         // A sleeper's closing is replaced too, though by one that it never saw.
-        let below = self.epochs.ancestors(closing.below);
         let sequences: Vector =
             closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
         let is_covered = |old: &Arc<Closing>| {

@@ -35,8 +35,6 @@ pub(crate) struct Chains {
     pub waiting: BTreeSet<ManifestId>,
     /// How much of this device's chain the stores have acknowledged.
     pub saved: u64,
-    /// Manifests that others may lack because a clone wrote another in the same place.
-    pub forked: BTreeSet<(DeviceId, u64)>,
     /// Whether a closing has been read since this device last looked for manifests that it missed.
     pub unchecked: bool,
     /// Log positions to read again, to find the other side of a fork.
@@ -51,6 +49,9 @@ pub(crate) struct Chain {
     pub head: Head,
     /// The highest sequence that a closing stands in for.
     pub archived: u64,
+    /// The highest sequence at which a clone or a restored disk has forked it. Up to there, a log
+    /// may have shown each reader another manifest.
+    pub forked: u64,
     /// The highest sequence that changed a document.
     pub wrote: u64,
     /// When the head was first seen, in seconds.
@@ -68,6 +69,8 @@ pub struct ManifestRow {
     pub seen_at: u64,
     /// Whether its author was known to be revoked by then.
     pub late: bool,
+    /// Whether some device has published it again.
+    pub carried: bool,
 }
 
 /// A log entry whose signature and contents have been checked.
@@ -150,6 +153,12 @@ impl Chains {
         }
     }
 
+    /// Has every manifest of a device up to `sequence` published again, unless one has been.
+    pub fn note_fork(&mut self, update: &mut Update, device: DeviceId, sequence: u64) {
+        self.edit(&mut update.tx, device, |chain| chain.forked = sequence.max(chain.forked));
+        (self.unchecked, update.standing_changed) = (true, true);
+    }
+
     pub fn set_saved(&mut self, tx: &mut Tx, sequence: u64) {
         for done in self.saved + 1..=sequence {
             tx.remove(Table::Outbox.key(done));
@@ -203,8 +212,12 @@ impl State {
             let id = (carried.author, carried.sequence, signed.hash());
             let owed = carried.sequence > self.chains.get(author).head.sequence
                 || update.tx.get::<ManifestRow>(&Table::Manifest.key(id))?.is_some();
-            if carried.author != author || !known || owed || self.is_allowed(&carried, epoch) {
-                self.chains.forked.remove(&(carried.author, carried.sequence));
+            if carried.author != author
+                || !known
+                || owed
+                || mine
+                || self.is_allowed(&carried, epoch)
+            {
                 self.note_closing(update, signed, &carried)?;
                 self.admit(update, signed, &carried, epoch, Trust::Carried)?;
             }
@@ -267,6 +280,7 @@ impl State {
         {
             row.epoch =
                 if self.standing.open.contains(&row.epoch) { row.epoch.max(epoch) } else { epoch };
+            row.carried |= trust == Trust::Carried;
             update.tx.put(key, &row);
             if !update.keeps_high_water {
                 self.chains.raise(update, id.0, Head { sequence: id.1, hash: id.2 }, row.seen_at);
@@ -274,7 +288,8 @@ impl State {
             return Ok(());
         }
         let late = self.standing.revoked.contains(&id.0);
-        let row = ManifestRow { signed: signed.clone(), epoch, seen_at: update.wall, late };
+        let (seen_at, carried) = (update.wall, trust == Trust::Carried);
+        let row = ManifestRow { signed: signed.clone(), epoch, seen_at, late, carried };
         update.tx.put(key, &row);
         if self.is_due(id.0, id.1) {
             return self.link(update, &row, manifest, trust);
@@ -309,12 +324,14 @@ impl State {
         let chain = self.chains.get(author);
         if sequence > chain.head.sequence && manifest.previous != chain.head.hash {
             update.rare.push("a chain forked");
-            self.chains.forked.insert((author, chain.head.sequence));
+            self.chains.note_fork(update, author, sequence);
             let before = manifest.position.checked_sub(1);
             self.chains.reread.extend(before.map(|position| (manifest.epoch, author, position)));
-        } else if sequence <= chain.head.sequence && trust == Trust::Verified {
+        } else if sequence <= chain.head.sequence
+            && (trust == Trust::Verified || sequence > chain.archived)
+        {
             update.rare.push("two manifests had one sequence number");
-            self.chains.forked.insert((author, sequence));
+            self.chains.note_fork(update, author, chain.head.sequence);
         }
         if author == self.me && trust != Trust::Mine && sequence > chain.archived {
             self.note_foreign_self(update, sequence);

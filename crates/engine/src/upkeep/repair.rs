@@ -97,6 +97,10 @@ impl Space {
     }
 
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+        // After a pause the epoch may be empty, and its marker would look like a restored store's.
+        if self.hold_epoch().await?.epoch.id() != stratum.id {
+            return Ok(());
+        }
         let place = stratum.key.marker();
         self.reach.put(store, place.name, place.seal(&(), &mut self.rng()), Traffic::Move).await
     }
