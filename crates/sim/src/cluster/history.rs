@@ -165,6 +165,15 @@ impl History {
         if devices.iter().any(stolen) { Some(0) } else { otherwise }
     }
 
+    /// Whether a device is leaving, and a user had asked for that by a given time.
+    pub fn is_disowned(&self, device: DeviceId, at: Duration) -> bool {
+        let asked = |id: &DeviceId| {
+            self.cases.get(id).and_then(|case| case.asked_at).is_some_and(|asked| asked <= at)
+        };
+        let sponsor = |id: &DeviceId| Some(self.enrolments().find(|(_, joiner)| joiner == id)?.0);
+        self.is_leaving(device) && std::iter::successors(Some(device), sponsor).any(|id| asked(&id))
+    }
+
     /// Each sponsor with a device that it admitted.
     fn enrolments(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
         let joiner = |machine| self.devices.get(machine).copied();

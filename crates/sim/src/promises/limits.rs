@@ -69,11 +69,13 @@ pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
 }
 
 /// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. If
+/// a device saves while it is being revoked, that may come too late to count. But if
 /// somebody has read it, the check of views demands that all do.
 pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
     let write = &history.writes[&version];
     let done_at = |keys_of| history.cases[keys_of].done_at;
-    history.cloned.contains(&write.author)
+    history.is_disowned(write.author, write.saved_at.unwrap_or(Duration::MAX))
+        || history.cloned.contains(&write.author)
         || history.ghosts.contains(&write.author)
         || history
             .harmful_strikes()
@@ -81,10 +83,14 @@ pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
 }
 
 /// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
-/// It can also erase the record of an upload by a lost device, which no move then carries.
+/// It can also erase the record of an upload by a lost device, which no move then carries. Clones
+/// erase each other's records too, and one's view can release chunks that the other reuses.
 pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
     let done_at = |keys_of| history.cases[keys_of].done_at;
     let sources = history.lineage(version);
+    if sources.iter().any(|source| history.cloned.contains(&source.author)) {
+        return true;
+    }
     history.harmful_strikes().any(|strike| {
         sources.iter().any(|source| {
             (strike.blobs || history.is_leaving(source.author))

@@ -69,8 +69,9 @@ fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
 /// Compaction may take a version once this device has seen it superseded, or is being revoked.
 fn may_be_dropped(node: &Node, version: VersionRef) -> bool {
     let Some(space) = node.try_space().filter(|_| !node.is_leaving()) else { return true };
-    let (restored, history) = (node.state().restored, node.history());
-    // The view on a restored disk is older than the one that the device published.
+    let history = node.history();
+    let restored = history.copied.contains(&space.device());
+    // The view on a copied disk may be older than the one that the device published.
     let mut children = history.writes[&version].children.iter();
     children.any(|child| restored || history.is_seen(&space, *child))
 }

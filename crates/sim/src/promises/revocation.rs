@@ -164,12 +164,17 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let re_exposed = store.damage().restored_at.is_some_and(|restored_at| {
         writes.iter().any(|write| write.at > put.at && write.at <= restored_at)
     });
-    // A vandal or a clone can erase the only record of an object, so that nobody knows to delete it.
+    // Nobody knows to delete an object whose only record a vandal or a clone has erased, or that a
+    // device put after its own revocation had begun.
     let author = history.devices.get(&put.request.from);
-    let unrecorded = writes.iter().all(|write| write.request.verb == Verb::Put || by_vandal(write))
-        && (history.harmful_strikes().next().is_some()
-            || author
-                .is_some_and(|id| history.copied.contains(id) || history.may_be_unenrolled(*id)));
+    let is_deletion = |write: &Exchange| {
+        write.request.verb == Verb::Delete && !by_vandal(write) && write.at > put.at
+    };
+    let may_be_unrecorded = history.harmful_strikes().next().is_some()
+        || !history.cloned.is_empty()
+        || author.is_some_and(|id| history.copied.contains(id) || history.is_disowned(*id, put.at));
+    let settled = |write: &&Exchange| write.at + store.profile().staleness < node.world().now();
+    let unrecorded = may_be_unrecorded && !writes.iter().filter(settled).any(is_deletion);
     by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
 }
 
