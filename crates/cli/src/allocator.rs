@@ -26,6 +26,17 @@ static ALLOCATOR: Allocator = Allocator;
 
 struct Allocator;
 
+/// Limits the pools that glibc keeps for small blocks. By default each thread has its own, and a
+/// bulk load leaves freed memory stranded in all of them.
+pub fn share_pools() {
+    #[cfg(target_env = "gnu")]
+    {
+        const POOLS_MAX: libc::c_int = 4;
+        // SAFETY: the call takes no pointer, and any value is valid.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, POOLS_MAX) };
+    }
+}
+
 /// The length of a block's own mapping, if it gets one. Pages past the block are never touched.
 fn mapping_length(layout: Layout) -> Option<usize> {
     let is_large = layout.size() >= LARGE_BYTES_MIN && layout.align() <= PAGE_BYTES;

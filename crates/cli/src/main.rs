@@ -62,6 +62,7 @@ impl Globals {
 }
 
 fn main() -> ExitCode {
+    allocator::share_pools();
     let Cli { command, globals } = Cli::parse();
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),

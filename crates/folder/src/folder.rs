@@ -187,7 +187,9 @@ impl Folder {
     /// The folder at a glance, as far as it has been looked at.
     pub fn status(&self) -> FolderStatus {
         let state = self.0.state.lock();
-        state.status(state.jobs.progress(&self.0.meter))
+        let mut progress = state.jobs.progress(&self.0.meter);
+        progress.files_total += state.queue.waiting() as u64;
+        state.status(progress)
     }
 
     /// Every event from now on.
