@@ -97,6 +97,16 @@ pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> Result<()> {
     }
 }
 
+/// Like [`rename_new`], for one of many files that nothing else can see.
+///
+/// Linux makes renames between directories take turns across the whole disk. Links run side by side.
+pub fn link_new(from: Spot<'_>, to: Spot<'_>) -> Result<()> {
+    match fs::linkat(from.0, from.1, to.0, found_as(to.0, to.1), AtFlags::empty()) {
+        Ok(()) => fs::unlinkat(from.0, from.1, AtFlags::empty()),
+        Err(_) => rename_new(from, to),
+    }
+}
+
 /// Swaps two files: at once where the disk can, or else by way of a third name beside `ours`.
 pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> Result<()> {
     match fs::renameat_with(ours.0, ours.1, theirs.0, theirs.1, RenameFlags::EXCHANGE) {

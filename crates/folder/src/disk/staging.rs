@@ -139,7 +139,8 @@ impl Staged {
                 return Err(Trouble::Changed);
             }
         } else {
-            match rename_new(ours, theirs) {
+            let put = if self.flush { rename_new } else { platform::link_new };
+            match put(ours, theirs) {
                 Err(Errno::EXIST) => match tree.find(theirs.0, theirs.1) {
                     Ok(node) if node.kind != FileType::Directory => return Err(Trouble::Changed),
                     Ok(_) if tree.remove_folder(path) => rename_new(ours, theirs)?,
