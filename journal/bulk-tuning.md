@@ -1,6 +1,6 @@
 # Making bulk transfer fast
 
-The first end-to-end run of `cranny-lab bench` was slower than restic on four rows of six. Hashing,
+The first end-to-end run of `cranny-lab bench` was slower than restic both up and down. Hashing,
 encryption and chunking were never the limit. Profiles and the timeline in a store's log found these.
 
 | finding | evidence | change |
@@ -9,7 +9,7 @@ encryption and chunking were never the limit. Profiles and the timeline in a sto
 | A download of 2 GiB used 41 s of system time | 74% of samples spinning on one inode's lock | one writer a file, four files at once, and writing to disk starts at once: 2.4 s of system time |
 | A download of 20,000 files used 7.4 s of system time | 39% of samples spinning on the staging directory's lock | 16 staging directories and fewer threads: 1.5 s |
 | Seven round trips before the first put | the store's log | a device no longer reads its own log twice, or the admins' logs apart from the rest: three |
-| Six round trips to read ten manifests | the store's log | a device that has just started in a small space reads further ahead: two |
+| Five round trips to read ten manifests | the store's log | a device that has just started in a small space reads further ahead: two |
 
 ## Memory
 
