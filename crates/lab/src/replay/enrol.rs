@@ -1,6 +1,6 @@
 //! Makes the space and brings every device in, through invites as people do.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, thread};
 
 use anyhow::Result;
 use cranny_format::enrolment::Role;
@@ -35,7 +35,9 @@ impl Rig {
             }
         }
         let invites = self.meeting.exchange("invites", invites).await?.swap_remove(0);
-        let turns = Semaphore::new(self.options.share.part_of(CATCHING_UP_MAX));
+        // Catching up takes about a core, and the devices that are in must not be starved.
+        let cores = thread::available_parallelism()?.get();
+        let turns = Semaphore::new(self.options.share.part_of(CATCHING_UP_MAX).min(cores.max(8)));
         let join = async |device, owner, invite| {
             let follow = setup.followed(device);
             self.call::<()>(device, Request::Join { invite, owner, follow }).await?;
