@@ -228,7 +228,11 @@ impl Details {
             ));
         }
         lines.extend(
-            space.warnings.iter().chain(&files.warnings).map(|text| words::sentence(&safe(text))),
+            space
+                .warnings
+                .iter()
+                .chain(files.warnings.iter().filter(|text| !space.warnings.contains(text)))
+                .map(|text| words::sentence(&safe(text))),
         );
         lines.extend(few(space.revocations.iter().filter(|r| r.stage < Stage::Done).map(|r| {
             let why = r.waiting_for.as_ref().map(|why| format!(", waiting for {}", safe(why)));

@@ -21,14 +21,10 @@ use crate::{
     disk::{self, Tree},
     index::Index,
     job::Meter,
-    limits::{POLL_INTERVAL, SURVEY_INTERVAL},
     state::State,
-    watch,
+    watch::Watching,
     workers::offload,
 };
-
-/// A folder that cannot be watched spends at most one part in this many on surveys.
-const POLL_REST_FACTOR: u32 = 10;
 
 /// A directory that is kept in step with a space.
 ///
@@ -138,38 +134,18 @@ impl Folder {
 
     /// Keeps the folder in step until the space stops. [`Space::run`] must be active beside it.
     pub async fn run(&self, watch: Watch) -> Error {
-        let (shared, _driver) = (&self.0, self.0.driver());
-        let (mut _watcher, mut watched) = (None, None);
-        let mut watch_again_at = shared.runtime.now();
+        let _driver = self.0.driver();
+        let mut watching = Watching::new(watch);
         loop {
-            let (identity, failed) = shared.watch_health();
-            let now = shared.runtime.now();
-            if watch == Watch::Notify && (watched != identity || failed && watch_again_at <= now) {
-                // The old one goes first, since watches may be scarce.
-                _watcher = None;
-                let folder = shared.clone();
-                match offload(&*shared.runtime, move || Ok(watch::start(&folder))).await {
-                    Ok(watcher) => _watcher = watcher,
-                    Err(error) => return error,
-                }
-                watch_again_at = now + SURVEY_INTERVAL;
-                // This finds what changed before the watch began.
-                shared.rescan();
-            }
-            watched = identity;
-            let failed = shared.watch_health().1;
-            let interval = match failed {
-                true => POLL_INTERVAL.max(shared.state.lock().survey_time * POLL_REST_FACTOR),
-                false => SURVEY_INTERVAL,
+            let interval = match watching.renew(&self.0).await {
+                Ok(interval) => interval,
+                Err(error) => return error,
             };
-            let changed = shared.drive(|state| {
-                ((state.identity, state.watch_failure.is_some()) != (watched, failed))
-                    .then_some(Ok(()))
-            });
-            match select(pin!(changed), shared.runtime.sleep(interval)).await {
+            let changed = self.0.drive(|state| watching.is_outdated(state).then_some(Ok(())));
+            match select(pin!(changed), self.0.runtime.sleep(interval)).await {
                 Either::Left((Err(error), _)) => return error,
                 Either::Left(_) => {}
-                Either::Right(_) => shared.rescan(),
+                Either::Right(_) => self.0.rescan(),
             }
         }
     }
@@ -254,11 +230,6 @@ impl Shared {
             *until = self.runtime.now();
         }
         self.wake.notify_waiters();
-    }
-
-    fn watch_health(&self) -> (Option<(u64, u64, i64)>, bool) {
-        let state = self.state.lock();
-        (state.identity, state.watch_failure.is_some())
     }
 }
 

@@ -18,24 +18,25 @@ pub type Texts = BTreeMap<Hash, Option<String>>;
 
 /// Several live versions made into one.
 #[derive(Clone, Debug)]
-pub struct Merged<'a> {
-    pub parents: Vec<&'a Revision>,
-    pub path: &'a DocPath,
+pub struct Merged {
+    /// The versions that it supersedes, starting with any whose chunks it can reuse.
+    pub base: Vec<VersionRef>,
+    pub path: DocPath,
     pub attributes: Attributes,
-    pub content: Content<'a>,
+    pub content: Content,
 }
 
 /// The bytes of a merged version.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Content<'a> {
+pub enum Content {
     /// Those of one version.
-    Of(&'a Revision),
+    Of(Box<Revision>),
     Text(String),
 }
 
 /// A version whose content has to be in [`Texts`] before the merge can go on.
 #[derive(Debug)]
-pub struct Unread<'a>(pub &'a Revision);
+pub struct Unread(pub Box<Revision>);
 
 /// The live versions, if they differ and `device` wrote one of them. Only their authors merge, so a
 /// conflict costs the same in a space of any size.
@@ -48,15 +49,15 @@ pub fn contenders(history: &[Revision], device: DeviceId) -> Option<Vec<&Revisio
 }
 
 /// The merge that `device` should publish, if there is a clean one.
-pub fn merge<'a>(
-    history: &'a [Revision],
+pub fn merge(
+    history: &[Revision],
     device: DeviceId,
     texts: &Texts,
-) -> Result<Option<Merged<'a>>, Unread<'a>> {
+) -> Result<Option<Merged>, Unread> {
     let Some(live) = contenders(history, device) else { return Ok(None) };
     let own = live.iter().copied().find(|one| one.author == device);
     let merger = Merger { history, texts, own };
-    let mut groups: Vec<Merged> = Vec::new();
+    let mut groups: Vec<Group> = Vec::new();
     'versions: for version in live {
         for group in &mut groups {
             if let Some(merged) = merger.add(group, version)? {
@@ -64,17 +65,20 @@ pub fn merge<'a>(
                 continue 'versions;
             }
         }
-        groups.extend(version.path.as_ref().zip(version.file).map(|(path, file)| Merged {
+        groups.extend(version.path.as_ref().zip(version.file).map(|(path, file)| Group {
             parents: vec![version],
             path,
             attributes: file.attributes,
-            content: Content::Of(version),
+            content: Content::Of(version.clone().into()),
         }));
     }
-    Ok(groups.into_iter().find(|Merged { parents, .. }| {
-        parents.iter().any(|one| one.author == device)
-            && parents.iter().any(|one| outcome(one) != outcome(parents[0]))
-    }))
+    Ok(groups
+        .into_iter()
+        .find(|Group { parents, .. }| {
+            parents.iter().any(|one| one.author == device)
+                && parents.iter().any(|one| outcome(one) != outcome(parents[0]))
+        })
+        .map(Merged::from))
 }
 
 /// The live version by `device` that a concurrent deletion left standing, if that is news: the
@@ -104,12 +108,19 @@ pub fn as_text(bytes: Vec<u8>) -> Option<String> {
     String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))
 }
 
-impl Merged<'_> {
-    pub fn base(&self) -> Vec<VersionRef> {
-        let mut base: Vec<_> = self.parents.clone();
-        // The first is the one whose chunks are reused.
-        base.sort_by_key(|one| self.content != Content::Of(one));
-        base.into_iter().map(|one| one.version).collect()
+/// Live versions that have merged so far.
+struct Group<'a> {
+    parents: Vec<&'a Revision>,
+    path: &'a DocPath,
+    attributes: Attributes,
+    content: Content,
+}
+
+impl From<Group<'_>> for Merged {
+    fn from(Group { mut parents, path, attributes, content }: Group) -> Self {
+        parents.sort_by_key(|one| !matches!(&content, Content::Of(of) if **of == **one));
+        let base = parents.into_iter().map(|one| one.version).collect();
+        Self { base, path: path.clone(), attributes, content }
     }
 }
 
@@ -121,13 +132,13 @@ struct Merger<'a, 't> {
 }
 
 impl<'a> Merger<'a, '_> {
-    fn add(&self, ours: &Merged<'a>, next: &'a Revision) -> Result<Option<Merged<'a>>, Unread<'a>> {
+    fn add(&self, ours: &Group<'a>, next: &'a Revision) -> Result<Option<Group<'a>>, Unread> {
         let Some(base) = self.common_ancestor(&ours.parents, next) else { return Ok(None) };
         let (Some((base_path, was)), Some((next_path, theirs))) = (parts(base), parts(next)) else {
             return Ok(None);
         };
         let Some(path) = pick(base_path, ours.path, next_path) else { return Ok(None) };
-        let our_hash = match ours.content {
+        let our_hash = match &ours.content {
             Content::Of(version) => version.file.map(|file| file.hash),
             Content::Text(_) => None,
         };
@@ -137,7 +148,7 @@ impl<'a> Merger<'a, '_> {
         } else if theirs.hash == was.hash {
             (ours.content.clone(), our_time)
         } else if our_hash == Some(was.hash) {
-            (Content::Of(next), their_time)
+            (Content::Of(next.clone().into()), their_time)
         } else if ours.path != next_path || path.as_str().split('/').any(|part| part == ".git") {
             // A side that was both edited and renamed is a conflict copy that the user chose to
             // keep. Git's own files are not prose, and a clean merge could still break them.
@@ -149,15 +160,15 @@ impl<'a> Merger<'a, '_> {
         let (our_mode, their_mode) = (ours.attributes.mode, theirs.attributes.mode);
         let mode = pick(was.attributes.mode, our_mode, their_mode).unwrap_or(our_mode & their_mode);
         let parents = [&ours.parents[..], &[next]].concat();
-        Ok(Some(Merged { parents, path, attributes: Attributes { modified_ns, mode }, content }))
+        Ok(Some(Group { parents, path, attributes: Attributes { modified_ns, mode }, content }))
     }
 
     fn merge_lines(
         &self,
         base: &'a Revision,
-        ours: &Content<'a>,
+        ours: &Content,
         theirs: &'a Revision,
-    ) -> Result<Option<String>, Unread<'a>> {
+    ) -> Result<Option<String>, Unread> {
         if self.own.map(|own| self.text(own)).transpose()?.flatten().is_none() {
             return Ok(None);
         }
@@ -169,9 +180,13 @@ impl<'a> Merger<'a, '_> {
         Ok(self.text(base)?.and_then(|base| diffy::merge(base, ours, theirs).ok()))
     }
 
-    fn text(&self, version: &'a Revision) -> Result<Option<&str>, Unread<'a>> {
+    fn text(&self, version: &Revision) -> Result<Option<&str>, Unread> {
         match version.file.filter(|file| file.size <= MERGE_BYTES_MAX) {
-            Some(file) => self.texts.get(&file.hash).map(Option::as_deref).ok_or(Unread(version)),
+            Some(file) => self
+                .texts
+                .get(&file.hash)
+                .map(Option::as_deref)
+                .ok_or_else(|| Unread(version.clone().into())),
             None => Ok(None),
         }
     }

@@ -7,7 +7,7 @@ use cranny_format::DocPath;
 
 use crate::{
     Event, Item, Result, SkipReason,
-    disk::{FileSource, Tree},
+    disk::{FileSource, Local, Tree, Trouble},
     examine::Case,
     folder::Shared,
     index::{Edit, Index, LocalCopy, Record},
@@ -93,8 +93,7 @@ impl Outgoing {
                 (Some(record), Some(entry)) => record.matches(entry) && entry.conflict_of.is_none(),
                 (record, entry) => record.is_none() && entry.is_none(),
             };
-            let replaced =
-                case.step == Step::Vanish && case.facts.local != crate::disk::Local::Absent;
+            let replaced = case.step == Step::Vanish && case.facts.local != Local::Absent;
             agreed && !replaced && !case.has_rivals
         })
     }
@@ -148,7 +147,7 @@ pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result
                 report.troubles.push((change.case.path.clone(), trouble));
                 // The old path must not be deleted until the new one has been looked at again.
                 let from = change.moved_from.as_ref().map(|case| case.path.clone());
-                report.troubles.extend(from.map(|from| (from, crate::disk::Trouble::Changed)));
+                report.troubles.extend(from.map(|from| (from, Trouble::Changed)));
             }
         }
     }

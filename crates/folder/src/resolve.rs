@@ -10,7 +10,7 @@ use crate::{
     disk::Tree,
     folder::Shared,
     job::Report,
-    merge::{self, Content, Texts, Unread},
+    merge::{self, Content, Merged, Texts, Unread},
     workers::offload,
 };
 
@@ -38,33 +38,20 @@ pub async fn run(
 async fn publish(shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<Option<Item>> {
     let history = Arc::new(shared.space.history(doc)?);
     let mut texts = Texts::new();
-    let (base, path, attributes, content) = loop {
+    let Merged { base, path, attributes, content } = loop {
         let (history, known, device) = (history.clone(), texts.clone(), shared.device);
-        let attempt = offload(&*shared.runtime, move || {
-            let merged = merge::merge(&history, device, &known).map_err(|Unread(one)| one.clone());
-            Ok(merged.map(|merged| {
-                merged.map(|merged| {
-                    let content = match &merged.content {
-                        Content::Of(version) => Err((*version).clone()),
-                        Content::Text(text) => Ok(text.clone()),
-                    };
-                    (merged.base(), merged.path.clone(), merged.attributes, content)
-                })
-            }))
-        });
-        match attempt.await? {
+        match offload(&*shared.runtime, move || Ok(merge::merge(&history, device, &known))).await? {
             Ok(Some(merged)) => break merged,
             Ok(None) => return Ok(None),
-            Err(unread) => {
-                let text =
-                    merge::as_text(read(shared, source(shared, tree, &unread).await?).await?);
-                texts.extend(unread.file.map(|file| (file.hash, text)));
+            Err(Unread(version)) => {
+                let bytes = read(shared, source(shared, tree, &version).await?).await?;
+                texts.extend(version.file.map(|file| (file.hash, merge::as_text(bytes))));
             }
         }
     };
     let source = match content {
-        Ok(text) => Arc::new(text.into_bytes()),
-        Err(version) => source(shared, tree, &version).await?,
+        Content::Text(text) => Arc::new(text.into_bytes()),
+        Content::Of(version) => source(shared, tree, &version).await?,
     };
     let change = Change { base, target: Target::File { path: path.clone(), attributes, source } };
     let written = shared.space.save(vec![change], |_| Batch::new()).await?.remove(0)?;

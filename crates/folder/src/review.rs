@@ -27,6 +27,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
         // A survey cannot judge a path whose record a job is about to change.
         scopes.iter().for_each(|scope| state.queue.mark_claimed(scope.as_ref()));
         let moved = std::mem::replace(&mut state.identity, tree.identity()) != state.identity;
+        state.returns += u64::from(moved);
         (state.paused.is_some() || moved, state.loaded, state.stranded.clone())
     };
     if !loaded {

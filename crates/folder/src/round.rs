@@ -10,7 +10,7 @@ use cranny_format::{DocId, DocPath, enrolment::Role};
 use crate::{
     Conflict, ConflictKind, Event, Result,
     disk::{Local, Tree},
-    examine::{Case, Examiner, Finding},
+    examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
     job::{Job, Report, Work, group},
@@ -198,7 +198,7 @@ impl Round<'_> {
 
     /// Git deletes hundreds of its own files when it packs them, and nobody could judge those.
     fn is_git_housekeeping(&self, path: &DocPath) -> bool {
-        let repository = crate::examine::ancestors(path).find(|above| above.file_name() == ".git");
+        let repository = ancestors(path).find(|above| above.file_name() == ".git");
         let head = repository.and_then(|git| DocPath::new(&format!("{git}/HEAD")).ok());
         head.is_some_and(|head| matches!(self.examiner.tree.look(&head), Local::File(_)))
     }

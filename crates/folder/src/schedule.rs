@@ -4,6 +4,7 @@
 //! only by callers that wait in [`Shared::drive`], any number at once.
 
 use std::{
+    collections::BTreeSet,
     pin::pin,
     sync::{Arc, Weak},
     task::Poll,
@@ -11,15 +12,17 @@ use std::{
 };
 
 use cranny_engine::Event as News;
-use futures::future::{Either, pending, poll_fn, select};
+use cranny_format::DocPath;
+use futures::future::{BoxFuture, Either, pending, poll_fn, select};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
     Error, Event, Result,
     folder::Shared,
-    job::Report,
+    job::Job,
     limits::POLL_INTERVAL,
+    queue::Retry,
     review, round,
     state::State,
     tally,
@@ -141,9 +144,7 @@ impl Shared {
         if state.round.is_none() && may_look && has_work {
             let scopes = std::mem::take(&mut state.surveys);
             state.round = Some(!scopes.is_empty());
-            tasks.push(
-                Box::pin(self.clone().round(scopes, acting)) as futures::future::BoxFuture<()>
-            );
+            tasks.push(Box::pin(self.clone().round(scopes, acting)) as BoxFuture<()>);
         }
         while let Some(job) = acting.then(|| state.jobs.start()).flatten() {
             tasks.push(Box::pin(self.clone().job(job)));
@@ -169,11 +170,7 @@ impl Shared {
         deadlines.into_iter().flatten().filter(|at| !is_due(at)).min().map(|at| at - now)
     }
 
-    async fn round(
-        self: Arc<Self>,
-        scopes: std::collections::BTreeSet<Option<cranny_format::DocPath>>,
-        acting: bool,
-    ) {
+    async fn round(self: Arc<Self>, scopes: BTreeSet<Option<DocPath>>, acting: bool) {
         let shared = self.clone();
         let done = offload(&*self.runtime, move || {
             shared.discard_displaced(Some(shared.runtime.now()));
@@ -192,6 +189,7 @@ impl Shared {
                 let reason =
                     if let Error::Paused(reason) = error { reason } else { error.to_string() };
                 let until = self.runtime.now() + POLL_INTERVAL;
+                state.identity = None;
                 if state
                     .paused
                     .replace((reason.clone(), until))
@@ -205,9 +203,9 @@ impl Shared {
         self.wake.notify_waiters();
     }
 
-    async fn job(self: Arc<Self>, job: crate::job::Job) {
+    async fn job(self: Arc<Self>, job: Job) {
         let (weight, files) = (job.weight(), job.files());
-        let report: Report = job.run(&self).await;
+        let report = job.run(&self).await;
         let mut state = self.state.lock();
         state.jobs.end(weight, files);
         state.finish(report, self.runtime.now());
@@ -231,7 +229,7 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
     state.retry(Some(now));
     if state.is_idle() {
         let retries = [&mut state.outage, &mut state.restless, &mut state.troubled];
-        retries.into_iter().for_each(crate::queue::Retry::relax);
+        retries.into_iter().for_each(Retry::relax);
         let is_stuck = !state.unsaved.is_empty()
             || !state.outage.paths.is_empty()
             || state.troubled.paths.iter().any(|path| !state.skipped.contains_key(path.as_str()));

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::{
     Conflict, ConflictKind, Error, Event, FolderStatus, Item, Progress, Selection, SkipReason,
     Skipped,
-    disk::{Displaced, Stamp, Tree, Trouble},
+    disk::{Displaced, Identity, Stamp, Tree, Trouble},
     holdings::Holdings,
     ignores::Ignores,
     index::Edit,
@@ -85,8 +85,10 @@ pub struct State {
     pub failure: Option<Error>,
     /// Why nothing syncs, and when to look again.
     pub paused: Option<(String, Duration)>,
-    /// Tells the directory from another in its place, for the watcher.
-    pub identity: Option<(u64, u64, i64)>,
+    /// Which directory was there at the last look, unless it has gone since.
+    pub identity: Option<Identity>,
+    /// How often it has come back or been replaced, each of which takes a new watcher.
+    pub returns: u64,
     /// Why the watcher misses changes.
     pub watch_failure: Option<String>,
     /// How long the latest full survey took.
@@ -126,6 +128,7 @@ impl State {
             failure: None,
             paused: None,
             identity: None,
+            returns: 0,
             watch_failure: None,
             survey_time: Duration::ZERO,
             subscribers: Vec::new(),

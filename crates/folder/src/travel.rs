@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Folder, Result, SkipReason,
-    disk::{CLIENT_DIRECTORY, FileSource, Trouble},
+    disk::{CLIENT_DIRECTORY, FileSource, Tree, Trouble},
     index::Record,
     job::Meter,
     limits::ROUND_PATHS_MAX,
@@ -87,7 +87,7 @@ impl Folder {
             fs::remove_dir_all(root.join(CLIENT_DIRECTORY))
                 .and_then(|()| remove_empty_folders(root, "", &mut left))
                 .map_err(|error| Error::io(root, error))?;
-            if crate::disk::Tree::CAN_FLUSH_DISK {
+            if Tree::CAN_FLUSH_DISK {
                 tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
             }
             left.sort();

@@ -3,17 +3,80 @@
 use std::{
     path::Path,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use cranny_format::DocPath;
 use notify::{Config, ErrorKind, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher};
 
-use crate::{disk::CLIENT_DIRECTORY, folder::Shared};
+use crate::{
+    Result, Watch,
+    disk::CLIENT_DIRECTORY,
+    folder::Shared,
+    limits::{POLL_INTERVAL, SURVEY_INTERVAL},
+    state::State,
+    workers::offload,
+};
 
-/// Watches a folder until the result is dropped. On failure, the status says so.
-pub fn start(shared: &Arc<Shared>) -> Option<RecommendedWatcher> {
-    shared.state.lock().watch_failure = None;
-    try_start(shared).inspect_err(|error| fail(shared, error)).ok()
+/// A folder that cannot be watched spends at most one part in this many on surveys.
+const POLL_REST_FACTOR: u32 = 10;
+
+/// The watcher of a running folder. It starts over whenever the directory comes back or is
+/// replaced, since its watches go with the old one.
+pub struct Watching {
+    watch: Watch,
+    watcher: Option<RecommendedWatcher>,
+    /// At the last renewal, how often the directory had returned and whether watching had failed.
+    health: (u64, bool),
+    /// When a watcher was last started.
+    started: Option<Duration>,
+}
+
+impl Watching {
+    pub fn new(watch: Watch) -> Self {
+        Self { watch, watcher: None, health: (0, false), started: None }
+    }
+
+    /// Whether [`Self::renew`] has something to do.
+    pub fn is_outdated(&self, state: &State) -> bool {
+        health(state) != self.health
+    }
+
+    /// Starts a watcher if one is needed, and says how long to wait for the next full survey.
+    pub async fn renew(&mut self, shared: &Arc<Shared>) -> Result<Duration> {
+        let ((returns, failed), now) = (health(&shared.state.lock()), shared.runtime.now());
+        let is_needed = self.started.is_none_or(|started| {
+            returns != self.health.0 || failed && started + SURVEY_INTERVAL <= now
+        });
+        self.health.0 = returns;
+        if self.watch == Watch::Notify && is_needed {
+            // The old one goes first, since watches may be scarce.
+            (self.watcher, self.started) = (None, Some(now));
+            let folder = shared.clone();
+            self.watcher = offload(&*shared.runtime, move || Ok(start(&folder))).await?;
+            // This finds what changed before the watch began.
+            shared.rescan();
+        }
+        let state = shared.state.lock();
+        self.health.1 = state.watch_failure.is_some();
+        Ok(match self.health.1 {
+            true => POLL_INTERVAL.max(state.survey_time * POLL_REST_FACTOR),
+            false => SURVEY_INTERVAL,
+        })
+    }
+}
+
+fn health(state: &State) -> (u64, bool) {
+    (state.returns, state.watch_failure.is_some())
+}
+
+/// Watches the folder if it is there. On failure, the status says so.
+fn start(shared: &Arc<Shared>) -> Option<RecommendedWatcher> {
+    let identity = shared.open_tree().ok().and_then(|tree| tree.identity());
+    let mut state = shared.state.lock();
+    (state.identity, state.watch_failure) = (identity, None);
+    drop(state);
+    identity.and_then(|_| try_start(shared).inspect_err(|error| fail(shared, error)).ok())
 }
 
 fn try_start(shared: &Arc<Shared>) -> notify::Result<RecommendedWatcher> {
@@ -42,6 +105,10 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
         Err(error) => return fail(shared, &error),
     };
     for path in event.paths.iter().filter_map(|path| path.strip_prefix(root).ok()) {
+        if path.as_os_str().is_empty() && !event.kind.is_access() {
+            // The folder itself may have been moved or unmounted, and be back before the next look.
+            shared.state.lock().identity = None;
+        }
         if path.starts_with(CLIENT_DIRECTORY) && path != Path::new(CLIENT_DIRECTORY) {
             continue;
         }

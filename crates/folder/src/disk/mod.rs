@@ -9,6 +9,7 @@ mod platform;
 pub mod quirks;
 mod source;
 mod spelling;
+mod staged;
 mod staging;
 mod stamp;
 mod tree;
@@ -16,9 +17,10 @@ mod walk;
 
 pub use marker::{CLIENT_DIRECTORY, mark};
 pub use source::FileSource;
-pub use staging::{Displaced, Staged};
+pub use staged::Staged;
+pub use staging::Displaced;
 pub use stamp::Stamp;
-pub use tree::Tree;
+pub use tree::{Identity, Tree};
 
 use crate::SkipReason;
 

@@ -34,6 +34,9 @@ pub struct Tree {
     pub(super) spelling: Spelling,
 }
 
+/// A directory's device, inode and time of birth.
+pub type Identity = (u64, u64, i64);
+
 /// The directory that holds a path.
 pub(super) enum Parent<'a> {
     Root(BorrowedFd<'a>),
@@ -64,8 +67,8 @@ impl Tree {
         open().map_err(|errno| Error::Paused(format!("the folder cannot be used: {errno}")))
     }
 
-    /// A number that changes when another directory takes the folder's place.
-    pub fn identity(&self) -> Option<(u64, u64, i64)> {
+    /// Which directory this is.
+    pub fn identity(&self) -> Option<Identity> {
         let stamp = stat(&self.root, "").ok()?.stamp;
         Some((self.device, stamp.inode, stamp.born_ns))
     }

@@ -1,9 +1,9 @@
 //! Questions about one document's history. Nothing here does I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_engine::{Revision, Space};
-use cranny_format::{DocPath, Hash};
+use cranny_format::{DocPath, Hash, VersionId};
 
 use crate::Result;
 
@@ -61,9 +61,8 @@ pub fn last_sound<'a>(
 pub fn ancestors<'a>(
     history: &[Revision],
     from: impl IntoIterator<Item = &'a Revision>,
-) -> BTreeSet<cranny_format::VersionId> {
-    let by_id: std::collections::BTreeMap<_, _> =
-        history.iter().map(|one| (one.version.id, one)).collect();
+) -> BTreeSet<VersionId> {
+    let by_id: BTreeMap<_, _> = history.iter().map(|one| (one.version.id, one)).collect();
     let mut next: Vec<_> = from.into_iter().flat_map(|one| &one.parents).copied().collect();
     let mut all = BTreeSet::new();
     while let Some(id) = next.pop() {

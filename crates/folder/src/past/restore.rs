@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use cranny_engine::{Entry, Revision, Space, VersionRef};
+use cranny_engine::{Revision, Space, VersionRef};
 use cranny_format::DocPath;
 
 use super::{
@@ -69,7 +69,7 @@ impl Folder {
         }
         let like = like?;
         let base = match &present {
-            Some(entry) => versions_of(entry),
+            Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
             // If the document lives on under another name, this becomes a new one.
             None => {
                 let live =
@@ -170,8 +170,4 @@ fn choose(history: Vec<Revision>, prefix: Option<&str>) -> Result<Revision> {
         Some(one) if one.path.is_none() => invalid("that version is the deletion itself"),
         Some(one) => Ok(one),
     }
-}
-
-fn versions_of(entry: &Entry) -> Vec<VersionRef> {
-    [&[entry.version], &entry.twins[..]].concat()
 }
