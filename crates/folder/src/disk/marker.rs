@@ -41,7 +41,9 @@ pub fn mark(root: &Path, owner: &str) -> Result<()> {
 pub fn open(root: &Path, owner: Option<&str>) -> Result<(OwnedFd, OwnedFd)> {
     let paused = |what: &str, error: io::Error| {
         Error::Paused(match error.kind() {
-            io::ErrorKind::NotFound => format!("{what} is missing. Is its drive mounted?"),
+            io::ErrorKind::NotFound => {
+                format!("{what} is missing; check that its drive is mounted")
+            }
             _ => format!("{what} cannot be read: {error}"),
         })
     };

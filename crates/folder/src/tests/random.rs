@@ -23,14 +23,12 @@ async fn work(world: &World, seed: u64) {
         desks.push(desks[0].invite(Role::Writer, Selection::all()).await);
     }
     desks.iter().for_each(|desk| desk.start(Watch::Nudges));
-    // For each content, the most copies that a desk has held, and how many users have destroyed.
-    // Two concurrent renames make two copies, each of which must be destroyed on its own.
-    let mut ledger: BTreeMap<String, (usize, usize)> = BTreeMap::new();
+    let mut ledger = Ledger::default();
     for step in 0..80 {
         let desk = &mut desks[rng.random_range(0..3)];
         let known = [NAMES.map(String::from).to_vec(), desk.names()].concat();
         let [name, other] = [(); 2].map(|()| known.choose(&mut rng).unwrap().trim_end_matches('/'));
-        let before = desk.contents();
+        let before = desk.tree();
         let make_parent = |name| fs::create_dir_all(desk.at(name).parent().unwrap());
         // Many of these fail, as when a folder is in the way.
         let _ = match rng.random_range(0..20) {
@@ -49,15 +47,7 @@ async fn work(world: &World, seed: u64) {
                 Ok(())
             }
         };
-        let after = desk.contents();
-        for content in
-            BTreeSet::from_iter(before.iter().chain(&after).filter(|one| !one.is_empty()))
-        {
-            let [was, is] =
-                [&before, &after].map(|all| all.iter().filter(|one| *one == content).count());
-            let (most, destroyed) = ledger.entry(content.clone()).or_default();
-            (*most, *destroyed) = (was.max(is).max(*most), *destroyed + was.saturating_sub(is));
-        }
+        ledger.note(&before, &desk.tree());
         [name, other].iter().for_each(|name| desk.touch(&path(name.split('/').next().unwrap())));
         world.sleep(Duration::from_millis(rng.random_range(0..1500))).await;
     }
@@ -80,7 +70,41 @@ async fn work(world: &World, seed: u64) {
         assert_eq!(desk.tree(), desks[0].tree(), "seed {seed}");
     }
     let kept = desks[0].contents();
-    let precious = ledger.iter().filter(|(_, (most, destroyed))| destroyed < most);
-    let lost: Vec<_> = precious.filter(|(content, _)| !kept.contains(content)).collect();
+    let lost: Vec<_> = ledger.precious().filter(|content| !kept.contains(content)).collect();
     assert!(lost.is_empty(), "seed {seed} lost {lost:?}");
+}
+
+/// What users did to each content. Two concurrent renames make two copies, and the content must
+/// survive unless users destroyed both.
+#[derive(Default)]
+struct Ledger {
+    /// The most copies that a desk has held, and how many copies users have destroyed.
+    copies: BTreeMap<String, (usize, usize)>,
+    /// Paths that a content was moved from. A desk that still has it there is only behind.
+    vacated: BTreeSet<(String, String)>,
+}
+
+impl Ledger {
+    /// Notes one user's action, from their files before and after it.
+    fn note(&mut self, before: &BTreeMap<String, String>, after: &BTreeMap<String, String>) {
+        let contents = before.values().chain(after.values()).filter(|one| !one.is_empty());
+        for content in BTreeSet::from_iter(contents) {
+            let [was, is] = [before, after].map(|tree| {
+                let places = tree.iter().filter(|(_, other)| *other == content);
+                BTreeSet::from_iter(places.map(|(path, _)| (path.clone(), content.clone())))
+            });
+            if was.len() == is.len() {
+                self.vacated.extend(&was - &is);
+            }
+            self.vacated.retain(|place| was.contains(place) || !is.contains(place));
+            let held = [&was, &is].map(|places| places.difference(&self.vacated).count());
+            let (most, destroyed) = self.copies.entry(content.clone()).or_default();
+            *most = held[0].max(held[1]).max(*most);
+            *destroyed += was.len().saturating_sub(is.len());
+        }
+    }
+
+    fn precious(&self) -> impl Iterator<Item = &String> {
+        self.copies.iter().filter(|(_, (most, destroyed))| destroyed < most).map(|(one, _)| one)
+    }
 }
