@@ -155,6 +155,12 @@ impl Round<'_> {
                 state.queued.remove(&case.path);
             }
             state.queued.extend(saves.iter().map(|case| case.path.clone()));
+            // A new conflict copy may be the very file that the user has just deleted or moved.
+            pulls.retain(|case| {
+                let entry = case.facts.entry.as_ref().filter(|_| case.facts.record.is_none());
+                let origin = entry.and_then(|entry| entry.conflict_of.as_ref());
+                !origin.is_some_and(|origin| state.vanished.wait_for(origin, &case.path))
+            });
         }
         let pushes = self.find_moves_and_deletions(saves, is_last)?;
         for (changes, bytes) in group(pushes, Outgoing::size) {

@@ -165,9 +165,9 @@ impl State {
     /// Takes in what a round or a job did, and frees its paths.
     pub fn finish(&mut self, report: Report, now: Duration) {
         report.edits.iter().for_each(|edit| self.note(edit));
-        let mut resolved = false;
+
         for path in report.settled.iter().chain(report.edits.iter().map(|edit| &edit.path)) {
-            resolved |= self.vanished.remove(path);
+            self.vanished.remove(path);
         }
         for path in &report.settled {
             self.queued.remove(path);
@@ -180,7 +180,7 @@ impl State {
             match trouble {
                 Trouble::Changed => self.restless.add([path], now),
                 Trouble::Skip(reason) => {
-                    resolved |= self.vanished.remove(&path);
+                    self.vanished.remove(&path);
                     self.queued.remove(&path);
                     self.skip(Skipped { path: path.to_string(), reason: reason.clone() });
                     if reason.may_pass() {
@@ -213,9 +213,7 @@ impl State {
                 self.wishes.remove(path);
             }
         }
-        if resolved {
-            self.queue.mark(self.vanished.take_waiting());
-        }
+        self.queue.mark(self.vanished.take_waiting());
     }
 
     /// Notes that the stores acknowledged the chain up to a sequence.

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    mem::take,
     time::Duration,
 };
 
@@ -29,6 +30,8 @@ pub struct Vanished {
     recent: VecDeque<Duration>,
     /// New paths that wait to learn what became of a vanished one.
     waiting: BTreeSet<DocPath>,
+    /// Whether anything has been learned since they were last taken.
+    has_news: bool,
 }
 
 struct Gone {
@@ -75,9 +78,9 @@ impl Vanished {
         }
     }
 
-    /// Forgets a path that came back or whose fate is published, and says whether it was here.
-    pub fn remove(&mut self, path: &DocPath) -> bool {
-        let Some(gone) = self.paths.remove(path) else { return false };
+    /// Forgets a path that came back or whose fate is published.
+    pub fn remove(&mut self, path: &DocPath) {
+        let Some(gone) = self.paths.remove(path) else { return };
         for clue in clues(path, gone.stamp) {
             if self.by_clue.get(&clue) == Some(path) {
                 self.by_clue.remove(&clue);
@@ -85,7 +88,14 @@ impl Vanished {
         }
         self.ripe.remove(path);
         self.held.remove(path);
-        true
+        self.has_news = true;
+    }
+
+    /// Makes a path wait if `other` has vanished, and says whether it has.
+    pub fn wait_for(&mut self, other: &DocPath, path: &DocPath) -> bool {
+        let waits = self.paths.contains_key(other);
+        self.waiting.extend(waits.then(|| path.clone()));
+        waits
     }
 
     /// Relates a new file, or with no stamp a new folder, to what vanished.
@@ -117,7 +127,7 @@ impl Vanished {
 
     /// Ends the grace periods that are over.
     pub fn ripen(&mut self, now: Duration) {
-        self.fresh = None;
+        (self.fresh, self.has_news) = (None, true);
         for (path, gone) in &mut self.paths {
             match gone.since {
                 Some(since) if since + GRACE > now => {
@@ -133,9 +143,9 @@ impl Vanished {
         }
     }
 
-    /// Takes the paths that were told to wait.
+    /// Takes the paths that were told to wait, if there is news for them.
     pub fn take_waiting(&mut self) -> BTreeSet<DocPath> {
-        std::mem::take(&mut self.waiting)
+        if take(&mut self.has_news) { take(&mut self.waiting) } else { BTreeSet::new() }
     }
 
     /// Applies the brake, and takes up to `limit` paths to delete. Call it only when no new file
@@ -160,7 +170,7 @@ impl Vanished {
 
     /// Lets the held deletions go, and counts their files.
     pub fn confirm(&mut self) -> u64 {
-        let (count, held) = (self.held_files(), std::mem::take(&mut self.held));
+        let (count, held) = (self.held_files(), take(&mut self.held));
         self.release(held);
         count
     }

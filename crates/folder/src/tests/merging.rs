@@ -82,6 +82,22 @@ fn an_edit_follows_a_concurrent_rename() {
 }
 
 #[test]
+fn a_deleted_file_does_not_flash_back_as_a_conflict_copy() {
+    with_two(async |a, b| {
+        a.write("plan", "deleted");
+        a.sync().await;
+        b.write("plan/part", "kept");
+        b.sync().await;
+        a.remove("plan");
+        let mut events = a.subscribe();
+        a.sync().await;
+        assert_eq!(a.contents(), ["kept"]);
+        let mut events = std::iter::from_fn(|| events.try_recv().ok());
+        assert!(!events.any(|event| matches!(event, crate::Event::Conflict(_))));
+    });
+}
+
+#[test]
 fn two_different_renames_keep_both_names() {
     with_two(async |a, b| {
         a.write("old", "1");
