@@ -18,9 +18,10 @@ use super::{
     pace::{HOT_FOR, RING_COVERS, RING_MARGIN},
 };
 use crate::{
-    Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic,
     logs::EpochLease,
     reach::Need,
+    state::State,
     upkeep::litter::{Litter, When},
 };
 
@@ -115,8 +116,14 @@ impl Space {
             if !silent {
                 continue;
             }
-            if lease.epoch.issuer != self.me {
-                self.look_for_closings().await?;
+            let looked = self.now();
+            self.look_for_closings().await?;
+            self.reach.hold_lease().await?;
+            // After a pause the epoch may be empty, and must stay so.
+            if self.now() > looked + self.with(State::drain_time) {
+                return Err(Error::Waiting(
+                    "the home stores answer too slowly to announce new keys",
+                ));
             }
             if self.with(|state| state.standing.open.contains(&stratum.id)) {
                 self.update(|_, update| {

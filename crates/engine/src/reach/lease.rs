@@ -157,6 +157,8 @@ impl Reach {
         };
         if opens {
             if newly_lost {
+                // A store that has lost a share has probably lost everything else too.
+                self.returned.lock().extend(&survey.lacking);
                 self.announce_change();
             }
             let shares: Vec<_> = survey.found.into_iter().map(|(_, share)| share).collect();

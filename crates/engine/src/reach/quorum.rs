@@ -78,7 +78,10 @@ impl Reach {
         let mut order = self.preferred(homes);
         // A store that has lost a share is still asked in turn for it, to notice if it comes back.
         if need != Need::Present {
-            order.sort_by_key(|id| (self.is_shunned(*id), discounted.contains(id)));
+            // In a quorum read it goes first: its "not found" will not count, but it may hold the
+            // only copy that is left.
+            let is_last = |id: &StoreId| discounted.contains(id) != (need == Need::Quorum);
+            order.sort_by_key(|id| (self.is_shunned(*id), is_last(id)));
         }
         if let Need::Peek(turn) = need {
             let sound = order

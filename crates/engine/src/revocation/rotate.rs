@@ -61,27 +61,32 @@ impl Space {
         if self.recheck_epoch().await?.epoch.id() != top || !self.owes_rotation() {
             return Ok(Next::Again);
         }
-        if let Some(draft) = self.find_draft().await? {
-            self.reach.rare("a rotation was resumed");
-            self.issue(&draft).await?;
-        } else {
-            let knows =
-                |state: &State, device: &DeviceId| state.roster.devices.contains_key(device);
-            if !self.with(|state| {
-                state
-                    .standing
-                    .tips
-                    .iter()
-                    .flat_map(|tip| &tip.recipients)
-                    .all(|id| knows(state, id))
-            }) {
-                self.catch_up().await?;
+        let draft = self.find_draft().await?;
+        let is_unread = |state: &State| {
+            let epochs = state.standing.tips.iter().map(|tip| &**tip).chain(&draft);
+            epochs
+                .flat_map(|epoch| &epoch.recipients)
+                .any(|id| !state.roster.devices.contains_key(id))
+        };
+        if self.with(is_unread) {
+            self.catch_up().await?;
+        }
+        match draft {
+            Some(draft) if !self.is_overtaken(&draft) => {
+                self.reach.rare("a rotation was resumed");
+                self.issue(&draft).await?;
             }
-            let epoch = self.with(|state| state.successor(&mut self.rng()))?;
-            if epoch.stratum.parents.len() > 1 {
-                self.reach.rare("concurrent epochs were merged");
+            overtaken => {
+                let mut epoch = self.with(|state| state.successor(&mut self.rng()))?;
+                if let Some(draft) = overtaken {
+                    self.reach.rare("an overtaken rotation was abandoned");
+                    epoch.rotations.insert(self.me, draft.rotations[&self.me] + 1);
+                }
+                if epoch.stratum.parents.len() > 1 {
+                    self.reach.rare("concurrent epochs were merged");
+                }
+                self.begin_rotation(epoch).await?;
             }
-            self.begin_rotation(epoch).await?;
         }
         self.with_session(|session| session.own_rotation_unfinished = false);
         Ok(Next::Again)
@@ -95,23 +100,39 @@ impl Space {
             && self.with(|state| state.is_acting_admin() && state.knows_roster() && is_due(state))
     }
 
-    /// The rotation that this device began and did not commit. Devices look for its grants before
-    /// any later ones, so it must be finished with the same key.
+    /// The last rotation that this device began and did not commit. Some of its grants may be out,
+    /// so its number can never go with another key.
     pub(crate) async fn find_draft(&self) -> Result<Option<Epoch>> {
-        let number = self.with(State::rotation_counts).get(&self.me).map_or(1, |count| count + 1);
-        let is_next = |draft: &Epoch| draft.rotations.get(&self.me) == Some(&number);
-        let (place, homes) = (self.keys.draft(number), self.top().stratum.homes.clone());
-        if let Some(draft) = self.with_session(|session| session.draft.clone()).filter(is_next) {
+        let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
+        let number = |draft: &Epoch| draft.rotations.get(&self.me).copied().unwrap_or(0);
+        let homes = self.top().stratum.homes.clone();
+        let begun = self.with_session(|session| session.draft.clone());
+        if let Some(draft) = begun.filter(|draft| number(draft) > made) {
+            let place = self.keys.draft(number(&draft));
             self.reach.put_quorum(&homes, place.name, place.seal(&draft, &mut self.rng())).await?;
             return Ok(Some(draft));
         }
-        let open = |bytes| place.open(bytes).ok().filter(is_next);
-        Ok(self
-            .reach
-            .find(&homes, place.name, Need::Quorum, Traffic::Control, open)
-            .await?
-            .values
-            .pop())
+        let mut last = None;
+        for next in made + 1.. {
+            let place = self.keys.draft(next);
+            let open = |bytes| place.open(bytes).ok().filter(|draft| number(draft) == next);
+            let mut found =
+                self.reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
+            let Some(draft) = found.values.pop() else { break };
+            last = Some(draft);
+        }
+        Ok(last)
+    }
+
+    /// Whether another admin has since shut out a device that may hold a grant of this draft. To
+    /// commit it then would open an epoch to that device, perhaps after its `done`.
+    fn is_overtaken(&self, draft: &Epoch) -> bool {
+        let is_kit = self.me == draft.settings.kit.0.id();
+        !is_kit
+            && self.with(|state| {
+                !state.standing.frozen
+                    && !state.standing.top.stratum.excluded.is_disjoint(&draft.recipients)
+            })
     }
 
     /// Records a new epoch as a draft, and issues it.
@@ -130,6 +151,10 @@ impl Space {
         self.reach.introduce(&epoch.stores);
         self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
         let rests = self.put_grants(epoch, false).await?;
+        self.hold_epoch().await?;
+        if self.is_overtaken(epoch) {
+            return Err(crate::Error::Waiting("another admin has changed the keys meanwhile"));
+        }
         let place = epoch.stratum.key.commit();
         let commit = place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng());
         self.reach.put_quorum(&epoch.stratum.homes, place.name, commit).await?;
@@ -225,8 +250,8 @@ impl Space {
                     enrolment.rotations.get(&self.me).copied().unwrap_or(0),
                 ),
                 None if to == kit.id() => (*kit, kit_key.clone(), number),
-                // A restored disk may not have read this enrolment yet.
-                None => return Err(crate::Error::Waiting("the roster is not all visible yet")),
+                // Its enrolment was never saved, and was lost with the disk that drafted this epoch.
+                None => return Ok(Vec::new()),
             };
         let is_admin = identity == *kit || epoch.admins.contains(&identity);
         let offer = Offer {

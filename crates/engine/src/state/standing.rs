@@ -10,7 +10,7 @@ use std::{
 use cranny_format::{
     DeviceId, StoreId,
     enrolment::Role,
-    epoch::{Epoch, EpochId, Revocations, StoreSpec},
+    epoch::{Epoch, EpochId, Revocations, StoreSpec, StoreState},
     keys::Identity,
 };
 
@@ -260,9 +260,16 @@ impl State {
     /// Whether every epoch whose key `device` could obtain is empty.
     pub fn is_locked_out(&self, device: DeviceId) -> bool {
         let excluded = |id: EpochId| self.epochs.strata[&id].excluded.contains(&device);
+        let destroyed = |store| {
+            self.standing.stores.get(store).is_some_and(|it| it.state == StoreState::Destroyed)
+        };
         self.standing.revoked.contains(&device)
             && self.live_epochs().all(excluded)
-            && self.local.resurfaced.iter().all(|(epoch, _)| excluded(*epoch))
+            && self
+                .local
+                .resurfaced
+                .iter()
+                .all(|(epoch, store)| excluded(*epoch) || destroyed(store))
     }
 
     /// Whether `device` is revoked and can add nothing more to any open log.
