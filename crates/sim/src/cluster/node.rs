@@ -204,7 +204,11 @@ impl Node {
         &self,
         mut call: impl FnMut(Space) -> F,
     ) -> Result<T> {
+        let process = self.process();
         loop {
+            if process.as_ref().is_some_and(|process| !process.is_alive()) {
+                return Err(Error::Closed);
+            }
             match self.call(&mut call).await {
                 Err(error) if error.is_transient() => self.0.world.sleep(RETRY_DELAY).await,
                 answer => return answer,

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     demand,
-    limits::{is_beyond_repair, may_be_lost, may_have_lost_pickup},
+    limits::{is_beyond_repair, is_short_of_shares, may_be_lost, may_have_lost_pickup},
 };
-use crate::{Cluster, MachineId, Node};
+use crate::{Cluster, MachineId, Node, SimStore};
 
 /// The promise.
 const SEEN_WITHIN: Duration = Duration::from_secs(30);
@@ -19,6 +19,8 @@ const FAILURE_CHANCE_MAX: f64 = 0.02;
 #[derive(Default)]
 pub(super) struct Watch {
     unfit_at: Option<Duration>,
+    /// When each device was last kept from its pickup by an outage.
+    stranded_at: BTreeMap<MachineId, Duration>,
     /// For each device: since when it has been steady, and how many saved writes it was checked for.
     checked: BTreeMap<MachineId, (Duration, usize)>,
 }
@@ -30,11 +32,18 @@ impl Watch {
         if !stores_are_fit(cluster) || is_beyond_repair(cluster) {
             self.unfit_at = Some(now);
         }
+        let all_up = cluster.world().stores().iter().all(SimStore::is_up);
+        for node in nodes.iter().filter(|node| !all_up && is_short_of_shares(node)) {
+            self.stranded_at.insert(node.machine().id(), now);
+        }
         let is_due = |since: Duration| since + SEEN_WITHIN <= now;
         let due = cluster.history().saved.partition_point(|(at, _)| is_due(*at));
         for node in nodes.iter().filter(|_| self.unfit_at.is_none_or(is_due)) {
             let steady =
                 node.machine().steady_since().map(|since| since.max(node.state().entered_at));
+            let steady = steady.map(|since| {
+                self.stranded_at.get(&node.machine().id()).map_or(since, |at| since.max(*at))
+            });
             let steady = steady.filter(|since| is_due(*since));
             let (Some(since), Some(space)) = (steady, node.try_space()) else { continue };
             let checked = self.checked.entry(node.machine().id()).or_default();

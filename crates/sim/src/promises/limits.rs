@@ -11,7 +11,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Cluster, Node,
+    Cluster, Node, SimStore,
     cluster::history::{History, Strike},
 };
 
@@ -101,18 +101,31 @@ pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
 
 /// Whether too few shares remain, and something other than the engine can have removed them.
 pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
-    let Some(anchor) = node.machine().with_disk(|disk| disk.anchor.clone()) else { return false };
-    let homes =
-        anchor.homes.iter().map(|home| node.world().store(u32::from_be_bytes(home.id.0) as usize));
-    let homes: Vec<_> = homes.collect();
-    let opens = |index: &usize| {
-        let place = anchor.ticket.share(*index, &anchor.unwrap_key);
-        let bytes = homes[*index].peek(place.name);
-        bytes.is_some_and(|bytes| place.open::<Share>(bytes).is_ok())
-    };
+    let Some(shares) = shares_of(node) else { return false };
     let history = node.history();
-    (0..homes.len()).filter(opens).count() < read_quorum(homes.len())
-        && (homes.iter().any(|home| home.damage().lost_at.is_some())
+    shares.iter().filter(|(_, whole)| *whole).count() < read_quorum(shares.len())
+        && (shares.iter().any(|(home, _)| home.damage().lost_at.is_some())
             || history.strikes.iter().any(|strike| strike.pickups)
             || node.device().is_some_and(|device| history.copied.contains(&device)))
+}
+
+/// Whether a store is out that the device cannot do without. One that joined during an outage, or
+/// has lost a share, depends on the other two home stores until all three are up.
+pub(super) fn is_short_of_shares(node: &Node) -> bool {
+    shares_of(node).is_some_and(|shares| {
+        let at_hand = shares.iter().filter(|(home, whole)| *whole && home.is_up());
+        shares.iter().any(|(home, _)| !home.is_up()) && at_hand.count() < read_quorum(shares.len())
+    })
+}
+
+/// The home stores of the pickup on the device's disk, and whether each has its share.
+fn shares_of(node: &Node) -> Option<Vec<(SimStore, bool)>> {
+    let anchor = node.machine().with_disk(|disk| disk.anchor.clone())?;
+    let shares = anchor.homes.iter().enumerate().map(|(index, home)| {
+        let home = node.world().store(u32::from_be_bytes(home.id.0) as usize);
+        let place = anchor.ticket.share(index, &anchor.unwrap_key);
+        let whole = home.peek(place.name).is_some_and(|bytes| place.open::<Share>(bytes).is_ok());
+        (home, whole)
+    });
+    Some(shares.collect())
 }

@@ -77,9 +77,10 @@ async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) 
     let space = witness.space();
     let stage =
         space.links().into_iter().find(|info| info.id == link.signer.id()).map(|it| it.stage);
-    // Nothing mends a link's copy until the next edit or `share`, and a vandal can erase its record.
+    // Nothing mends a link's copy until the next edit or `share`, and a vandal or clone can erase its record.
     let spoiled = cluster.world().stores().iter().any(|store| store.damage().lost_at.is_some())
-        || !cluster.history().strikes.is_empty();
+        || !cluster.history().strikes.is_empty()
+        || !cluster.history().cloned.is_empty();
     match stage {
         Some(LinkStage::Ended) => true,
         Some(LinkStage::Ending) => false,

@@ -99,7 +99,7 @@ pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Exc
             is_excused(node, served, excuse),
             "{node} reports {device:?} done, but its keys open a {:?}: {}",
             served.kind,
-            tell_writes(node.world(), served)
+            tell_writes(node.world(), store_index(served), served.name)
         );
     }
 }
@@ -147,7 +147,8 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
     demand!(
         Revocation,
         fetched.is_none() || may_have_pickup_back(world, &history, device),
-        "{node} was cut off at {cut_off_at:?} and then fetched {fetched:?}"
+        "{node} was cut off at {cut_off_at:?} and then fetched {fetched:?}: {:?}",
+        fetched.map(|get| tell_writes(world, get.request.store, get.request.name))
     );
 }
 
@@ -179,11 +180,14 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
 }
 
 /// A restored store can bring a deleted share back, and a thief who has the shares can put them back.
+/// A vandal or a clone can also erase the announcement of a moved pickup.
 fn may_have_pickup_back(world: &World, history: &History, device: DeviceId) -> bool {
     let cut_off_at = history.cases[&device].cut_off_at;
     let asked_at = history.cases[&device].asked_at.or(cut_off_at);
     world.stores().iter().any(|store| store.damage().restored_at > asked_at)
         || history.strikes.iter().any(|strike| strike.pickups && strike.keys_of == device)
+        || history.anchors[&device].len() > 1
+            && (history.cloned.contains(&device) || history.harmful_strikes().next().is_some())
 }
 
 fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {
@@ -193,12 +197,12 @@ fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {
     })
 }
 
-fn tell_writes(world: &World, served: &Served) -> String {
+fn tell_writes(world: &World, store: usize, name: Name) -> String {
     let tell = |Exchange { request, at, .. }| {
         format!("{:?} by node {} from {:?} to {at:?}", request.verb, request.from, request.sent_at)
     };
-    let writes = writes_to(world, store_index(served), served.name).into_iter().map(tell);
-    format!("store {} had {:?}", store_index(served), writes.collect::<Vec<_>>())
+    let writes = writes_to(world, store, name).into_iter().map(tell);
+    format!("store {store} had {:?}", writes.collect::<Vec<_>>())
 }
 
 fn store_index(served: &Served) -> usize {

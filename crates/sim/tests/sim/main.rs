@@ -9,6 +9,7 @@ mod merge;
 mod news;
 mod pairing;
 mod races;
+mod regressions;
 mod script;
 mod seeds;
 mod world;

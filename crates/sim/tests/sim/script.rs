@@ -181,6 +181,22 @@ pub fn grants(admin: &Node, to: &Node) -> Vec<Name> {
     (1..20).map(|number| pair.grant(admin.space().id(), admin.id(), number)).collect()
 }
 
+/// Has an admin `begin` a rotation, and holds its grant to one device. Also returns the new key.
+pub async fn hold_rotation(
+    cluster: &Cluster,
+    admin: &Node,
+    to: &Node,
+    begin: impl FnOnce() -> cranny_engine::Result<()>,
+) -> (Rule, EpochKey) {
+    let known: Vec<_> = admin.steal_keys().unwrap().epoch_keys().cloned().collect();
+    let grant = on(cluster, Action::Hold, (admin, Verb::Put), named(grants(admin, to)));
+    begin().unwrap();
+    caught(cluster, &grant, 3).await;
+    cluster.world().sleep(secs(1)).await;
+    let loot = admin.steal_keys().unwrap();
+    (grant, loot.epoch_keys().find(|key| !known.contains(key)).unwrap().clone())
+}
+
 /// What a device's disk holds in the clear.
 pub fn anchor(node: &Node) -> Anchor {
     node.machine().snapshot().anchor.unwrap()

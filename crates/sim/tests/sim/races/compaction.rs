@@ -28,14 +28,17 @@ fn r27_two_admins_rotate_at_once_and_both_would_move_a_blob() {
         ana.write("plan", "secret").await.unwrap();
         sees(cluster, &ben, "plan").await;
         let old = epoch(&ana);
-        // Ben's rotation of the same epoch is committed only after Ana's has emptied it.
-        let grant = pause_at(cluster, Action::Watch, (&ben, Verb::Put), named(grants(&ben, &ana)));
-        let request = on(cluster, Action::Hold, (&ben, Verb::Put), named(log_of(&ben)));
-        ben.space().set_role(second.id(), ReadOnly).unwrap();
-        caught(cluster, &grant, 1).await;
-        request.release();
+        // Ben's commit of a rotation of the same epoch lands only after Ana's has emptied it.
+        let (grant, new) =
+            hold_rotation(cluster, &ben, &ana, || ben.space().set_role(second.id(), ReadOnly))
+                .await;
+        let commit = on(cluster, Action::Hold, (&ben, Verb::Put), named([new.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        ben.machine().pause();
         revoke(&ana, &first).await;
         assert_eq!(epoch(&ana).depth, old.depth + 1);
+        commit.release();
         ben.machine().resume();
         until(cluster, "they merge", || took(cluster, "concurrent epochs were merged")).await;
         revoke(&ben, &second).await;

@@ -61,13 +61,8 @@ fn rotating_admin_dies(interrupt: impl AsyncFn(&Cluster, &Node, [EpochKey; 2], c
     play(setup(), async |cluster| {
         let (admin, [deputy, laptop, writer]) = team(cluster, [Admin, Writer, Writer]).await;
         let old = epoch_key(&admin);
-        let known: Vec<_> = admin.steal_keys().unwrap().epoch_keys().cloned().collect();
-        let grant = on(cluster, Action::Hold, (&admin, Verb::Put), named(grants(&admin, &writer)));
         admin.revoke(&laptop).await.unwrap();
-        caught(cluster, &grant, 3).await;
-        cluster.world().sleep(secs(1)).await;
-        let loot = admin.steal_keys().unwrap();
-        let new = loot.epoch_keys().find(|key| !known.contains(key)).unwrap().clone();
+        let (grant, new) = hold_rotation(cluster, &admin, &writer, || Ok(())).await;
         interrupt(cluster, &admin, [old, new], grant).await;
         admin.crash();
         cluster.world().release_all();
