@@ -146,7 +146,7 @@ impl Space {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
                 || state.standing.shunned.contains(&row.epoch);
-            if !closed && (none_forked || row.carried) {
+            if !closed && (none_forked || state.chains.is_carried(&row)) {
                 continue;
             }
             let manifest = row.signed.unverified()?;

@@ -165,7 +165,8 @@ impl State {
                     break;
                 }
                 // The closer is sure to have one side of a fork only if it was carried in time.
-                let is_safe = |row: ManifestRow| row.carried && below.contains(&row.epoch);
+                let is_safe =
+                    |row: ManifestRow| self.chains.is_carried(&row) && below.contains(&row.epoch);
                 if key >= Table::Manifest.key((device, forks_end))
                     || is_safe(tables::parse(&value)?)
                 {

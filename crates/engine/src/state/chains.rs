@@ -69,8 +69,8 @@ pub struct ManifestRow {
     pub seen_at: u64,
     /// Whether its author was known to be revoked by then.
     pub late: bool,
-    /// Whether some device has published it again.
-    pub carried: bool,
+    /// The author and sequence of the latest manifest to have published it again.
+    pub carrier: Option<(DeviceId, u64)>,
 }
 
 /// A log entry whose signature and contents have been checked.
@@ -153,6 +153,11 @@ impl Chains {
         }
     }
 
+    /// Whether a manifest was published again, in an entry that no clone can have overwritten.
+    pub fn is_carried(&self, row: &ManifestRow) -> bool {
+        row.carrier.is_some_and(|(carrier, sequence)| sequence > self.get(carrier).forked)
+    }
+
     /// Has every manifest of a device up to `sequence` published again, unless one has been.
     pub fn note_fork(&mut self, update: &mut Update, device: DeviceId, sequence: u64) {
         self.edit(&mut update.tx, device, |chain| chain.forked = sequence.max(chain.forked));
@@ -219,7 +224,13 @@ impl State {
                 || self.is_allowed(&carried, epoch)
             {
                 self.note_closing(update, signed, &carried)?;
-                self.admit(update, signed, &carried, epoch, Trust::Carried)?;
+                self.admit(
+                    update,
+                    signed,
+                    &carried,
+                    epoch,
+                    Trust::Carried(Some((author, manifest.sequence))),
+                )?;
             }
         }
         self.note_closing(update, &entry.manifest, manifest)?;
@@ -253,7 +264,7 @@ impl State {
                 self.chains.waiting.remove(&id);
                 update.tx.remove(Table::Waiting.key(id));
                 if let Some(row) = update.tx.get::<ManifestRow>(&Table::Manifest.key(id))? {
-                    self.link(update, &row, &row.signed.unverified()?, Trust::Carried)?;
+                    self.link(update, &row, &row.signed.unverified()?, Trust::Carried(None))?;
                 }
                 released = true;
             }
@@ -275,12 +286,13 @@ impl State {
         let id = (manifest.author, manifest.sequence, signed.hash());
         let key = Table::Manifest.key(id);
         let head = self.chains.get(id.0).head;
+        let carrier = if let Trust::Carried(carrier) = trust { carrier } else { None };
         if (id.1 <= head.sequence || self.chains.waiting.contains(&id))
             && let Some(mut row) = update.tx.get::<ManifestRow>(&key)?
         {
             row.epoch =
                 if self.standing.open.contains(&row.epoch) { row.epoch.max(epoch) } else { epoch };
-            row.carried |= trust == Trust::Carried;
+            row.carrier = carrier.or(row.carrier);
             update.tx.put(key, &row);
             if !update.keeps_high_water {
                 self.chains.raise(update, id.0, Head { sequence: id.1, hash: id.2 }, row.seen_at);
@@ -288,8 +300,8 @@ impl State {
             return Ok(());
         }
         let late = self.standing.revoked.contains(&id.0);
-        let (seen_at, carried) = (update.wall, trust == Trust::Carried);
-        let row = ManifestRow { signed: signed.clone(), epoch, seen_at, late, carried };
+        let row =
+            ManifestRow { signed: signed.clone(), epoch, seen_at: update.wall, late, carrier };
         update.tx.put(key, &row);
         if self.is_due(id.0, id.1) {
             return self.link(update, &row, manifest, trust);
@@ -314,7 +326,7 @@ impl State {
     ) -> Result<()> {
         let Manifest { author, sequence, .. } = *manifest;
         let head = Head { sequence, hash: row.signed.hash() };
-        if trust == Trust::Carried {
+        if matches!(trust, Trust::Carried(_)) {
             let signed = row.signed.verify(self.space, &self.roster.devices[&author].identity);
             if signed.is_err() || !self.is_allowed(manifest, manifest.epoch) {
                 update.tx.remove(Table::Manifest.key((author, sequence, head.hash)));
@@ -416,6 +428,6 @@ enum Trust {
     Mine,
     /// Its signature and role.
     Verified,
-    /// Nothing yet.
-    Carried,
+    /// Nothing yet. It comes in this author's manifest of this sequence, or has been waiting.
+    Carried(Option<(DeviceId, u64)>),
 }
