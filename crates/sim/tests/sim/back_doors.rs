@@ -274,6 +274,8 @@ impl Scene {
         self.victim = sleeper.clone();
         let rogue = self.issue(&stolen, &before, change);
         self.plant_folder(&stolen, &rogue);
+        // Otherwise a stale store may hide the ambush.
+        self.world.sleep(self.cluster.setup().profile.staleness).await;
         sleeper.start();
         sleeper.opened().await.unwrap();
         self.world.sleep(A_WHILE / 2).await;

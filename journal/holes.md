@@ -1,0 +1,54 @@
+# Holes that the simulator and the race tests found
+
+The design had been checked on paper. The first engine passed 171 of its first 200 drawn runs. These
+are the holes behind the failures, each with its fix. `crates/sim/tests/sim/regressions.rs` and
+`races/` force most of the orders. Seeds are not kept as tests, because any change to the engine's
+requests makes a seed draw another run.
+
+## Fixed
+
+| hole | promise | fix |
+|---|---|---|
+| A device that a rotation missed heard only the admins of its own epoch. If that rotation named a new admin and its issuer left, the device saved into a dead epoch for ever. | delivery | The new admin leaves an *introduction*: the commits that prove its appointment. |
+| A thief could delete the archive before it moved. No device could join again, and the kit recovered nothing. | delivery | An admin reads the archive before a move counts as finished, and restates its own database if any is gone. |
+| A thief who kept putting objects at old names failed every read-back, and held `done` up for ever. | progress | An object served again is deleted beside a fresh name that no thief knows. If that one goes, the store does delete. |
+| The kit never looked for its own grants, so it worked once. | progress | Every walk of grants includes the kit. |
+| An interrupted admin committed a draft whose grant a revoked device held, after that device's `done`. | revocation | An overtaken draft is abandoned, and its number skipped. |
+| A writer paused between its ring and its put went on to put under the old key. So did a late marker or ring. | revocation | The epoch is checked again just before each. |
+| A put that landed while its name was being swept dropped off the list of litter. | revocation | Litter counts its recordings, and stays if the count moved. |
+| A device that had not read a target's enrolment reported it cut off. | revocation | An unread device counts as having a pickup. |
+| Halfway through an archive, a device whose sponsor was unread looked revoked, and an admin began to cut it off. | progress | No admin rotates or cuts off while a closing is unread. |
+| A backup restored in the middle of a move brought objects back, and the markers were deleted afterwards. | revocation | `check --repair` samples each emptied epoch's names. A move deletes purged logs again. |
+| A joiner or sleeper knew only the newest epoch's admins, and could not find a closing by one since removed. | delivery | Welcomes and walks keep every open epoch's record. |
+| A store that lacked a device's share was never asked, though it might hold the last copy of an entry. | delivery | It is asked first. Only its "not found" is ignored. |
+| With one home store out, one dropped request to another failed a whole scan. | delivery | A store that was healthy is tried twice. |
+| A demoted device could not publish what it had queued before, and forwarded it for ever. | progress | Manifests that fill a gap in its chain are accepted. |
+| Forks were remembered only in memory, one sequence at a time, so readers kept different sides. | views | The fork is kept on disk. Every manifest up to it is carried by a device that is not forked there. |
+| Two copies of an admin rotated under one number, and split the space. | views | An admin reads its own grant back during the drain, and merges the epoch that it finds. |
+| A forwarded version whose chunks a compactor had freed superseded a readable one. | retention | It is undone like one whose chunks are missing. |
+| A restored admin could not finish a draft for a device whose enrolment it had lost. A destroyed store held `done` back after a half-finished sweep. | progress | The draft skips that device. Destroyed stores do not count. |
+
+## Choices
+
+**Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
+`done` while they are away, and for good after a recovery. Making each issuer wait S and rescan
+before its commit adds S and a full scan to every rotation. A place under the old epoch's key can be
+deleted by any thief. The introduction costs one more get for each look at the grants, and only a
+stolen admin or the owner's own device can name it.
+
+**Replacing an archive.** Keeping the pages on admins' disks doubles their databases, and a device
+that becomes an admin later has none. Restating the database needs only the signed manifests that
+bear on membership. Trimming now takes the same path, so ordinary runs exercise it.
+
+**A wrong guess.** A joiner that never caught up looked like one that always asked the same two
+stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
+ranked the third store last on purpose, for lacking its share.
+
+## Left as limits
+
+These need compare-and-swap or listing. `docs/testing.md` lists what each checker excuses.
+
+- Two running copies of a device overwrite each other's log entries. Whatever only such an entry
+  recorded can be lost: a write, an upload, an enrolment or a pickup's names.
+- A thief who erases a record that nobody has read also hides what it named from the move.
+- If a thief vandalises the stores and no admin from before remains, the kit recovers only what is left.
