@@ -3,8 +3,6 @@
 //! Each command is a file in [`commands`]. Most need the device's home directory, which one process
 //! holds at a time, so they run in that process and reach their user through the [`relay`].
 
-#[cfg(target_os = "linux")]
-mod allocator;
 mod commands;
 mod context;
 mod failure;
@@ -61,8 +59,12 @@ impl Globals {
     }
 }
 
+#[cfg(target_os = "linux")]
+#[global_allocator]
+static ALLOCATOR: cranny_device::memory::Allocator = cranny_device::memory::Allocator;
+
 fn main() -> ExitCode {
-    allocator::share_pools();
+    cranny_device::memory::share_pools();
     let Cli { command, globals } = Cli::parse();
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),

@@ -46,6 +46,7 @@ enum State {
     InSync,
     Fetching,
     Looking,
+    Unchecked,
     Queued,
     NeedsAttention,
     Joining,
@@ -81,6 +82,11 @@ impl Report {
                 held,
             }),
         }
+    }
+
+    /// The same, for a folder that has not been looked at.
+    pub fn unchecked(self) -> Self {
+        Self { state: State::Unchecked, queued: None, ..self }
     }
 
     /// A space that could not open, or could not finish its work.
@@ -131,6 +137,9 @@ impl Report {
             (line.as_object_mut(), self.open.as_ref().map(Details::json))
         {
             line.extend(more);
+            if self.queued.is_none() {
+                line["saved"] = Value::Null;
+            }
         }
         line
     }
@@ -163,6 +172,10 @@ impl Report {
                 "SAFE. All your work is saved, and others' is on its way.".to_owned()
             }
             State::Looking => "LOOKING for changes. None is waiting so far.".to_owned(),
+            State::Unchecked => {
+                "NOT CHECKED. It is large: `cranny status --look` looks for unsaved changes."
+                    .to_owned()
+            }
             State::Queued => format!("NOT SAVED YET. {work}"),
             State::NeedsAttention => "NEEDS ATTENTION. Everything else is saved.".to_owned(),
             State::Joining => "JOINING. The inviter has not let this device in yet.".to_owned(),

@@ -57,17 +57,10 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
-/// Gives freed memory back to the system.
-///
-/// glibc keeps what each thread has freed for that thread. A bulk load moves between threads, and
-/// would leave a whole overlay's worth with each.
+/// Gives freed memory back to the system. Bursts of work would otherwise set a process's size.
 pub fn release_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[allow(unsafe_code, reason = "no crate wraps this call")]
-    // SAFETY: it takes no pointer, and touches only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
-    }
+    #[cfg(target_os = "linux")]
+    crate::memory::trim();
 }
 
 /// Whether this process's memory can end up on the disk in the clear.

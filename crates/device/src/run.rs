@@ -15,7 +15,7 @@ const REOPEN_WAIT: (Duration, Duration) = (Duration::from_millis(500), Duration:
 const STUCK_WAIT: Duration = Duration::from_secs(30);
 
 /// How often an open space gets its upkeep.
-const TIDY_EVERY: Duration = Duration::from_secs(20);
+const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 /// How often to look for paired devices' offers. Each look costs a request to every home store.
 const COLLECT_EVERY: Duration = Duration::from_secs(300);
@@ -124,7 +124,7 @@ impl Device {
         let runtime = &self.options().runtime;
         let mut collect_at = Duration::ZERO;
         loop {
-            runtime.sleep(TIDY_EVERY / 4).await;
+            runtime.sleep(TIDY_EVERY / 2).await;
             let collect = runtime.now() >= collect_at && !self.open_sessions().is_empty();
             if self.tend_links(collect).await.is_ok() && collect {
                 collect_at = runtime.now() + COLLECT_EVERY;

@@ -45,6 +45,8 @@ pub(crate) enum Note {
     HeldGarbage = 0xF0,
     /// The links to paired devices that this space carries.
     Links = 0xF1,
+    /// How many files the folder held when it was last looked at.
+    Files = 0xF2,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
 }
@@ -123,6 +125,7 @@ impl Session {
             self.space.tend().await?;
         }
         self.space.publish_view().await?;
+        self.remember_files(status.files)?;
         self.recount_held_garbage(Duration::ZERO)?;
         Ok(status)
     }
@@ -137,6 +140,11 @@ impl Session {
         let devices = self.space.devices();
         held.retain(|(id, _)| devices.iter().any(|device| device.id == *id && !device.revoked));
         Ok(held)
+    }
+
+    /// How many files the folder held when it was last synced. This does not look at it.
+    pub fn files_when_last_seen(&self) -> Result<u64> {
+        Ok(self.note(Note::Files)?.unwrap_or_default())
     }
 
     /// Keeps a fresh count for [`Self::held_garbage`], such as a compaction's.
@@ -164,6 +172,11 @@ impl Session {
     /// Upkeep for a space that stays open. It may block for seconds.
     pub(crate) fn tidy(&self) -> Result<()> {
         self.disk.database().map(|database| database.settle()).transpose()?;
+        let files = self.folder.status();
+        if !files.scanning {
+            self.remember_files(files.files)?;
+        }
+        crate::platform::release_freed_memory();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
 
@@ -184,6 +197,14 @@ impl Session {
 
     fn is_small(&self) -> bool {
         self.space.revisions().nth(SMALL_SPACE_VERSIONS).is_none()
+    }
+
+    fn remember_files(&self, files: u64) -> Result<()> {
+        if self.files_when_last_seen()? == files {
+            Ok(())
+        } else {
+            self.set_note(Note::Files, &files, false)
+        }
     }
 
     fn last_count(&self) -> Result<Count> {

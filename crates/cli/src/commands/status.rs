@@ -16,11 +16,17 @@ use crate::{
 /// Looking at this many files takes a few hundredths of a second.
 const QUICK_LOOK_FILES_MAX: u64 = 5000;
 
+/// Looking at more than this takes over half a second, so it waits to be asked for.
+const UNASKED_LOOK_FILES_MAX: u64 = 100_000;
+
 /// Say whether your work is safe, and what needs attention
 #[derive(clap::Args)]
 pub struct Args {
     /// The space [default: all of them]
     folder: Option<PathBuf>,
+    /// Look for unsaved changes even in a folder of more than 100,000 files
+    #[arg(long)]
+    look: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -29,7 +35,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.explain(report::NO_SPACES);
     }
     let (reports, failures): (Vec<_>, Vec<_>) =
-        join_all(slots.iter().map(|slot| look(cx, slot))).await.into_iter().unzip();
+        join_all(slots.iter().map(|slot| look(cx, slot, args.look))).await.into_iter().unzip();
     for report in &reports {
         cx.say(report.json(), report.in_full());
     }
@@ -54,20 +60,28 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     Ok(revoked.map_or(Ok(()), Err)?)
 }
 
-async fn look(cx: &Context, slot: &Slot) -> (Report, Option<Failure>) {
+async fn look(cx: &Context, slot: &Slot, in_any_case: bool) -> (Report, Option<Failure>) {
     let looked = async {
         // It takes this long to tell a lost pickup from a stale store.
         let homes =
             slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
         let session = cx.glance(slot, homes.unwrap_or_default()).await?;
+        let held = session.held_garbage().map_err(|error| Failure::from(&error))?;
+        let last_seen = session.files_when_last_seen().map_err(|error| Failure::from(&error))?;
         let mut files = session.folder.status();
+        if !in_any_case && !cx.is_running() && last_seen > UNASKED_LOOK_FILES_MAX {
+            let files = FolderStatus { files: last_seen, fetching: 0, ..files };
+            return Ok(Report::of_open(&session, files, Some(held)).unchecked());
+        }
         // The daemon hears of a change a moment after it is made, and a look closes that gap.
-        if !cx.is_running() || files.files <= QUICK_LOOK_FILES_MAX {
-            let looked = session.folder.scan().await.map_err(Error::from);
+        if in_any_case || !cx.is_running() || files.files <= QUICK_LOOK_FILES_MAX {
+            let looked = cx
+                .showing(|| "Looking for changes".to_owned(), session.folder.scan())
+                .await
+                .map_err(Error::from);
             files =
                 FolderStatus { scanning: false, ..looked.map_err(|error| Failure::from(&error))? };
         }
-        let held = session.held_garbage().map_err(|error| Failure::from(&error))?;
         Ok(Report::of_open(&session, files, Some(held)))
     };
     match looked.await {

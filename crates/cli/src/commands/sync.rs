@@ -74,7 +74,7 @@ async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
         (session, Err(failure)) => Report::of_troubled(slot, session.as_ref(), failure).await,
         (None, Ok(_)) => return Ok(()),
     };
-    cx.say(report.json(), report.brief());
+    cx.say_once(&slot.id.to_string(), report.json(), report.brief());
     synced.and_then(|_| report.unfinished())
 }
 

@@ -35,6 +35,9 @@ pub struct Client {
     deadline: Option<Instant>,
     terminal: Terminal,
     milestones: BTreeSet<String>,
+    /// What a resumable command printed under this host, and under earlier ones.
+    printed: Vec<String>,
+    printed_before: BTreeSet<String>,
     /// What the user answered under an earlier host.
     answers: BTreeMap<Question, Answer>,
 }
@@ -47,6 +50,8 @@ impl Client {
             deadline: globals.timeout.map(|timeout| Instant::now() + timeout),
             terminal: Terminal::new(),
             milestones: BTreeSet::new(),
+            printed: Vec::new(),
+            printed_before: BTreeSet::new(),
             answers: BTreeMap::new(),
         }
     }
@@ -70,6 +75,7 @@ impl Client {
         let (from_host, mut to_host) = tokio::io::split(stream);
         let mut from_host = BufReader::new(from_host);
         let mut started = false;
+        self.printed_before.extend(self.printed.drain(..));
         send(&mut to_host, &self.invocation()).await.ok()?;
         while let Ok(frame) = receive(&mut from_host).await {
             let printed = match frame {
@@ -118,7 +124,10 @@ impl Client {
 
     fn print(&mut self, frame: Frame) -> io::Result<()> {
         match frame {
-            Frame::Line(line) => self.terminal.line(&line)?,
+            Frame::Line(line) if !self.printed_before.contains(&line) => {
+                self.terminal.line(&line)?;
+                self.printed.extend((self.manner == Manner::Resumable).then_some(line));
+            }
             Frame::Milestone { key, line } if self.milestones.insert(key.clone()) => {
                 self.terminal.line(&line)?;
             }

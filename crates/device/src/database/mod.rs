@@ -37,8 +37,8 @@ pub struct Database {
 struct Open {
     tables: Tables,
     overlay: Overlay,
-    /// Whether anything was written since [`Database::settle`] last looked.
-    written: bool,
+    /// The weight of the largest batch since [`Database::settle`] last looked.
+    recent_batch_bytes: usize,
 }
 
 /// The journal's batches, merged.
@@ -55,8 +55,8 @@ impl Database {
     pub fn open(path: &Path, key: &Secret) -> Result<Self, DiskError> {
         let tables = Tables::open(path, key)?;
         let mut overlay = Overlay::default();
-        tables.replay(|batch| overlay.apply(batch))?;
-        Ok(Self { open: Mutex::new(Some(Open { tables, overlay, written: false })) })
+        tables.replay(|batch| _ = overlay.apply(batch))?;
+        Ok(Self { open: Mutex::new(Some(Open { tables, overlay, recent_batch_bytes: 0 })) })
     }
 
     /// Removes a closed database's files.
@@ -69,10 +69,12 @@ impl Database {
         })
     }
 
-    /// Gives back the memory of a bulk load, if nothing was written since the previous call.
+    /// Gives back the memory of a bulk load, if only small batches came since the previous call.
     pub fn settle(&self) -> Result<(), DiskError> {
         let mut open = self.lock()?;
-        if std::mem::take(&mut open.written) { Ok(()) } else { open.fold_past(OVERLAY_BYTES_MIN) }
+        open.overlay.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
+        let allowance = open.overlay.allowance();
+        open.fold_past(allowance)
     }
 
     /// Closes the files and wipes the key. Later calls fail.
@@ -135,14 +137,12 @@ impl Db for Database {
     fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
         let mut open = self.lock()?;
         // Folding comes first, so that an error always means that the batch was not applied.
-        let allowance = open.overlay.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
-        let allowance = allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX);
+        let allowance = open.overlay.allowance();
         open.fold_past(allowance)?;
         // The journal holds the overlay's bytes without their overhead.
         open.tables.allow_log(allowance / 2)?;
         open.tables.append(&batch, durable)?;
-        open.overlay.apply(batch);
-        open.written = true;
+        open.recent_batch_bytes = open.overlay.apply(batch).max(open.recent_batch_bytes);
         Ok(())
     }
 }
@@ -160,7 +160,14 @@ impl Open {
 }
 
 impl Overlay {
-    fn apply(&mut self, batch: Batch) {
+    /// How large it may grow before it is folded.
+    fn allowance(&self) -> usize {
+        let allowance = self.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
+        allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
+    }
+
+    /// Takes in a batch, and returns its weight.
+    fn apply(&mut self, batch: Batch) -> usize {
         let weight = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| {
             key.len() + value.as_ref().map_or(0, Vec::len) + ROW_OVERHEAD_BYTES
         };
@@ -173,6 +180,7 @@ impl Overlay {
             value.iter_mut().for_each(Vec::shrink_to_fit);
             (key, value)
         }));
+        bytes
     }
 }
 

@@ -94,3 +94,17 @@ fn another_key_opens_nothing_and_harms_nothing() {
     assert!(Database::open(&path, &key(2)).is_err());
     assert_eq!(Database::open(&path, &key(1)).unwrap().get(b"a").unwrap().unwrap(), b"b");
 }
+
+#[test]
+fn a_bulk_load_leaves_memory_even_while_small_writes_go_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
+    let in_memory = || database.lock().unwrap().overlay.bytes;
+    database.write(batch(b"bulk", &vec![1; 2 * OVERLAY_BYTES_MIN]), false).unwrap();
+    database.settle().unwrap();
+    assert!(in_memory() > OVERLAY_BYTES_MIN);
+    database.write(batch(b"small", b"news"), false).unwrap();
+    database.settle().unwrap();
+    assert_eq!(in_memory(), 0);
+    assert_eq!(database.scan(Bound::Unbounded, b"z", 9).unwrap().len(), 2);
+}

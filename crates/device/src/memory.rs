@@ -1,4 +1,4 @@
-//! Takes large buffers straight from the kernel, and gives them straight back.
+//! Keeps a process's memory close to what it is using, on Linux.
 //!
 //! A transfer allocates blobs on one thread and frees them on another. General allocators then keep
 //! two or three times the live bytes in their per-thread pools, long after the transfer is over.
@@ -8,9 +8,13 @@
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     ptr::null_mut,
+    time::Duration,
 };
 
+use parking_lot::Mutex;
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+
+use crate::platform::time_since_boot;
 
 /// The smallest chunk of a large file. Smaller blocks are reused well by the system's allocator.
 const LARGE_BYTES_MIN: usize = 512 << 10;
@@ -21,10 +25,24 @@ const PAGE_BYTES: usize = 4 << 10;
 /// The kernel aligns a mapping for huge pages if its length is a multiple of theirs.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-#[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
+/// Trimming walks the whole heap, so a process that hosts many devices does it once for all.
+const TRIM_GAP: Duration = Duration::from_secs(2);
 
-struct Allocator;
+/// Takes large buffers straight from the kernel, and gives them straight back.
+pub struct Allocator;
+
+/// Gives freed small blocks back to the system, unless that was done a moment ago.
+pub(crate) fn trim() {
+    static NEXT: Mutex<Duration> = Mutex::new(Duration::ZERO);
+    let began = time_since_boot();
+    let Some(mut next) = NEXT.try_lock().filter(|next| began >= **next) else { return };
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+    *next = began + TRIM_GAP.max(20 * (time_since_boot() - began));
+}
 
 /// Limits the pools that glibc keeps for small blocks. By default each thread has its own, and a
 /// bulk load leaves freed memory stranded in all of them.
@@ -103,6 +121,9 @@ unsafe impl GlobalAlloc for Allocator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
 
     #[test]
     fn contents_survive_growing_and_shrinking_across_the_threshold() {
