@@ -160,10 +160,12 @@ impl Space {
         lane: &mut Lane,
     ) -> Result<Vec<Digest>> {
         let (sent, staleness) = (self.now(), self.staleness());
+        let patience = pace::relay_patience(self.news_delay());
         // One store will do while the relay is on time. Before judging it gone, ask more.
         let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
         let boards = self.read_boards(stratum, index, need).await?;
-        let asked_before = lane.asked_at.replace(sent).filter(|at| sent < *at + 2 * DIGEST_PAUSE);
+        let asked_before =
+            lane.asked_at.replace(sent).filter(|at| sent < *at + patience + DIGEST_PAUSE);
         let is_news = |board: &Board| {
             Some(board.digest.term) != lane.term || board.digest.number > lane.latest
         };
@@ -180,7 +182,6 @@ impl Space {
                 lane.anchored = false;
             }
             // With no earlier look to date the board by, the wall clock gives a hint.
-            let patience = pace::relay_patience(staleness);
             let recent = asked_before.is_some() || self.wall().abs_diff(time) <= patience.as_secs();
             let put_after = asked_before
                 .unwrap_or(sent.saturating_sub(patience))

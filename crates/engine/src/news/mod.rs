@@ -117,7 +117,7 @@ impl Space {
             None => {
                 self.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
-                pace::idle_pause(began - listener.active_at.min(began), self.staleness(), relayed)
+                pace::idle_pause(began - listener.active_at.min(began), self.news_delay(), relayed)
             }
         };
         // Someone who has just saved is likely to get an answer soon.
@@ -135,6 +135,10 @@ impl Space {
         Ok(Next::Again)
     }
 
+    fn news_delay(&self) -> Duration {
+        pace::delay(self.staleness(), self.reach.lease_length())
+    }
+
     /// Starts afresh in a new epoch. Writers in the old one ring a bell that this device no longer
     /// polls, so it watches until they must have stopped.
     fn notice_epoch(&self, listener: &mut Listener) {
@@ -144,7 +148,7 @@ impl Space {
         }
         // The relays are moving too, and get the time that a live one is allowed.
         let was_following = listener.lanes.iter().any(|lane| lane.is_alive(now));
-        let alive_until = was_following.then(|| now + pace::relay_patience(self.staleness()));
+        let alive_until = was_following.then(|| now + pace::relay_patience(self.news_delay()));
         *listener = Listener {
             epoch: Some(top),
             epoch_since: now,

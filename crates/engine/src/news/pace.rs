@@ -48,17 +48,25 @@ const SWEEP_TIME: Duration = millis(4_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
 
+/// The waits above allow for a link on which the read lease is this long.
+const ORDINARY_LEASE: Duration = millis(2_000);
+
+/// How long news may take to show: staleness, and on a slow link the round trips of a whole poll.
+pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
+    staleness + 2 * lease.saturating_sub(ORDINARY_LEASE)
+}
+
 /// The pause between polls of the bell after `quiet` without news. It reaches its longest within
 /// five minutes.
-pub(super) fn idle_pause(quiet: Duration, staleness: Duration, relayed: bool) -> Duration {
+pub(super) fn idle_pause(quiet: Duration, delay: Duration, relayed: bool) -> Duration {
     let fastest = if relayed { DIGEST_PAUSE } else { DIRECT_PAUSE };
-    let slowest = PROMISE.saturating_sub(staleness + WAKING_TIME).max(DIGEST_PAUSE);
+    let slowest = PROMISE.saturating_sub(delay + WAKING_TIME).max(DIGEST_PAUSE);
     (quiet / 12).clamp(fastest, slowest)
 }
 
 /// How long after a new board was seen the next one must be visible.
-pub(super) fn relay_patience(staleness: Duration) -> Duration {
-    staleness + DIGEST_PAUSE + millis(1_000)
+pub(super) fn relay_patience(delay: Duration) -> Duration {
+    delay + DIGEST_PAUSE + millis(1_000)
 }
 
 /// How long a device leaves a vacant lane to others, given how old its news is and a `draw` in
