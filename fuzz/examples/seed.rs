@@ -47,7 +47,7 @@ fn main() -> io::Result<()> {
     let shards: Pieces = (3..8).map(|rank| (rank, TEXT.into())).collect();
     write("shares", [encode(&Share::split(&secret("laptop"), 3, &mut rng())), encode(&shards)])?;
 
-    let kit = Kit { space: space(), secret: secret("kit"), founder: signer, homes: vec![store()] };
+    let kit = Kit { secret: secret("kit"), signpost: cranny_format::code::Signpost { space: space(), issuer: signer, number: 1, homes: vec![store()] } };
     let link = Link { key: ticket().link_key(), signer, stores: vec![store()] };
     write("codes", [kit.to_string().into(), link.to_string().into(), encode(&kit), encode(&link)])
 }

@@ -29,7 +29,7 @@ impl Device {
 
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
-        let slot = self.make_room(folder, Some(kit.space), Selection::all()).await?;
+        let slot = self.make_room(folder, Some(kit.signpost.space), Selection::all()).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {

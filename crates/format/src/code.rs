@@ -40,14 +40,41 @@ pub struct Invite {
 /// Restores a space with no device left, and outranks its admins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kit {
-    /// The space.
-    pub space: SpaceId,
     /// The root of the kit's keys.
     pub secret: Secret,
-    /// The issuer of the first grant.
-    pub founder: Identity,
-    /// The first home stores.
+    /// Where to start: the founding epoch, unless a later signpost is kept with the kit.
+    pub signpost: Signpost,
+}
+
+/// Where a recovery kit finds a grant. It holds no key, so any admin can make a fresh one.
+///
+/// The kit follows grants from one admin to the next. A stolen admin can delete those that it
+/// issued, and home stores and their credentials change. A later signpost starts beyond all that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signpost {
+    /// The space.
+    pub space: SpaceId,
+    /// The issuer of the grant.
+    pub issuer: Identity,
+    /// Its rotation number.
+    pub number: u32,
+    /// The home stores at that time.
     pub homes: Vec<StoreSpec>,
+}
+
+impl Kit {
+    /// Reads a kit from text, starting from the last signpost in the text if there is one.
+    pub fn read(text: &str) -> Result<Self, FormatError> {
+        let mut kit: Self = text.parse()?;
+        if let Some(at) = text.to_ascii_lowercase().rfind("signpost-") {
+            let signpost: Signpost = format!("cranny-{}", &text[at..]).parse()?;
+            if signpost.space != kit.signpost.space {
+                return Err(FormatError::Code("its signpost belongs to another space"));
+            }
+            kit.signpost = signpost;
+        }
+        Ok(kit)
+    }
 }
 
 /// Writes a record as a code of the given kind.
@@ -117,4 +144,5 @@ macro_rules! code {
 
 code!(Invite, "invite");
 code!(Kit, "kit");
+code!(Signpost, "signpost");
 code!(Link, "link");

@@ -101,6 +101,7 @@ mod run;
 mod serve;
 mod service;
 mod share;
+mod signpost;
 mod status;
 mod store;
 mod sync;
@@ -145,6 +146,7 @@ commands! {
         Compact => compact, Resumable;
         Check => check, Resumable;
         Recover => recover, Once;
+        Signpost => signpost, Resumable;
     }
     standalone {
         Demo => demo;

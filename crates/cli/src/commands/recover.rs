@@ -11,13 +11,13 @@ use crate::{context::Context, failure::Failure, words};
 pub struct Args {
     /// Where the space's files go. Files already there are kept
     folder: PathBuf,
-    /// A text file that holds the kit, or - to read it from standard input
+    /// A text file that holds the kit and any signposts after it, or - to read it from standard input
     #[arg(long, value_name = "FILE")]
     kit_file: PathBuf,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let kit: Kit = cx.read_text(&args.kit_file).await?.parse().map_err(|error| {
+    let kit = Kit::read(&cx.read_text(&args.kit_file).await?).map_err(|error| {
         Failure::error(format!("{:?} holds no whole recovery kit: {error}", args.kit_file)).hint(
             "Check it letter by letter, from \"cranny-kit-\" on. Case and spaces do not matter.",
         )

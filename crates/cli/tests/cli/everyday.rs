@@ -102,6 +102,11 @@ fn the_kit_restores_a_space_however_it_was_copied() {
     assert!(new.exits(1, "recover news --kit-file torn.txt").err.contains("wrong or missing"));
     new.ok("recover news --kit-file kit.txt");
     assert_eq!(new.read("news/draft.txt").unwrap(), "first words");
+
+    let (signpost, newer) = (new.json("signpost news"), world.device("ana/newer"));
+    newer.write("kit.txt", &format!("{kit}\n{}\n", signpost[0]["signpost"].as_str().unwrap()));
+    newer.ok("recover news --kit-file kit.txt");
+    assert_eq!(newer.read("news/draft.txt").unwrap(), "first words");
 }
 
 #[test]

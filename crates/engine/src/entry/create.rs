@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     Signed,
-    code::Kit,
+    code::{Kit, Signpost},
     enrolment::{Consent, Enrolment, Profile, Request, Role},
     epoch::{Endorsement, Epoch, EpochId, Settings, Stratum},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
@@ -89,7 +89,8 @@ impl Space {
             vec![epoch.clone()],
             wall,
         )?;
-        let kit = Kit { space, secret: kit_keys.root().clone(), founder: keys.identity(), homes };
+        let signpost = Signpost { space, issuer: keys.identity(), number: 1, homes };
+        let kit = Kit { secret: kit_keys.root().clone(), signpost };
         let this = Self::assemble(reach, space, keys, db, true)?;
         this.issue(&epoch).await?;
         this.clock().sleep_until(visible).await;

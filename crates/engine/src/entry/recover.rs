@@ -4,7 +4,7 @@
 //! founding would, then issues an epoch that lets a new device in.
 
 use cranny_format::{
-    code::Kit,
+    code::{Kit, Signpost},
     enrolment::{Profile, Role},
     epoch::Endorsement,
     keys::{DeviceKeys, MemberKey, Secret},
@@ -22,20 +22,39 @@ use crate::{
 };
 
 impl Space {
+    /// Where the recovery kit can start from now, whatever has become of older grants and stores.
+    pub fn signpost(&self) -> Result<Signpost> {
+        self.with(|state| {
+            state.check_writable()?;
+            let top = &state.standing.top;
+            Ok(Signpost {
+                space: self.space,
+                issuer: state.identity(top.issuer).unwrap_or(top.settings.kit.0),
+                number: top.rotations.get(&top.issuer).copied().unwrap_or(1),
+                homes: top
+                    .stratum
+                    .homes
+                    .iter()
+                    .map(|home| state.standing.stores[home].clone())
+                    .collect(),
+            })
+        })
+    }
+
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
     /// had revoked each other. `env.disk` must be empty, also when trying again.
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
-        let reach = Reach::new(env.clone(), &kit.homes, None);
+        let Signpost { space, issuer, number, homes } = kit.signpost;
+        let reach = Reach::new(env.clone(), &homes, None);
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
         let (kit_keys, keys) =
             (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
-        let homes: Vec<_> = kit.homes.iter().map(|home| home.id).collect();
-        let first = Lead { issuer: kit.founder, number: 1, homes };
-        let found =
-            walk(&reach, &kit_keys, (kit.space, kit_keys.identity()), [first].into()).await?;
+        let homes: Vec<_> = homes.iter().map(|home| home.id).collect();
+        let first = Lead { issuer, number, homes };
+        let found = walk(&reach, &kit_keys, (space, kit_keys.identity()), [first].into()).await?;
         if found.epochs.is_empty() {
             return Err(Error::Invalid(
-                "the kit's stores hold no trace of its space; check that they are the same stores"
+                "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
                     .into(),
             ));
         }
@@ -43,7 +62,7 @@ impl Space {
             (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
         Self::initialise(&db, &Local::new(owner.clone(), found.warden, wall), found.epochs, wall)?;
 
-        let as_kit = Self::assemble(reach.clone(), kit.space, kit_keys, db.clone(), true)?;
+        let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
         as_kit.refresh().await?;
         // An earlier attempt may have left a rotation half made, and devices look for it first.
         if let Some(draft) = as_kit.find_draft().await? {
@@ -52,7 +71,7 @@ impl Space {
         let top = as_kit.top();
         let homes: Vec<_> = top.stratum.homes.iter().filter_map(|home| reach.spec(*home)).collect();
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
-        let anchor = make_pickup(&reach, kit.space, keys.root(), &homes, lease, false).await?;
+        let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
         let visible = reach.now() + as_kit.staleness();
         let mut epoch = as_kit.with(|state| state.successor(&mut rng))?;
         let root = enrolment(
@@ -76,6 +95,6 @@ impl Space {
 
         env.disk.save_anchor(&anchor)?;
         let reach = Reach::new(env, &anchor.homes, Some(anchor.clone()));
-        Self::assemble(reach, kit.space, keys, db, true)
+        Self::assemble(reach, space, keys, db, true)
     }
 }

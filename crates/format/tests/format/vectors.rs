@@ -227,7 +227,15 @@ fn link() {
 fn codes() {
     assert_eq!(frozen("invite", &invite().to_string()).parse(), Ok(invite()));
     let (secret, founder) = (secret("kit"), admin().identity());
-    let kit = Kit { space: space(), secret, founder, homes: vec![store()] };
+    let kit = Kit {
+        secret,
+        signpost: cranny_format::code::Signpost {
+            space: space(),
+            issuer: founder,
+            number: 1,
+            homes: vec![store()],
+        },
+    };
     assert_eq!(frozen("kit", &kit.to_string()).parse(), Ok(kit.clone()));
 
     let shouted = kit.to_string().to_uppercase().replace('O', "0").into_bytes();

@@ -12,4 +12,5 @@ mod races;
 mod regressions;
 mod script;
 mod seeds;
+mod signpost;
 mod world;

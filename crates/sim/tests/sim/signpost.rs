@@ -1,0 +1,50 @@
+//! The recovery kit after the founder's device was stolen.
+
+use cranny_engine::{Error, Space, Stage};
+use cranny_format::{
+    DeviceTag,
+    code::Kit,
+    enrolment::{Profile, Role},
+    keys::DeviceKeys,
+};
+use cranny_sim::{Cluster, Setup, simulate};
+
+use crate::script::secs;
+
+#[test]
+fn a_signpost_leads_the_kit_past_grants_that_a_stolen_founder_deleted() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, Setup::default()).await;
+        let founder = cluster.node(0);
+        let deputy = cluster.join(&founder, Role::Admin).await;
+        founder.write("plan.txt", "meet at noon").await.unwrap();
+        world.sleep(secs(60)).await;
+        deputy.revoke(&founder).await.unwrap();
+        deputy.reach(&founder, Stage::Done).await;
+        let (kit, signpost) = (cluster.kit(), deputy.space().signpost().unwrap());
+        deputy.crash();
+
+        let (space, issuer) = (kit.signpost.space, kit.signpost.issuer);
+        let pair = DeviceKeys::new(kit.secret.clone()).pair(&issuer);
+        for name in (1..4).map(|number| pair.grant(space, issuer.id(), number)) {
+            world.stores().iter().for_each(|store| store.poke(name, None));
+        }
+        world.sleep(secs(5)).await;
+
+        let recover = async |text: String| {
+            let process = world.add_machine().boot();
+            let profile =
+                Profile { device: "new".into(), member: "ana".into(), tag: DeviceTag([9; 8]) };
+            let env = process.env();
+            let read = async move {
+                let space = Space::recover(env, profile, Kit::read(&text)?).await?;
+                space.refresh().await?;
+                space.read(space.entry(&"plan.txt".parse()?)?.unwrap().version).await
+            };
+            process.run(read).await.unwrap()
+        };
+        assert!(matches!(recover(kit.to_string()).await, Err(Error::Invalid(_))));
+        let both = format!("{kit}\n\nAdded in March:\n{}", signpost.to_string().to_uppercase());
+        assert_eq!(recover(both).await.unwrap(), b"meet at noon");
+    });
+}
