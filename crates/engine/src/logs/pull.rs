@@ -16,8 +16,11 @@ pub(crate) type Log = (EpochId, DeviceId);
 
 /// Logs are read in batches that each commit once. Several overlap, so that one slow answer does
 /// not leave the link idle.
-const LOGS_PER_BATCH: usize = 128;
-const BATCHES_AT_ONCE: usize = 6;
+const LOGS_PER_BATCH: usize = 64;
+/// Each read in flight needs a connection, so a scan overlaps only enough batches to finish in about
+/// five rounds.
+const LOGS_PER_OVERLAP: usize = 5 * LOGS_PER_BATCH;
+const BATCHES_AT_ONCE: [usize; 2] = [2, 16];
 /// The most positions of one log that are asked for together.
 const READ_AHEAD_MAX: u64 = 32;
 /// A longer log is taken in several goes, to bound memory.
@@ -166,7 +169,9 @@ impl Space {
             // the store's queue, in front of the requests that accepting makes.
             let batches =
                 round.chunks(LOGS_PER_BATCH).map(|batch| self.scan_batch(batch, need, guarded));
-            for (unfinished, outcome) in concurrently(BATCHES_AT_ONCE, batches).await {
+            let [least, most] = BATCHES_AT_ONCE;
+            let at_once = round.len().div_ceil(LOGS_PER_OVERLAP).clamp(least, most);
+            for (unfinished, outcome) in concurrently(at_once, batches).await {
                 logs.extend(unfinished);
                 result = result.and(outcome);
             }

@@ -58,8 +58,9 @@ impl Lane {
         self.alive_until.is_some_and(|until| now < until)
     }
 
-    pub fn term(&self) -> Option<Hash> {
-        self.term
+    /// The term and digest number of the latest board.
+    pub fn latest(&self) -> Option<(Hash, u32)> {
+        Some((self.term?, self.latest))
     }
 
     fn is_read(&self) -> bool {
@@ -92,6 +93,12 @@ impl Space {
         self.take_digests(listener, digests).await?;
 
         let now = self.now();
+        // When this device's own polls run late, the relay's probably do too. Taking over would only
+        // add to the load that makes them so.
+        let took = now - listener.due.take().unwrap_or(began).min(began);
+        let excess = took.saturating_sub(self.reach.lease_length() / 2).min(pace::STRAIN_MAX);
+        listener.strain = excess.max(listener.strain * 2 / 3);
+        let grace = pace::GRACE_PER_STRAIN * listener.strain;
         let all_alive = listener.lanes.iter().all(|lane| lane.is_alive(now));
         let bells = if all_alive { Bells::new() } else { self.listen(listener).await? };
         if listener.behind.values().all(|(_, since)| *since >= began) {
@@ -125,6 +132,7 @@ impl Space {
                 continue;
             }
             let at = *lane.takeover_at.get_or_insert_with(|| now + self.takeover_wait(index));
+            let at = at + grace;
             // The board that showed the lane vacant was asked for a moment ago.
             if at <= now && self.top().id() == stratum.id {
                 lane.takeover_at = None;

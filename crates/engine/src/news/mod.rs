@@ -75,6 +75,9 @@ pub(crate) struct Listener {
     sampled_at: Duration,
     /// Writers that the bell named, and when.
     named: BTreeMap<DeviceId, Duration>,
+    /// When this poll should have begun, and by how much recent ones ran late.
+    due: Option<Duration>,
+    strain: Duration,
     lanes: [Lane; LANES as usize],
     /// Lengths of logs that relays reported and this device has not reached, and since when.
     behind: BTreeMap<Log, (u64, Duration)>,
@@ -123,6 +126,7 @@ impl Space {
         // Someone who has just saved is likely to get an answer soon.
         let idle = listener.watch_until.is_none();
         let due = began + pause;
+        listener.due = Some(due.max(self.now())).filter(|_| !idle);
         while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
             let changes = self.reach.changed.get();
             let stirred = idle && self.with_session(|session| session.tidings.rang_myself) != rang;
@@ -155,6 +159,7 @@ impl Space {
             lanes: std::array::from_fn(|_| Lane::awaited_until(alive_until)),
             behind: std::mem::take(&mut listener.behind),
             sampled_at: listener.sampled_at,
+            strain: listener.strain,
             ..Listener::default()
         };
         listener.watch(now, self.staleness());

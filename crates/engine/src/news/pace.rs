@@ -48,6 +48,11 @@ const SWEEP_TIME: Duration = millis(4_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
 
+/// The most lateness in a device's own polls that counts, and how many times as long it then gives
+/// a silent relay.
+pub(super) const STRAIN_MAX: Duration = millis(4_000);
+pub(super) const GRACE_PER_STRAIN: u32 = 4;
+
 /// The waits above allow for a link on which the read lease is this long.
 const ORDINARY_LEASE: Duration = millis(2_000);
 

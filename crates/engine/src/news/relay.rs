@@ -4,17 +4,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
     Hash,
-    epoch::EpochId,
+    epoch::{EpochId, Stratum},
     manifest::{LogEntry, Vector},
     news::{Bells, Board, DIGEST_SLOTS, Digest},
 };
-use parking_lot::Mutex;
 use rand::RngExt;
 
 use super::{
     Listener,
     pace::{
-        COMPLETE_EVERY, DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, LOGS_ALWAYS_LISTED,
+        self, COMPLETE_EVERY, DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, LOGS_ALWAYS_LISTED,
         RELAY_RING_PAUSE, SWEEP_PAUSE,
     },
 };
@@ -25,13 +24,16 @@ const SLICES: u32 = 2;
 /// A relay that has not finished a sweep for this long leaves the lane to another.
 const SWEEP_OVERDUE: Duration = Duration::from_secs(25);
 
+/// A relay that has published this many digests does not yield to a newcomer.
+const ESTABLISHED_AFTER: u32 = 4;
+
 /// One relay's time in one lane of one epoch.
 struct Term {
     id: Hash,
     epoch: EpochId,
     lane: u8,
-    /// The term that this one took over from, whose board may still be served.
-    replaced: Option<Hash>,
+    /// The term and digest number of the board that this one took over from. It may still be served.
+    replaced: Option<(Hash, u32)>,
     first: u32,
     next: u32,
     /// How many of the recent entries have been published.
@@ -62,7 +64,7 @@ impl Space {
             let mut rng = self.rng();
             // Rivals start far apart, so that they seldom overwrite each other's digests.
             let first = rng.random_range(0..1 << 20);
-            let replaced = listener.lanes[usize::from(lane)].term();
+            let replaced = listener.lanes[usize::from(lane)].latest();
             let term = Term {
                 id: Hash::random(&mut rng),
                 epoch,
@@ -138,10 +140,10 @@ impl Space {
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
     async fn keep_publishing(&self, mut term: Term, sweeps: &Signal<Sweeps>) -> Result<()> {
-        let (stratum, rival) = (self.stratum(term.epoch), Mutex::new(false));
+        let stratum = self.stratum(term.epoch);
         loop {
             let (began, lease) = (self.now(), self.hold_epoch().await?);
-            if lease.epoch.id() != term.epoch || *rival.lock() {
+            if lease.epoch.id() != term.epoch {
                 return Ok(());
             }
             let Sweeps { began: swept, finished } = sweeps.get();
@@ -181,22 +183,37 @@ impl Space {
 
             let first_sweep_done = sweeps
                 .wait_for(|now| now.began.is_some() && swept.is_none() || now.finished.is_some());
-            let look_for_rivals = async {
-                self.clock().sleep_until(began + DIGEST_PAUSE * 3 / 4).await;
-                let boards =
-                    self.read_boards(&stratum, term.lane, Need::Quorum).await.unwrap_or_default();
-                let outranks = |board: &Board| {
-                    board.digest.term < term.id && Some(board.digest.term) != term.replaced
-                };
-                *rival.lock() =
-                    boards.iter().any(|board| outranks(board) && board.finished.is_none());
-                std::future::pending::<()>().await;
-            };
             tokio::select! {
                 biased;
                 () = self.clock().sleep_until(began + DIGEST_PAUSE) => {}
                 _ = first_sweep_done => {}
-                () = look_for_rivals => {}
+                () = self.until_outranked(&stratum, &term) => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns once the lane shows a rival with a better claim. A newcomer looks often, because many
+    /// may have stepped in at once, and each is reading every log.
+    async fn until_outranked(&self, stratum: &Stratum, term: &Term) {
+        let established = term.next - term.first > ESTABLISHED_AFTER;
+        let outranks = |board: &Board| {
+            let (id, number) = (board.digest.term, board.digest.number);
+            let theirs = number - board.first >= ESTABLISHED_AFTER;
+            let is_dead = term.replaced.is_some_and(|(old, last)| old == id && number <= last)
+                || !established
+                    && self.wall().saturating_sub(board.time)
+                        > pace::relay_patience(self.news_delay()).as_secs();
+            board.finished.is_none() && !is_dead && (!theirs, id) < (!established, term.id)
+        };
+        loop {
+            self.clock()
+                .sleep(if established { DIGEST_PAUSE * 2 / 3 } else { DIGEST_PAUSE / 6 })
+                .await;
+            let boards = self.read_boards(stratum, term.lane, Need::Quorum).await;
+            if boards.is_ok_and(|boards| {
+                boards.iter().any(|board| board.digest.term != term.id && outranks(board))
+            }) {
+                return;
             }
         }
     }
