@@ -149,7 +149,9 @@ impl Space {
                 tallies: &progress.tallies,
             };
             let mine = if job.helpers.contains(&self.me) {
-                crew.share(self.me, |ratio| age >= lag && age.mul_f64(ratio) > lag)
+                // Relief pays if the helper needs longer than its reports take to arrive.
+                let worth = lag / 2;
+                crew.share(self.me, |ratio| age >= lag && age.mul_f64(ratio) > worth)
             } else if crew.alive.is_empty() && age >= patience * (1 + state.admin_rank()) {
                 // An admin that is no helper steps in only when none is left.
                 crew.left.clone()
