@@ -115,6 +115,8 @@ impl Space {
     /// Archives every manifest that this device has applied, and publishes the closing of the
     /// ancestors of `below`. The caller has drained them.
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
+        // Settling reads closings, so it cannot be left to a put under the lock.
+        self.settle().await?;
         let alone = self.archiving.lock().await;
         let (mut closing, inherited, trim) = self.with(|state| {
             (

@@ -229,7 +229,7 @@ impl Space {
 
     /// Reads the newest epoch's admins' logs and no archive. An archive that cannot be read stops
     /// every other scan, and only a later closing can replace it.
-    pub(super) async fn take_in_admin_logs(&self) -> Result<()> {
+    pub(crate) async fn take_in_admin_logs(&self) -> Result<()> {
         let (epoch, admins) =
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
         for admin in admins {

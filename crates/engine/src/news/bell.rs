@@ -117,7 +117,8 @@ impl Space {
                 continue;
             }
             let looked = self.now();
-            self.look_for_closings().await?;
+            // Reading a closing here could wait for one being written, which waits for this put.
+            self.take_in_admin_logs().await?;
             self.reach.hold_lease().await?;
             // After a pause the epoch may be empty, and must stay so.
             if self.now() > looked + self.with(State::drain_time) {
@@ -125,7 +126,7 @@ impl Space {
                     "the home stores answer too slowly to announce new keys",
                 ));
             }
-            if self.with(|state| state.standing.open.contains(&stratum.id)) {
+            if self.with(|state| state.is_unclosed(stratum.id)) {
                 self.update(|_, update| {
                     let (name, stores) = (stratum.key.bell().name, stratum.homes.clone());
                     Litter { name, stores, when: When::Emptied(stratum.id) }.record(update);

@@ -80,6 +80,12 @@ pub(super) fn keep_proof(
 }
 
 impl State {
+    /// Whether an epoch is open, and not closed by a closing that is still to be read.
+    pub fn is_unclosed(&self, epoch: EpochId) -> bool {
+        let closes = |closing: &Arc<Closing>| self.epochs.ancestors(closing.below).contains(&epoch);
+        self.standing.open.contains(&epoch) && !self.archive.unread.values().any(closes)
+    }
+
     /// Whether a page of `closing` with this coverage may hold anything new.
     pub fn lacks_page(&self, closing: &Closing, covers: &Vector) -> bool {
         let may_differ = |device: &DeviceId| {
