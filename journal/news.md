@@ -1,0 +1,60 @@
+# Finding news
+
+## The problem
+
+Polling every head costs each device two gets for every other device, each round. The baseline made
+109 requests a second per device at 100 devices, 18.8 when five devices were idle, and could not
+start 200. The targets are 5 in a storm of 2,000, and 0.24 when idle.
+
+## Three designs
+
+```sh
+cranny-lab trace revoke-under-load --seed 1 --devices N | cranny-lab replay -
+```
+
+| design | commit | requests a second per device, 20 and 100 devices | save to seen at 20: median, p99 |
+|---|---|---|---|
+| Poll every head | 7dbea82 | 44, 109 | 1.7, 6.9 s |
+| A bell, and every device reads the logs after a ring | bfc4551 | 81, 180 | 0.9, 3.3 s |
+| A bell, and two relays | e7458b3 | 8.4, 8.2 | 6.8, 13.9 s |
+
+Each figure is one run. The baseline ran on a quiet 8-core machine, and the other two on a 32-core
+machine that was heavily overloaded. There the bell alone fell behind at 100 devices: 529 sightings
+were late, and two devices did not agree with the rest when the run ended. Its run at 20 also
+counted one false `done`. Neither was traced; that commit predates many fixes to the engine and to
+the checker, and the relays' runs beside them were clean.
+
+The bell alone is the fastest and fixes the idle cost, but a busy space rings all the time, so it
+only polls harder. Relays are flat in the size of the space and pay staleness twice. So the bell
+alone serves up to 16 devices, and relays serve the rest. The price is plain at 20 devices: a save
+takes four times as long to show as under polling, for a fifth of the requests.
+
+A bell for each group of devices was not built. At 50 saves a second most groups would ring in every
+round, so it would save a relay little.
+
+## Getting under five requests
+
+Counted by kind in the simulator: 200 devices, 50 of them writing, three admins.
+
+| step | quiet minute | minute with a revocation | p99 with it |
+|---|---|---|---|
+| First version | 4.8 | 6.1 | 9.9 s |
+| A sweep asks one store, and the next sweep another; a digest every 3 s, not 2.5; one store for a board until it is overdue | about 3.5 | 4.4 | 12.8 s |
+
+The first version already put the latest digest inside the board, which spares most readers a second
+request. What is left is mostly fixed by the promises: two gets for the read lease at each poll, and
+two for each admin at each epoch lease.
+
+## What failed
+
+- **Lost digests.** Rival relays overwrite each other's first digests. I had judged that harmless,
+  since a full list of logs came every eighth digest. With stores always as stale as allowed, a
+  device that woke late waited for that list and saw a write after 36 s. Random staleness had never
+  shown it. Every digest now lists the logs, up to 1,024 of them, and the same run gives 21.7 s.
+- **A collapse.** On one machine short of CPU, boards came late, more than 64 of 1,060 devices took
+  over at once, and their sweeps kept the boards late. The takeover's timing assumed that a silent
+  relay is a dead one. A device whose own polls run late now waits longer, and a newcomer looks for
+  rivals twice a second.
+- **Slow links.** With a 1.5 s round trip a large space misses the promise even at S = 0, because a
+  write crosses the link about twenty times on its way through a relay. Pacing by the read lease
+  brought a small space inside it, and not a large one.
