@@ -39,7 +39,7 @@ Counted by kind in the simulator: 200 devices, 50 of them writing, three admins.
 | step | quiet minute | minute with a revocation | p99 with it |
 |---|---|---|---|
 | First version | 4.8 | 6.1 | 9.9 s |
-| A sweep asks one store, and the next sweep another; a digest every 3 s, not 2.5; one store for a board until it is overdue | about 3.5 | 4.4 | 12.8 s |
+| A sweep asks one store, and the next sweep another; a digest every 3 s, not 2.5; one store for a board until it is overdue | 3.5 (150 writers, a home store out for half of it) | 4.4 | 12.8 s |
 
 The first version already put the latest digest inside the board, which spares most readers a second
 request. What is left is mostly fixed by the promises: two gets for the read lease at each poll, and
@@ -56,5 +56,5 @@ two for each admin at each epoch lease.
   relay is a dead one. A device whose own polls run late now waits longer, and a newcomer looks for
   rivals twice a second.
 - **Slow links.** With a 1.5 s round trip a large space misses the promise even at S = 0, because a
-  write crosses the link about twenty times on its way through a relay. Pacing by the read lease
+  write crosses slow links many times on its way through a relay. Pacing by the read lease
   brought a small space inside it, and not a large one.
