@@ -122,7 +122,9 @@ impl Reach {
             }
         }
         self.rare("the link was too slow for the read lease");
-        Err(Error::Waiting("the home stores answer too slowly for this device's read lease"))
+        Err(Error::Waiting(
+            "the home stores answer too slowly for this device's read lease; if its link stays this slow, forget the space and join it again, which picks a longer lease",
+        ))
     }
 
     /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
