@@ -260,7 +260,7 @@ impl Outlet {
     async fn send(&self, full: &mut Vec<Packed>) {
         for blob in full.drain(..) {
             // The receiver stops early only on an error, which ends the whole job.
-            let _ = self.sender.send((self.window.admit_blob(blob.id).await, blob));
+            let _ = self.sender.send((self.window.admit_new_blob(blob.id).await, blob));
         }
     }
 }

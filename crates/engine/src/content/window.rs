@@ -11,8 +11,8 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 /// The most blobs on their way at once, however small.
 pub(super) const BLOBS_AT_ONCE: usize = 128;
 
-/// The most bytes of blobs on their way at once. It fills 10 Gbit/s when each takes 100 ms.
-const BLOB_BYTES: usize = 112 << 20;
+/// The most bytes of blobs on their way at once. It fills 13 Gbit/s when each takes 100 ms.
+const BLOB_BYTES: usize = 160 << 20;
 
 /// The most bytes of files that are read and not yet packed: a segment for each of eight cores.
 const STEP_BYTES: usize = 32 << 20;
@@ -56,11 +56,15 @@ impl Window {
         Self { shared: shared.clone(), own: Semaphore::new(1).into(), turn: Mutex::new(()) }
     }
 
-    /// Waits for room for a blob. Those made for sharding count with their parity.
+    /// Waits for room for a blob that is fetched or moved.
     pub async fn admit_blob(&self, blob: BlobId) -> Room {
-        let shards =
-            if blob.upload.shift > SHARDED_SHIFT_MIN { SHARDS.kept } else { SHARDS.needed };
-        self.admit((blob.upload.blob_size() * shards / SHARDS.needed) as u64).await
+        self.admit(weight(blob)).await
+    }
+
+    /// Waits for room for a new blob. It counts for more, since a save also holds the segments that
+    /// it is packing, and each blob twice while sealing it.
+    pub(super) async fn admit_new_blob(&self, blob: BlobId) -> Room {
+        self.admit(weight(blob) * 8 / 5).await
     }
 
     /// Waits for room for `bytes`, which are at most a blob's.
@@ -74,4 +78,10 @@ impl Window {
         };
         room.expect("windows are never closed")
     }
+}
+
+/// The bytes of a blob. Those made for sharding count with their parity.
+fn weight(blob: BlobId) -> u64 {
+    let shards = if blob.upload.shift > SHARDED_SHIFT_MIN { SHARDS.kept } else { SHARDS.needed };
+    (blob.upload.blob_size() * shards / SHARDS.needed) as u64
 }
