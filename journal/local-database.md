@@ -52,3 +52,11 @@ With the real engine, `cranny join --names-only` on 750,000 documents:
 - Values over 800 bytes have their own table, because SQLite reads all of an overflowing row to
   compare its key.
 - Exclusive locking drops the shared-memory file, which leaves two descriptors.
+
+## An overlay that never shrank
+
+In the storm an idle device took 75 MB. Its overlay still held its join, because it was folded only
+after 20 s with no write, and a busy space has none. Now the allowance follows the largest batch of
+the last 10 s. With `cranny-lab trace storm --devices 200 --stores 9 --documents 20000 --megabytes
+100 --rate 50 --writers 150 --seconds 100`, the idle device went from 51.6 to 38.9 MB, of which 23 MB
+is the program's file, and devices that share a process from 31.6 to 20.5 MB each.

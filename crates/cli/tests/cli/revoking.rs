@@ -114,3 +114,17 @@ fn a_member_cuts_off_their_own_device_with_no_admin_online() {
     phone.ok("revoke laptop");
     desk.sees("news/after.txt", "for the others only");
 }
+
+#[test]
+fn the_kit_finishes_the_revocation_of_the_last_admin() {
+    let world = World::new();
+    let (laptop, phone, spare) =
+        (world.device("ana/laptop"), world.device("ana/phone"), world.device("ana/spare"));
+    spare.write("kit.txt", &world.create(&laptop, "news"));
+    laptop.admit(&phone, "news", "--mine --read-only", "");
+    phone.ok("revoke laptop --last-admin --until cut-off");
+    laptop.exits(77, "sync");
+    spare.ok("recover news --kit-file kit.txt");
+    assert_eq!(spare.state_of("news", "laptop"), ["revoked"]);
+    phone.ok("revoke laptop");
+}

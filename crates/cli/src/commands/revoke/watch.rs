@@ -218,7 +218,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
         _ if short.iter().any(|space| !space.undecided.is_empty()) => {
             "It let other devices in lately. Run this again with --since WHEN; `--since now` keeps them all."
         }
-        _ => "It is cut off. To finish, run this again, or leave `cranny run` running.",
+        _ => "It is cut off. To follow the rest, run this again, or leave `cranny run` running.",
     })
 }
 
