@@ -89,8 +89,7 @@ impl Desk {
         space: Space,
         selection: Selection,
     ) -> Self {
-        // Memory, where there is such a disk: flushing a busy real one would slow the tests.
-        let place = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let place = scratch();
         let folder = Folder::attach(space, &place.path().join("folder"), selection).unwrap();
         Self { world: world.clone(), machine, process, folder, place }
     }
@@ -209,6 +208,17 @@ impl Deref for Desk {
     fn deref(&self) -> &Folder {
         &self.folder
     }
+}
+
+/// A directory in memory, if there is room: flushing a busy real disk would slow the tests.
+fn scratch() -> TempDir {
+    let memory = "/dev/shm";
+    let has_room =
+        rustix::fs::statvfs(memory).is_ok_and(|disk| disk.f_bavail * disk.f_frsize > 2 << 30);
+    has_room
+        .then(|| TempDir::new_in(memory).ok())
+        .flatten()
+        .unwrap_or_else(|| TempDir::new().unwrap())
 }
 
 fn profile(machine: &Machine) -> Profile {

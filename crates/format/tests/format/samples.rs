@@ -205,6 +205,7 @@ pub fn facts() -> Vec<Fact> {
         }),
         Fact::Progress { below: epoch, moves: true, pieces: vec![0, 255] },
         Fact::Cleared { below: epoch, moves: true },
+        Fact::Holds(vec![None, Some("desk".parse().unwrap())]),
         Fact::Share(Box::new(Shared { id: link, doc: DOC, ticket: sealed_ticket(), postdates })),
         Fact::Unshare { link, finished: true },
     ]

@@ -1,0 +1,95 @@
+# Keeping a directory in step
+
+Figures are from release builds on a 32-core virtual machine that was shared and busy (load 30 to
+130), with one stand-in store on loopback and S = 0. Each is the wall time and peak resident size of
+one `cranny sync`. The 20,000-file sets are random files of 0.1 to 8 kB on ext4; the 500,000-file
+sets are 0.1 to 0.4 kB on tmpfs.
+
+## Conflicts have one home
+
+The usual planner compares the local change with the remote one and resolves conflicts on the disk.
+Here the space already turns concurrent versions into conflict copies, so a second set of rules could
+only disagree with it. The folder therefore saves every local change against the version that the
+user started from, and then mirrors what the space shows. The planner is left with one safety rule,
+which a property test checks: a local file is replaced or removed only if the space has held its bytes.
+
+Writing at a path whose document was never fetched could have replaced it, with history as the net.
+It keeps both instead, because the writer never saw what would be lost.
+
+## Replacing a file without losing a write
+
+Checking a file and then renaming over it leaves a gap. Cranny exchanges the two files, checks the
+one that came out, and swaps back if it was written to. That still loses a write through a handle
+that was open, so the old file is kept for five seconds and checked again. A write lease would
+detect open handles exactly, but it is Linux-only and signals the process; it was not built.
+
+**Wrong guess:** that the index could be written without flushing after a download, since equal
+bytes would be adopted again. A test that cuts the power at each step showed deleted and moved files
+coming back, because the files had outlived their records. Both the note before the renames and the
+record after them are now flushed.
+
+## Who merges
+
+If every device merged, one conflict in a 2,000-device space would cost 2,000 manifests. Only the
+authors merge. They get the same bytes, so their versions are twins. Two things were not foreseen:
+
+- One author may edit on top of their merge before seeing the other's. The nearest common ancestors
+  are then the two conflicting versions. Versions with the same parents and result now count as one.
+- A user who had seen a conflict and edited the winner could make it mergeable, and the other side's
+  lines then appeared unasked. Once a conflict copy is on an author's disk, it is theirs to settle.
+
+## Faults that random work found
+
+Three running devices change eight colliding names, with outages and power cuts. The test found:
+
+- A new file was assumed to show as saved. If the space had unfetched files below that path, it
+  became a conflict copy and the folder never looked.
+- News names only a conflict's original path, so a copy deleted while it was being fetched stayed.
+- A just-deleted file came back for a moment as a conflict copy.
+
+The replay of 20 real devices found a fourth: news of a file being fetched was left to a survey, which
+cannot see it. The test's own ledger was also wrong twice, about two renames of one file and about a
+device that shows both ends of a move. Seeds 0 to 599 now pass.
+
+Six runs of three real daemons, with the real watcher, `kill -9` and 2,310 concurrent appends to shared
+files, converged and lost no append.
+
+## Speed and memory
+
+A survey reduces the index to a few words per path and streams the disk and the catalogue against
+it. Holding three trees in memory would have been simpler, and was not built.
+
+| change | before | after |
+|---|---|---|
+| 20,000 files down: link and unlink instead of rename (medians of 4 alternating runs) | 1.78 s | 1.35 s |
+| 500,000 files up, peak memory | 477 MB | 245 MB |
+| 500,000 files down, peak memory | 766 MB | 260 MB |
+| the same space with names only, first sync, peak memory | 503 MB | 236 MB |
+
+Renames between directories take one lock for the whole disk: they were 30% of the profile, half of
+it spinning. The memory was mostly not the folder's. With `MALLOC_ARENA_MAX=2`, on a slightly later build,
+up fell to 261 MB and down to 497 MB, so freed blocks were stranded in per-thread pools. Most of the
+rest was catching up in one large database write. Two pools cost about 0.3 s of CPU on 20,000 files, so
+the program uses four.
+
+| on the final code | 20,000 files (3 runs) | 500,000 files (1 run) |
+|---|---|---|
+| up | 1.37 to 1.73 s | 24.8 s |
+| down | 1.65 to 2.79 s | 22.2 s |
+| nothing changed | median 0.17 s, worst 0.70 s | 1.7 to 1.9 s |
+| renaming a folder of 10,000 files, up; down | 2.3 s; 1.7 s | 5.5 s; 3.8 s |
+| `status` with no daemon, which surveys | 0.15 s | 2.1 s |
+| names only: `sync`; `status`; `get` | 0.03 s; 0.03 s; 0.08 s | 0.03 s; 0.03 s; 0.04 s |
+| `history`; of a deleted file | 0.05 s; 0.05 s | 0.03 s; 0.63 s |
+| `restore` of a deleted file; `exposure` | 0.32 s; 0.07 s | 2.9 s; 0.47 s |
+
+At that load, up and down miss their targets of 1.2 s and 1.5 s. The comparison with other tools is in
+`docs/performance.md`. From a write on one device to the file on another, through the real watcher,
+took a median of 0.34 s and at worst 0.56 s over 40 saves, with no added latency.
+
+## What a lost device held
+
+The exposure report needs to know what a device followed, which only that device knew. It now states
+so in a `Holds` fact. A manifest for each `get` would make reading as costly as writing, so the fact
+rides on the next manifest, and the report says that it may be behind. Statements accumulate, so a
+thief cannot shrink the report. The price is that members can see what a colleague's device fetched.
