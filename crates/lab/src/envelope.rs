@@ -50,8 +50,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
                         )
                     };
                     [Weather::Quiet, Weather::Busy, Weather::RelaysDie].map(measure).map(|runs| {
-                        let waits: Option<Vec<_>> =
-                            runs.into_iter().map(|run| run.join().ok()?).collect();
+                        let waits: Option<Vec<_>> = runs
+                            .into_iter()
+                            .map(|run| run.join().expect("a run panicked"))
+                            .collect();
                         Some((waits?.into_iter().max()?.as_secs_f64() * 10.0).round() / 10.0)
                     })
                 });

@@ -59,7 +59,7 @@ impl Space {
     /// gone without one.
     pub async fn open(env: Env, anchor: Anchor) -> Result<Self> {
         let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
-        let keys = DeviceKeys::new(fetch_pickup_patiently(&reach, &anchor).await?);
+        let keys = DeviceKeys::new(reach.fetch_pickup().await?);
         let Some(invite) = &anchor.joining else {
             let db = env.disk.open(&keys.database_key())?;
             return Self::assemble(reach, anchor.space, keys, db, false);
@@ -82,20 +82,6 @@ impl Space {
         let space = Self::assemble(reach, anchor.space, keys, db, fresh)?;
         space.reach.spawn(spend_invite(space.clone(), invite.clone(), answer));
         Ok(space)
-    }
-}
-
-/// Fresh shares, and a notice that was put with a deletion, may stay unseen for S.
-async fn fetch_pickup_patiently(reach: &Reach, anchor: &Anchor) -> Result<Secret> {
-    let staleness = anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
-    // The revoker's notice and deletions are sent together, and may land a little apart.
-    let deadline = reach.now() + staleness + anchor.ticket.lease;
-    loop {
-        let last = reach.now() >= deadline;
-        match reach.fetch_pickup().await {
-            Err(Error::PickupLost) if !last => reach.runtime().sleep(anchor.ticket.lease / 4).await,
-            result => return result,
-        }
     }
 }
 

@@ -19,6 +19,9 @@ const NOMINAL_LEASE: Duration = Duration::from_secs(2);
 pub(super) struct Lease {
     anchor: Option<Anchor>,
     until: Duration,
+    /// Until then, missing shares prove nothing. Fresh ones may come and go for S, and a revoker's
+    /// notice may show later than its deletions.
+    doubt_until: Duration,
     /// Advances with each renewal, so that the device does not always ask the same stores.
     turn: usize,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
@@ -28,7 +31,12 @@ pub(super) struct Lease {
 impl Lease {
     pub fn new(anchor: Option<Anchor>, runtime: &dyn Runtime) -> Self {
         let turn = runtime.seed()[0].into();
-        Self { anchor, until: Duration::ZERO, turn, discounted: BTreeSet::new() }
+        let doubt = |anchor: &Anchor| {
+            anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default()
+                + anchor.ticket.lease
+        };
+        let doubt_until = runtime.now() + anchor.as_ref().map(doubt).unwrap_or_default();
+        Self { anchor, doubt_until, until: Duration::ZERO, turn, discounted: BTreeSet::new() }
     }
 }
 
@@ -129,6 +137,18 @@ impl Reach {
 
     /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
     pub async fn fetch_pickup(&self) -> Result<Secret> {
+        loop {
+            let last = self.now() >= self.lease.lock().doubt_until;
+            match self.ask_for_pickup().await {
+                Err(Error::PickupLost) if !last => {
+                    self.runtime().sleep(self.lease_length() / 4).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn ask_for_pickup(&self) -> Result<Secret> {
         let anchor = self.anchor().ok_or(Error::PickupLost)?;
         let ticket = &anchor.ticket;
         self.lease.lock().turn += 1;

@@ -255,3 +255,21 @@ fn a_device_that_wakes_to_a_lost_digest_is_still_in_time() {
     let wait = longest_wait(0, Conditions { devices: 30, profile, weather: Weather::Quiet });
     assert!(wait.is_some_and(|wait| wait <= PROMISE), "{wait:?}");
 }
+
+/// A joiner that is served its new shares once may be told that they are absent a moment later.
+#[test]
+fn a_joiner_on_very_stale_stores_does_not_take_its_pickup_for_lost() {
+    let latency = Duration::from_millis(1500);
+    let profile = StoreProfile {
+        latency,
+        latency_tail: 5 * latency,
+        staleness: secs(25),
+        ..StoreProfile::default()
+    };
+    for seed in 0..2 {
+        assert!(
+            longest_wait(seed, Conditions { devices: 5, profile, weather: Weather::Busy })
+                .is_some()
+        );
+    }
+}
