@@ -7,8 +7,15 @@ mod samples;
 use std::{fs, io, path::Path};
 
 use cranny_format::{
-    Signed, code::Kit, encode, enrolment::Welcome, envelope::wrap, epoch::Grant, layout::Pieces,
-    link::Link, pickup::Share,
+    Signed,
+    code::{Kit, Signpost},
+    encode,
+    enrolment::Welcome,
+    envelope::wrap,
+    epoch::Grant,
+    layout::Pieces,
+    link::Link,
+    pickup::Share,
 };
 use samples::*;
 
@@ -47,7 +54,10 @@ fn main() -> io::Result<()> {
     let shards: Pieces = (3..8).map(|rank| (rank, TEXT.into())).collect();
     write("shares", [encode(&Share::split(&secret("laptop"), 3, &mut rng())), encode(&shards)])?;
 
-    let kit = Kit { secret: secret("kit"), signpost: cranny_format::code::Signpost { space: space(), issuer: signer, number: 1, homes: vec![store()] } };
+    let kit = Kit {
+        secret: secret("kit"),
+        signpost: Signpost { space: space(), issuer: signer, number: 1, homes: vec![store()] },
+    };
     let link = Link { key: ticket().link_key(), signer, stores: vec![store()] };
     write("codes", [kit.to_string().into(), link.to_string().into(), encode(&kit), encode(&link)])
 }

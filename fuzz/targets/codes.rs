@@ -1,11 +1,11 @@
-//! Invites, kits and links: any text, and any record under a correct checksum.
+//! Invites, kits, signposts and links: any text, and any record under a correct checksum.
 
 #![no_main]
 
 use std::{fmt::Debug, str::FromStr};
 
 use cranny_format::{
-    code::{Invite, Kit, write_code},
+    code::{Invite, Kit, Signpost, write_code},
     link::Link,
 };
 use serde::{Serialize, Serializer, ser::SerializeTuple};
@@ -13,6 +13,7 @@ use serde::{Serialize, Serializer, ser::SerializeTuple};
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     check::<Invite>("invite", input);
     check::<Kit>("kit", input);
+    check::<Signpost>("signpost", input);
     check::<Link>("link", input);
 });
 
