@@ -249,7 +249,11 @@ impl Space {
                     enrolment.wrap_key,
                     enrolment.rotations.get(&self.me).copied().unwrap_or(0),
                 ),
-                None if to == kit.id() => (*kit, kit_key.clone(), number),
+                None if to == kit.id() => {
+                    // Only an abandoned draft can have missed the kit.
+                    let made = self.with(State::rotation_counts).get(&self.me).copied();
+                    (*kit, kit_key.clone(), made.unwrap_or(0))
+                }
                 // Its enrolment was never saved, and was lost with the disk that drafted this epoch.
                 None => return Ok(Vec::new()),
             };
