@@ -128,11 +128,10 @@ impl Space {
     /// commit it then would open an epoch to that device, perhaps after its `done`.
     fn is_overtaken(&self, draft: &Epoch) -> bool {
         let is_kit = self.me == draft.settings.kit.0.id();
-        !is_kit
-            && self.with(|state| {
-                !state.standing.frozen
-                    && !state.standing.top.stratum.excluded.is_disjoint(&draft.recipients)
-            })
+        self.with(|State { standing, .. }| {
+            let mut shut_out = standing.top.stratum.excluded.intersection(&standing.revoked);
+            !is_kit && !standing.frozen && shut_out.any(|device| draft.recipients.contains(device))
+        })
     }
 
     /// Records a new epoch as a draft, and issues it.
