@@ -54,7 +54,11 @@ impl Process {
         if !self.is_alive() {
             return Err(DiskError("the process has died".into()));
         }
-        Ok(self.machine().with_disk(act))
+        // A handle from before the disk was emptied must not reach the next database.
+        self.machine().with_disk(|disk| match self.key.is_none() || self.key == disk.key {
+            true => Ok(act(disk)),
+            false => Err(DiskError("the database has been removed".into())),
+        })
     }
 }
 
@@ -68,7 +72,9 @@ impl Disk for Process {
         if self.disk(|disk| disk.key.get_or_insert_with(|| key.clone()) != key)? {
             return Err(DiskError("the database is encrypted under another key".into()));
         }
-        Ok(Arc::new(self.clone()))
+        let mut database = self.clone();
+        database.key = Some(key.clone());
+        Ok(Arc::new(database))
     }
 
     fn mark_revoked(&self) -> Result<(), DiskError> {

@@ -9,6 +9,7 @@ use std::{
 };
 
 use cranny_engine::{Env, Runtime};
+use cranny_format::keys::Secret;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -64,6 +65,8 @@ pub struct Process {
     machine: Machine,
     life: Arc<Semaphore>,
     began: Duration,
+    /// As a database, the key that it was opened with.
+    pub(super) key: Option<Secret>,
 }
 
 impl World {
@@ -103,7 +106,7 @@ impl Machine {
         let life = Arc::new(Semaphore::new(0));
         let (began, mut state) = (self.0.world.now(), self.0.state.lock());
         (state.life, state.steady_since) = (life.clone(), began);
-        Process { machine: self.clone(), life, began }
+        Process { machine: self.clone(), life, began, key: None }
     }
 
     /// Cuts the power: the process dies, and unsynced writes may be lost. Requests that have left
