@@ -117,9 +117,10 @@ impl Session {
     /// One full pass both ways, and whatever else this device owes the space.
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
-        let (status, tended) = futures::join!(self.folder.sync(), self.space.tend());
+        let (status, tended, admitted) =
+            futures::join!(self.folder.sync(), self.space.tend(), self.space.admit_waiting());
         let status = status?;
-        tended?;
+        tended.and(admitted)?;
         if !self.space.links().is_empty() {
             // Links follow the edits that this very pass saved or fetched.
             self.space.tend().await?;

@@ -30,6 +30,10 @@ use crate::{
 const FRESH_SECONDS: u64 = 600;
 const POLL_FRESH: Duration = Duration::from_millis(500);
 const POLL_STALE: Duration = Duration::from_secs(10);
+/// Whoever was handed an invite this young may be starting to join at this very moment.
+const JUST_MADE_SECONDS: u64 = 60;
+/// How long such a joiner is given to put its request.
+const JOINER_HEAD_START: Duration = Duration::from_secs(2);
 /// A joiner whose clock is slow, or who was admitted at the last moment, can still collect.
 const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
 const INVITES_AT_ONCE: usize = 128;
@@ -59,6 +63,10 @@ enum Stage {
 impl Offered {
     fn key(&self) -> Key {
         Table::Invite.key(self.invite.request().name)
+    }
+
+    fn is_open(&self, wall: u64) -> bool {
+        matches!(self.stage, Stage::Open) && wall <= self.invite.expires
     }
 
     fn awaits(&self, tag: DeviceTag, wall: u64) -> bool {
@@ -150,15 +158,36 @@ impl Space {
         })
     }
 
+    /// Admits every device that asked before this call, however stale the stores are, and any that
+    /// is just starting to use a new invite. It returns as soon as no invite is open.
+    ///
+    /// This is for a device that is about to go offline, and would leave them waiting.
+    pub async fn admit_waiting(&self) -> Result<()> {
+        let (began, wall) = (self.now(), self.wall());
+        let open = || self.offered().map(|all| all.into_iter().filter(|one| one.is_open(wall)));
+        let just_made = |offered: Offered| {
+            offered.only.is_none() && wall.saturating_sub(offered.made_at) < JUST_MADE_SECONDS
+        };
+        let head_start = if open()?.any(just_made) { JOINER_HEAD_START } else { Duration::ZERO };
+        let last_look = began + head_start + self.staleness();
+        while open()?.next().is_some() {
+            let is_last = self.now() >= last_look;
+            self.admit_joiners().await?;
+            if is_last || open()?.next().is_none() {
+                break;
+            }
+            self.clock().sleep(POLL_FRESH.min(last_look.saturating_sub(self.now()))).await;
+        }
+        Ok(())
+    }
+
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
     pub(crate) async fn admit_joiners(&self) -> Result<Next> {
         let _alone = self.admitting.lock().await;
         let wall = self.wall();
         let mut open = self.offered()?;
         self.forget_expired(&open, wall)?;
-        open.retain(|offered| {
-            matches!(offered.stage, Stage::Open) && wall <= offered.invite.expires
-        });
+        open.retain(|offered| offered.is_open(wall));
         let youngest = open.iter().map(|offered| wall.saturating_sub(offered.made_at)).min();
         let reads = open.into_iter().map(|offered| self.read_request(offered));
         let requests: Vec<_> =
