@@ -94,6 +94,14 @@ pub fn id_of(url: &str) -> Result<StoreId, AddressError> {
     Ok(StoreId(std::array::from_fn(|index| hash.0[index])))
 }
 
+/// The directory that holds the store at `url`, if it is a `file://` store.
+pub fn directory_of(url: &str) -> Option<PathBuf> {
+    match Address::parse(url).ok()?.location {
+        Location::File(directory) => Some(directory),
+        _ => None,
+    }
+}
+
 /// The credential that the environment gives for the kind of store at `url`.
 fn credential_from_vars(
     url: &str,

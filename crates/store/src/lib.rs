@@ -36,7 +36,7 @@ mod http;
 mod pacing;
 mod witness;
 
-pub use address::{AddressError, id_of, spec, spec_from_env, spec_from_vars};
+pub use address::{AddressError, directory_of, id_of, spec, spec_from_env, spec_from_vars};
 pub use connector::Connector;
 
 /// Lets this process open as many files and sockets as the system allows.

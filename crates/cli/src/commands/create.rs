@@ -5,7 +5,7 @@ use cranny_engine::NewSpace;
 use cranny_store::probe;
 use serde_json::json;
 
-use super::store::typed_store;
+use super::store::typed_store_for;
 use crate::{context::Context, failure::Failure, when, words};
 
 /// Make a folder a space, and print its recovery kit
@@ -35,7 +35,8 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let folder = cx.path(&args.folder);
     cx.device().check_unused(&folder)?;
-    let specs = args.stores.iter().map(|url| typed_store(url, cx)).collect::<Result<_, _>>()?;
+    let specs =
+        args.stores.iter().map(|url| typed_store_for(&folder, url, cx)).collect::<Result<_>>()?;
     let connector = cranny_store::Connector::new();
     let probed = probe::prepare(&connector, specs, args.staleness);
     let reports = cx

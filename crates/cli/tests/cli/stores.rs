@@ -1,5 +1,7 @@
 //! Changing a space's stores, and credentials that hold a revocation back.
 
+use std::time::Duration;
+
 use cranny_store::server::{Faults, Server};
 
 use crate::harness::{Device, World, field, files, lines, until};
@@ -154,4 +156,41 @@ fn checking_a_space_notices_a_credential_that_has_grown() {
     desk.ok("store check news");
     assert_eq!(field(&desk.json("store list news"), "can_list"), [true]);
     desk.exits(2, "store check ftp://nowhere.invalid");
+}
+
+#[test]
+fn a_store_inside_the_folder_is_refused() {
+    let world = World::new();
+    let desk = world.founder();
+    let inside = |folder| format!("file://{}/{folder}/store", desk.dir.display());
+    for line in [
+        format!("create notes --staleness 0s --store {}", inside("notes")),
+        format!("store add news --staleness 0s {}", inside("news")),
+    ] {
+        assert!(desk.exits(1, &line).err.contains("inside the folder"));
+    }
+    assert!(!desk.dir.join("notes").exists() && !desk.dir.join("news/store").exists());
+}
+
+#[test]
+fn one_sync_admits_a_request_that_the_store_still_hides() {
+    let world = World::new();
+    let (store, _) = world.store("stale", Faults::default());
+    let (desk, laptop) = (world.device("ana/desk"), world.device("ben/laptop"));
+    desk.ok(&format!("create news --staleness 3s --store {}", store.url()));
+    desk.ok("sync");
+    let invite = desk.json("invite news").remove(0);
+    let join = format!("join {} news", invite["invite"].as_str().unwrap());
+    store.set_faults(Faults {
+        stale: Duration::from_secs(3),
+        stale_chance: 1.0,
+        ..Faults::default()
+    });
+    until("the request to be put", || {
+        laptop.exits(75, &format!("{join} --timeout 500ms"));
+        laptop.run("--json status --timeout 100ms").out.contains("joining")
+    });
+    desk.ok("sync");
+    assert_eq!(desk.state_of("news", "laptop"), ["active"]);
+    laptop.ok(&join);
 }

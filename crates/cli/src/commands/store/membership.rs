@@ -6,7 +6,7 @@ use anyhow::Result;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
-use super::{carry_out, locate, restate, try_store, typed_store};
+use super::{carry_out, locate, restate, try_store, typed_store_for};
 use crate::{context::Context, failure::Failure, when, words};
 
 /// Try a store, and add it to a space
@@ -46,8 +46,8 @@ pub struct Destroyed {
 }
 
 pub async fn add(args: Add, cx: &Context) -> Result<()> {
-    let spec = typed_store(&args.url, cx)?;
     let session = cx.session(&args.folder).await?;
+    let spec = typed_store_for(session.root(), &args.url, cx)?;
     match session.space.stores().into_iter().find(|store| store.id == spec.id) {
         None => restate(&session, try_store(spec.clone(), args.staleness, cx).await?, cx).await?,
         // An earlier run may have been interrupted.

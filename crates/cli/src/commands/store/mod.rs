@@ -8,7 +8,7 @@ mod membership;
 use std::{path::Path, time::Duration};
 
 use anyhow::Result;
-use cranny_device::Session;
+use cranny_device::{Session, resolve};
 use cranny_format::epoch::StoreSpec;
 use cranny_store::probe::{self, Report};
 use futures::future::join_all;
@@ -58,6 +58,19 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 pub fn typed_store(url: &str, cx: &Context) -> Result<StoreSpec, Failure> {
     let spec = cranny_store::spec_from_vars(url, |name| cx.env(name));
     spec.map_err(|error| Failure::new(Kind::Usage, error))
+}
+
+/// A [`typed_store`] for the space in `folder`. One inside the folder would sync its own objects,
+/// and grow without end.
+pub fn typed_store_for(folder: &Path, url: &str, cx: &Context) -> Result<StoreSpec> {
+    let spec = typed_store(url, cx)?;
+    if let Some(directory) = cranny_store::directory_of(&spec.url)
+        && resolve(&directory)?.starts_with(resolve(folder)?)
+    {
+        let failure = Failure::error(format!("the store {} is inside the folder", spec.url));
+        return Err(failure.hint("Choose a directory outside it.").into());
+    }
+    Ok(spec)
 }
 
 /// Opens a space, and finds its store at a typed URL.
