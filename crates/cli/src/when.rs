@@ -7,6 +7,9 @@ use jiff::{Timestamp, Zoned, civil};
 /// No setting or wait makes sense past this, and sums of such durations cannot overflow.
 const DURATION_MAX: Duration = Duration::from_secs(100 * 366 * 86_400);
 
+/// A smaller bare number (this one is in 2001) is more likely a mistyped date, time or duration.
+const BARE_SECONDS_MIN: i64 = 1_000_000_000;
+
 /// A moment that the user named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum When {
@@ -40,7 +43,8 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
-/// Parses `now`, `today`, `yesterday`, `3h` (ago), a local date or time, or an RFC 3339 timestamp.
+/// Parses `now`, `today`, `yesterday`, `3h` (ago), a local date or time, an RFC 3339 timestamp, or
+/// the seconds from 1970 that `--json` prints.
 pub fn moment(text: &str) -> Result<When, String> {
     moment_from(text, &Zoned::now())
 }
@@ -53,7 +57,9 @@ fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {
         "now" => return Ok(When::Now),
         "today" => local(now.date().into()),
         "yesterday" => now.date().yesterday().ok().and_then(|date| local(date.into())),
-        text => (text.parse().ok())
+        text => (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
+            .and_then(|seconds| Timestamp::from_second(seconds).ok())
+            .or_else(|| text.parse().ok())
             .or_else(|| local(text.parse().ok()?))
             .or_else(|| {
                 local(now.date().to_datetime(text.parse().ok().filter(|_| text.contains(':'))?))
@@ -93,5 +99,6 @@ mod tests {
         assert_eq!(hours("1970-01-02T05:00:00Z"), Some(29));
         assert_eq!(hours("01/02/1970"), None);
         assert_eq!(hours("12"), None);
+        assert_eq!(hours("1800000000"), Some(500_000));
     }
 }
