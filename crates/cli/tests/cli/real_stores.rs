@@ -61,7 +61,6 @@ fn a_repository_on_mixed_stores_outlasts_any_one_and_a_revocation() {
             .unwrap()
             .success()
     );
-    desk.write("code/.gitignore", "/.cranny*\n");
     git(&desk, "init --quiet");
     commit(&desk, "packed");
     git(&desk, "gc --quiet");

@@ -28,6 +28,8 @@ pub fn mark(root: &Path, owner: &str) -> Result<()> {
         }
         DirBuilder::new().mode(0o700).create(&client)?;
         File::create_new(client.join(spelling::PROBE_FILE))?;
+        // In a repository, `git add -A` would commit the marker and `git clean -d` would remove it.
+        fs::write(client.join(".gitignore"), "*\n")?;
         let mut file = File::create_new(client.join(OWNER_FILE))?;
         file.write_all(owner.as_bytes())?;
         file.sync_all()?;
