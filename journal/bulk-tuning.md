@@ -35,6 +35,6 @@ transfer has one place of its own beside the budget.
 
 ## What is left
 
-The window is what a limit of 300 MB allows: 112 MiB, where the raw ceiling keeps 256 MiB in flight.
+The window is what a limit of 300 MB allows: 100 MiB up and 160 MiB down, where the raw ceiling keeps 256 MiB in flight.
 For small files the time is in work on each file that runs under one lock: applying a manifest to the
 catalogue, and folding the database's journal on exit. Neither was made parallel.

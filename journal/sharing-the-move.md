@@ -14,7 +14,7 @@ hotel link holds up the revocation, and a bandwidth limit would make that common
 works backwards. Idle helpers split that half by rendezvous hashing. The first version judged how far
 behind a helper was from how much of its share was gone. That counted the relief's own work, so each
 round came later than the last: in the simulator a helper at a fortieth of the others' speed still did
-36 of its 75 blobs. Judged by its own reports it does under 25.
+36 of its 75 or so blobs. Judged by its own reports it does under 25.
 
 Relief has a price. With 16 equal helpers, 2,106 puts moved 2,048 blobs: 3% were done twice.
 
