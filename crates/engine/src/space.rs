@@ -106,6 +106,10 @@ pub(crate) struct Session {
     /// When each link was first seen to need renewing or ending.
     pub links_noticed: BTreeMap<LinkId, Duration>,
     pub tidings: Tidings,
+    /// When the stores last had this device's log with no gap at its end.
+    pub log_whole_at: Option<Duration>,
+    /// Whether they were found to have lost some of it.
+    pub stores_went_back: bool,
     /// Why each duty last failed.
     pub troubles: BTreeMap<Duty, Error>,
 }

@@ -28,6 +28,9 @@ impl Space {
                 "others' changes may arrive late: the stores are slow, stale or unreachable".into(),
             );
         }
+        if session.stores_went_back {
+            warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
+        }
         warnings.sort();
         warnings.dedup();
         let in_use = |id| {

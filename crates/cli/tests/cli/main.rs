@@ -5,6 +5,7 @@ mod everyday;
 mod harness;
 mod keys;
 mod links;
+mod mishaps;
 mod pairing;
 mod past;
 mod real_stores;

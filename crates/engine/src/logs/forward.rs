@@ -33,6 +33,8 @@ use crate::{
 const CARRIED_BYTES_MAX: usize = 8 << 20;
 /// How long after it must be visible an own entry is read back.
 const AUDIT_SLACK: Duration = Duration::from_secs(1);
+/// How often the entry before it is read back too, in case the stores have lost it since.
+const WHOLE_FOR: Duration = Duration::from_secs(20);
 
 /// An own log entry that was saved.
 pub(crate) struct Sent {
@@ -62,6 +64,13 @@ impl Space {
             let Some((at, mine)) = oldest else { return Ok(Next::Idle) };
             self.clock().sleep_until(at + wait).await;
             let Manifest { epoch, position, .. } = mine.manifest;
+            if self
+                .with_session(|session| session.log_whole_at)
+                .is_none_or(|whole| whole + WHOLE_FOR < at)
+            {
+                self.mend_own_log((epoch, position)).await?;
+                self.with_session(|session| session.log_whole_at = Some(at));
+            }
             let found = self.read_entry((epoch, self.me), position, Need::Quorum).await?;
             if found.is_empty() {
                 self.put_own_entry_again(&mine).await?;
@@ -71,7 +80,7 @@ impl Space {
         }
     }
 
-    async fn put_own_entry_again(&self, mine: &Verified) -> Result<()> {
+    pub(super) async fn put_own_entry_again(&self, mine: &Verified) -> Result<()> {
         let lease = self.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
         if stratum.id == mine.manifest.epoch {

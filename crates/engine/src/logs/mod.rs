@@ -6,6 +6,7 @@ mod grants;
 mod introduction;
 mod publish;
 mod pull;
+mod rollback;
 
 pub(crate) use self::{
     forward::Sent,
