@@ -287,7 +287,7 @@ impl Job<'_> {
         let mut standing = Standing {
             folder: words::path(self.slot.folder()),
             stage: Stage::Pending,
-            waiting_for: Some("the space's list of devices".to_owned()),
+            waiting_for: Some("the stores to answer".to_owned()),
             bytes_left: None,
             in_outage: known.trouble.is_some(),
             stuck,
