@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use cranny_format::{
     DeviceId, Name, StoreId,
     enrolment::Role,
+    keys::Identity,
     pickup::{Notice, SealedTicket, Ticket, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -112,7 +113,15 @@ impl Space {
         let announcements = async {
             self.recheck_epoch().await?;
             self.look_for_closings().await?;
-            self.scan(self.with(|state| state.logs_of([device])), Need::Quorum).await
+            // The announcement may survive only in a closing by an admin that is revoked too.
+            let logs = |state: &State| {
+                let admins = state.open_records().flat_map(|epoch| &epoch.admins).map(Identity::id);
+                state.logs_of(
+                    admins.filter(|id| state.standing.revoked.contains(id)).chain([device]),
+                )
+            };
+            self.scan(self.with(logs), Need::Quorum).await?;
+            self.read_closings().await
         };
         let (announcements, gone) =
             tokio::join!(biased; announcements, self.confirm_gone(deleted, Traffic::Control));
