@@ -38,3 +38,8 @@ transfer has one place of its own beside the budget.
 The window is what a limit of 300 MB allows: 100 MiB up and 160 MiB down, where the raw ceiling keeps 256 MiB in flight.
 For small files the time is in work on each file that runs under one lock: applying a manifest to the
 catalogue, and folding the database's journal on exit. Neither was made parallel.
+
+Large downloads are slower than both peers. The guess was that the window held them back, and it was
+widened from 112 to 160 MiB. The guess was wrong: they are as slow with no delay at all. A trace on a
+busy machine had most of the time in `pwrite` and `sync_file_range`. The next things to try are
+allocating the file first, and writing it in aligned blocks.
