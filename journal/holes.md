@@ -16,6 +16,8 @@ requests makes a seed draw another run.
 | An interrupted admin committed a draft whose grant a revoked device held, after that device's `done`. | revocation | An overtaken draft is abandoned, and its number skipped. |
 | A writer paused between its ring and its put went on to put under the old key. So did a late marker or ring. | revocation | The epoch is checked again just before each. |
 | A put that landed while its name was being swept dropped off the list of litter. | revocation | Litter counts its recordings, and stays if the count moved. |
+| A revoker back from a long absence missed a moved pickup, whose announcement survived only in the closing of an admin that it was revoking too. | revocation | The look for announcements reads revoked admins' logs as well. |
+| Announcing a new epoch waited for the archive's lock, whose holder waited for that very put. | delivery | The announcement reads no archive. |
 | A device that had not read a target's enrolment reported it cut off. | revocation | An unread device counts as having a pickup. |
 | Halfway through an archive, a device whose sponsor was unread looked revoked, and an admin began to cut it off. | progress | No admin rotates or cuts off while a closing is unread. |
 | A backup restored in the middle of a move brought objects back, and the markers were deleted afterwards. | revocation | `check --repair` samples each emptied epoch's names. A move deletes purged logs again. |
@@ -43,6 +45,14 @@ bear on membership. Trimming now takes the same path, so ordinary runs exercise 
 **A wrong guess.** A joiner that never caught up looked like one that always asked the same two
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
 ranked the third store last on purpose, for lacking its share.
+
+## Open
+
+- With clones, most of all of an admin, the other devices sometimes fail to converge. One likely cause
+  is a closing that its twin overwrote: a device that read it keeps no signed manifest to carry.
+- An introduction is built from stored commits. If a thief has erased one, the missed device stays in
+  its old epoch. Keeping each commit's signature on disk and in welcomes would mend that.
+- A link whose sharer crashed while sharing stayed readable after the sharer's `done`. The cause is unknown.
 
 ## Left as limits
 
