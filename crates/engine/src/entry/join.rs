@@ -124,4 +124,7 @@ async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
     let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
     let _ = space.reach.put_quorum(&homes, place.name, spent).await;
+    // The request's last copy may have landed after its deletion.
+    space.clock().sleep(space.reach.lease_length()).await;
+    let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
 }
