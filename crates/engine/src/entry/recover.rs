@@ -31,12 +31,7 @@ impl Space {
                 space: self.space,
                 issuer: state.identity(top.issuer).unwrap_or(top.settings.kit.0),
                 number: top.rotations.get(&top.issuer).copied().unwrap_or(1),
-                homes: top
-                    .stratum
-                    .homes
-                    .iter()
-                    .map(|home| state.standing.stores[home].clone())
-                    .collect(),
+                homes: state.home_specs(),
             })
         })
     }

@@ -130,12 +130,7 @@ impl Space {
                 space: self.space,
                 secret: Secret::random(&mut rng),
                 sponsor: self.me,
-                homes: top
-                    .stratum
-                    .homes
-                    .iter()
-                    .map(|home| state.standing.stores[home].clone())
-                    .collect(),
+                homes: state.home_specs(),
                 lease: top.settings.lease,
                 expires: update.wall.saturating_add(terms.valid_for.as_secs()),
             };

@@ -192,6 +192,12 @@ fn epoch_lease(roster: &Roster) -> Duration {
 }
 
 impl State {
+    /// How to reach the home stores of the epoch to write in.
+    pub fn home_specs(&self) -> Vec<StoreSpec> {
+        let homes = self.standing.top.stratum.homes.iter();
+        homes.map(|home| self.standing.stores[home].clone()).collect()
+    }
+
     /// A device's present role.
     pub fn role(&self, device: DeviceId) -> Role {
         self.roster.role(device, &self.standing.top.stratum).unwrap_or(Role::ReadOnly)
