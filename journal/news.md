@@ -34,7 +34,8 @@ round, so it would save a relay little.
 
 ## Getting under five requests
 
-Counted by kind in the simulator: 200 devices, 50 of them writing, three admins.
+Counted by kind in the simulator: 200 devices, 50 of them writing, three admins. The counting harness
+was temporary and is not in the repository, so no command repeats this table.
 
 | step | quiet minute | minute with a revocation | p99 with it |
 |---|---|---|---|
