@@ -58,7 +58,11 @@ impl Space {
         let version = self.present_version(doc)?.ok_or(Error::Missing)?.version;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
         let latest = self.read_head(ticket).await?.map(|head| head.number);
-        let number = latest.max(known.map(|(_, number)| number)).unwrap_or(0).saturating_add(1);
+        let previous = latest.max(known.map(|(_, number)| number));
+        if previous.is_none() {
+            self.confirm_link_recorded(id).await?;
+        }
+        let number = previous.unwrap_or(0).saturating_add(1);
         let content = self.version_row(version)?.content().cloned();
         let content = content.filter(|content| content.size() <= Edition::FILE_BYTES_MAX);
         // If the link ends meanwhile, a put may land after the deletions, and this device must
@@ -86,6 +90,22 @@ impl Space {
         // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
         self.check_link_open(id, ticket).await?;
         self.edit_link(id, |row| (row.shown, row.unswept) = (Some((version.id, number)), false))
+    }
+
+    /// Fails unless every closing is sure to hold a link's record. No revocation waits for a link
+    /// that it has not heard of, so the first edition must not be put before that.
+    async fn confirm_link_recorded(&self, id: LinkId) -> Result<()> {
+        self.hold_clean_epoch().await?;
+        let sharer = self.with(|state| Some(state.links.all.get(&id)?.shared.as_ref()?.0));
+        // Another device's record may have landed in an old log after a drain had read that. Once
+        // the log is closed, this device knows whether it has to forward the record.
+        if sharer != Some(self.me)
+            && !(self.with(|state| state.standing.is_settled())
+                && self.missed_manifests()?.is_empty())
+        {
+            return Err(Error::Waiting("the keys are changing, and the link may not be saved yet"));
+        }
+        self.flush().await
     }
 
     async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {
