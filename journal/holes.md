@@ -9,7 +9,7 @@ requests makes a seed draw another run.
 
 | hole | promise | fix |
 |---|---|---|
-| A device that a rotation missed heard only the admins of its own epoch. If that rotation named a new admin and its issuer left, the device saved into a dead epoch for ever. | delivery | The new admin leaves an *introduction*: the commits that prove its appointment. |
+| A device that a rotation missed heard only the admins of its own epoch. If that rotation named a new admin and its issuer left, the device saved into a dead epoch for ever. | delivery | The new admin leaves an *introduction*: the appointments that lead to its own. |
 | A thief could delete the archive before it moved. No device could join again, and the kit recovered nothing. | delivery | An admin reads the archive before a move counts as finished, and restates its own database if any is gone. |
 | A thief who kept putting objects at old names failed every read-back, and held `done` up for ever. | progress | An object served again is deleted beside a fresh name that no thief knows. If that one goes, the store does delete. |
 | The kit never looked for its own grants, so it worked once. | progress | Every walk of grants includes the kit. |
@@ -29,6 +29,9 @@ requests makes a seed draw another run.
 | Two copies of an admin rotated under one number, and split the space. | views | An admin reads its own grant back during the drain, and merges the epoch that it finds. |
 | A forwarded version whose chunks a compactor had freed superseded a readable one. | retention | It is undone like one whose chunks are missing. |
 | A restored admin could not finish a draft for a device whose enrolment it had lost. A destroyed store held `done` back after a half-finished sweep. | progress | The draft skips that device. Destroyed stores do not count. |
+| A link stayed readable after its sharer's `done`. Its record was only queued, but it was in the sharer's database, so the background duty put the copy. Nobody else ever heard of the link. | revocation | The first edition waits until the record is saved. |
+| The same by another keeper, which had read a record that landed in an old log after the drain. Found by reasoning from the last, and then scripted. | revocation | That keeper waits for the closing, and forwards the record first. |
+| Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 
 ## Choices
 
@@ -37,6 +40,17 @@ requests makes a seed draw another run.
 before its commit adds S and a full scan to every rotation. A place under the old epoch's key can be
 deleted by any thief. The introduction costs one more get for each look at the grants, and only a
 stolen admin or the owner's own device can name it.
+
+**Proving an appointment.** The first plan was to keep each commit's signature on disk and in
+welcomes. It fails when the introducing admin never read the erased commit, and walked past it by its
+grant: `a_missed_device_hears_an_admin_that_never_read_the_first_of_two_appointments` is that order. An
+issuer always has its parents' records, so whatever each commit repeats reaches every later admin.
+Repeating whole commits would double the size at each open epoch. An appointment has only the admins
+and the counts, and it takes the epoch keys out of the introduction too.
+
+**The crash was a red herring.** The link's failure was filed as a crash in the middle of `share`. The
+narration showed that `share` had failed 1.2 s before the put, on an outage. The crash only kept the
+queued record from being saved later.
 
 **Replacing an archive.** Keeping the pages on admins' disks doubles their databases, and a device
 that becomes an admin later has none. Restating the database needs only the signed manifests that
@@ -50,9 +64,6 @@ ranked the third store last on purpose, for lacking its share.
 
 - With clones, most of all of an admin, the other devices sometimes fail to converge. One likely cause
   is a closing that its twin overwrote: a device that read it keeps no signed manifest to carry.
-- An introduction is built from stored commits. If a thief has erased one, the missed device stays in
-  its old epoch. Keeping each commit's signature on disk and in welcomes would mend that.
-- A link whose sharer crashed while sharing stayed readable after the sharer's `done`. The cause is unknown.
 
 ## Left as limits
 

@@ -11,7 +11,7 @@ use cranny_format::{
     document::Content,
     encode,
     enrolment::{Answer, Request, Welcome},
-    epoch::{Epoch, Grant},
+    epoch::{Appointment, Epoch, Grant},
     limits::CHUNK_BYTES_MAX,
     link::Edition,
     manifest::{Fact, LogEntry, Manifest},
@@ -45,6 +45,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         13 => parse::<Board>(bytes, drop),
         14 => parse::<Digest>(bytes, drop),
         15 => parse::<Edition>(bytes, drop),
+        16 => parse::<Appointment>(bytes, drop),
         _ => {}
     }
 });

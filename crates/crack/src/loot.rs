@@ -261,7 +261,11 @@ impl Loot {
         }
     }
 
-    fn learn_admins(&mut self, admins: &[Identity], rotations: &BTreeMap<DeviceId, u32>) {
+    pub(crate) fn learn_admins(
+        &mut self,
+        admins: &[Identity],
+        rotations: &BTreeMap<DeviceId, u32>,
+    ) {
         for admin in admins {
             self.learn_identity(*admin);
             self.learn_rotation(admin.id(), 0);

@@ -13,7 +13,7 @@ use cranny_format::{
     decode,
     enrolment::{Answer, Request, Welcome},
     envelope::{Place, unwrap},
-    epoch::{Epoch, Grant},
+    epoch::{Appointment, Epoch, Grant},
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
@@ -150,8 +150,9 @@ impl Walk {
             Target::Board(place) => loot.learn_digest(&place.open::<Board>(bytes)?.digest),
             Target::Digest(place) => loot.learn_digest(&place.open(bytes)?),
             Target::Introduction(name) => {
-                for commit in unwrap::<Vec<Signed<Epoch>>>(&keys(loot)?, *name, &bytes)? {
-                    loot.learn_epoch(&commit.unverified()?);
+                for signed in unwrap::<Vec<Signed<Appointment>>>(&keys(loot)?, *name, &bytes)? {
+                    let Appointment { admins, rotations, .. } = signed.unverified()?;
+                    loot.learn_admins(&admins, &rotations);
                 }
             }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,

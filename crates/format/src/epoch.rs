@@ -55,6 +55,20 @@ pub struct Epoch {
     pub settings: Settings,
     /// The recovery kit's word for the settings and for each root.
     pub endorsements: Vec<Signed<Endorsement>>,
+    /// The appointments of this epoch and of those before it that were still open, lowest first.
+    pub appointments: Vec<Signed<Appointment>>,
+}
+
+/// An issuer's word for who may follow its rotation. Later epochs repeat it, so that an admin can
+/// prove its right to a device that missed the rotation, whatever has become of the commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    /// The epoch.
+    pub epoch: EpochId,
+    /// As [`Epoch::admins`].
+    pub admins: Vec<Identity>,
+    /// As [`Epoch::rotations`].
+    pub rotations: BTreeMap<DeviceId, u32>,
 }
 
 /// The hash of something that no admin may change. A stolen admin could otherwise name a kit or a
@@ -205,6 +219,12 @@ impl Epoch {
         self.stratum.id
     }
 
+    /// Whom it names as admins.
+    pub fn appointment(&self) -> Appointment {
+        let (admins, rotations) = (self.admins.clone(), self.rotations.clone());
+        Appointment { epoch: self.id(), admins, rotations }
+    }
+
     /// The epoch and its ancestors.
     pub fn strata(&self) -> impl Iterator<Item = &Stratum> {
         self.ancestors.iter().chain([&self.stratum])
@@ -255,6 +275,10 @@ impl fmt::Debug for StrongCredential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "StrongCredential({:?}, denied to {:?})", self.store, self.denied)
     }
+}
+
+impl Signable for Appointment {
+    const KIND: &'static str = "appointment";
 }
 
 impl Signable for Endorsement {

@@ -64,6 +64,7 @@ impl Space {
                 &BTreeSet::new(),
             ),
             endorsements: vec![Endorsement::sign(&settings, &kit_keys)],
+            appointments: Vec::new(),
             stores: new.stores,
             settings,
         };

@@ -1,10 +1,14 @@
 //! The epoch lease: a device writes, repairs or accepts what it has read only soon after it has
 //! seen that no admin has committed a newer epoch.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cranny_format::{
-    Signed, SpaceId, StoreId,
+    DeviceId, Signed, SpaceId, StoreId,
     envelope::unwrap,
     epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
@@ -29,6 +33,14 @@ pub(crate) struct Lead {
     pub issuer: Identity,
     pub number: u32,
     pub homes: Vec<StoreId>,
+}
+
+impl Lead {
+    /// Where `issuer`'s next grant would be, after an epoch with these counts of rotations.
+    pub fn after(issuer: Identity, rotations: &BTreeMap<DeviceId, u32>, homes: &[StoreId]) -> Self {
+        let number = rotations.get(&issuer.id()).map_or(1, |count| count.saturating_add(1));
+        Self { issuer, number, homes: homes.to_vec() }
+    }
 }
 
 /// What following every lead turned up.
@@ -68,10 +80,8 @@ pub(crate) async fn walk(
             next.insert(Lead { number, ..lead.clone() });
             let Some(offer) = offer else { continue };
             let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
-            next.extend(offer.admins.iter().chain([&lead.issuer, &kit]).map(|&issuer| {
-                let number = offer.rotations.get(&issuer.id()).map_or(1, |n| n.saturating_add(1));
-                Lead { issuer, number, homes: homes.clone() }
-            }));
+            let issuers = offer.admins.iter().chain([&lead.issuer, &kit]);
+            next.extend(issuers.map(|issuer| Lead::after(*issuer, &offer.rotations, &homes)));
             wardens.extend(offer.warden);
             match commit {
                 Some(commit) => commits.push(commit),
@@ -134,11 +144,7 @@ async fn follow(
 }
 
 /// The epoch that a commit holds, if `issuer` signed it and it is sound.
-pub(super) fn open_commit(
-    signed: &Signed<Epoch>,
-    space: SpaceId,
-    issuer: &Identity,
-) -> Option<Epoch> {
+fn open_commit(signed: &Signed<Epoch>, space: SpaceId, issuer: &Identity) -> Option<Epoch> {
     signed.open(space, issuer).ok().filter(|epoch| {
         epoch.is_valid()
             && epoch.issuer == issuer.id()
@@ -150,7 +156,7 @@ pub(super) fn open_commit(
 
 impl State {
     /// How many rotations each issuer has made. A contested epoch speaks only for its own issuer.
-    pub fn rotation_counts(&self) -> std::collections::BTreeMap<cranny_format::DeviceId, u32> {
+    pub fn rotation_counts(&self) -> BTreeMap<DeviceId, u32> {
         let mut counts = rotations(&self.standing.trusted);
         for epoch in self.epochs.records.values() {
             let count = counts.entry(epoch.issuer).or_insert(0);
@@ -260,9 +266,14 @@ impl Space {
         self.reach.hold_lease().await?;
         let sent = self.now();
         let space = (self.space, self.top().settings.kit.0);
-        let follow_leads = || walk(&self.reach, &self.keys, space, self.with(State::leads));
-        let (walk, introduced) = tokio::join!(biased; follow_leads(), self.read_introduction());
-        let walk = if introduced? { follow_leads().await? } else { walk? };
+        let follow = |leads| walk(&self.reach, &self.keys, space, leads);
+        let known = self.with(State::leads);
+        let (walk, widened) =
+            tokio::join!(biased; follow(known.clone()), self.read_introduction(&known));
+        let walk = match widened? {
+            Some(leads) => follow(leads).await?,
+            None => walk?,
+        };
         self.update(|state, update| {
             for epoch in walk.epochs {
                 state.adopt(update, epoch)?;

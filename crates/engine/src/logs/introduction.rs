@@ -2,87 +2,66 @@
 //!
 //! A device looks for grants only from the admins of the epochs that it holds. If the rotation that
 //! missed it also named a new admin, that admin's grants would never be found, and the device would
-//! go on saving into a dead epoch. So the admin also hands it the commits that lead up to its own
-//! appointment, at a place that only the device, its owner and the admins can name.
+//! go on saving into a dead epoch. So the admin also hands it the appointments that lead up to its
+//! own, at a place that only the device, its owner and the admins can name.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, Name, Signed, StoreId,
+    DeviceId, Name, Signed, SpaceId,
     envelope::{unwrap, wrap},
-    epoch::Epoch,
+    epoch::{Appointment, Epoch},
     keys::WrapKey,
 };
 
-use super::grants::open_commit;
+use super::Lead;
 use crate::{Result, Space, Traffic, reach::Need, state::State};
 
 impl State {
-    /// Whether `device` looks for this admin's grants.
-    pub fn is_heard_by(&self, device: DeviceId) -> bool {
+    /// Whether `device` looks for this admin's grants before it has read `next`.
+    pub fn is_heard_by(&self, device: DeviceId, next: &Epoch) -> bool {
         let names_me = |epoch: &Epoch| epoch.admins.iter().any(|admin| admin.id() == self.me);
+        let mut earlier = self.epochs.records.values().filter(|epoch| epoch.id() != next.id());
         self.me == self.standing.top.settings.kit.0.id()
-            || self
-                .epochs
-                .records
-                .values()
-                .any(|epoch| names_me(epoch) && self.holds(device, epoch))
+            || device == self.me
+            || earlier.any(|epoch| names_me(epoch) && self.holds(device, epoch))
     }
 }
 
 impl Space {
-    /// The introduction for a device: the commit of every open epoch, as its issuer signed it.
-    pub(crate) async fn introduction(
+    /// The introduction that goes with a device's grant of `epoch`.
+    pub(crate) fn introduction(
         &self,
+        epoch: &Epoch,
         device: DeviceId,
         key: &WrapKey,
     ) -> Result<Option<(Name, Bytes)>> {
         let Some(name) = self.introduction_name(device)? else { return Ok(None) };
-        let mut commits = Vec::<Signed<Epoch>>::new();
-        for epoch in self.with(|state| Vec::from_iter(state.epochs.records.values().cloned())) {
-            let (place, homes) = (epoch.stratum.key.commit(), &epoch.stratum.homes);
-            let open = |bytes| {
-                let signed = place.open::<Signed<Epoch>>(bytes).ok()?;
-                (signed.unverified().ok()? == *epoch).then_some(signed)
-            };
-            // The commit may be so new that it is still stale.
-            let mut found = Vec::new();
-            for wait in [std::time::Duration::ZERO, self.staleness()] {
-                if found.is_empty() {
-                    self.clock().sleep(wait).await;
-                    let find =
-                        self.reach.find(homes, place.name, Need::Quorum, Traffic::Control, open);
-                    found = find.await?.values;
-                }
-            }
-            commits.extend(found);
-        }
         self.reach.rare("an admin introduced itself to a missed device");
-        Ok(wrap(key, name, &commits, &mut self.rng()).ok().map(|wrapped| (name, wrapped)))
+        Ok(wrap(key, name, &epoch.appointments, &mut self.rng()).ok().map(|bytes| (name, bytes)))
     }
 
-    /// Adopts what this device's introduction proves, and returns whether any of it is new.
-    pub(super) async fn read_introduction(&self) -> Result<bool> {
+    /// The `known` leads and those that this device's introduction proves, if it proves any more.
+    pub(super) async fn read_introduction(
+        &self,
+        known: &BTreeSet<Lead>,
+    ) -> Result<Option<BTreeSet<Lead>>> {
         // Every later rotation knows of a device that a settled epoch granted to.
         if self.with(|state| {
             state.standing.is_settled() && state.standing.top.recipients.contains(&self.me)
         }) {
-            return Ok(false);
+            return Ok(None);
         }
-        let Some(name) = self.introduction_name(self.me)? else { return Ok(false) };
-        let homes: Vec<StoreId> = self.top().stratum.homes.clone();
-        let open = |bytes: Bytes| unwrap::<Vec<Signed<Epoch>>>(&self.keys, name, &bytes).ok();
+        let Some(name) = self.introduction_name(self.me)? else { return Ok(None) };
+        let homes = self.top().stratum.homes.clone();
+        let open = |bytes: Bytes| unwrap::<Vec<Signed<Appointment>>>(&self.keys, name, &bytes).ok();
         let found = self.reach.find(&homes, name, Need::Quorum, Traffic::Control, open).await?;
-        self.update(|state, update| {
-            let known = state.epochs.strata.len();
-            for signed in found.values.iter().flatten() {
-                // A commit counts only if its issuer's grant would have.
-                let mut issuers = state.leads().into_iter().map(|lead| lead.issuer);
-                if let Some(epoch) = issuers.find_map(|by| open_commit(signed, self.space, &by)) {
-                    state.adopt(update, epoch)?;
-                }
-            }
-            Ok(state.epochs.strata.len() > known)
-        })
+        let mut leads = known.clone();
+        for signed in found.values.iter().flatten() {
+            leads.extend(appointed(signed, self.space, &leads));
+        }
+        Ok((leads.len() > known.len()).then_some(leads))
     }
 
     /// The name derives from the device's first ticket, so that no move of its pickup changes it.
@@ -91,4 +70,19 @@ impl Space {
         let first = self.tickets(device)?.1.into_iter().next().or_else(joining);
         Ok(first.map(|ticket| ticket.introduction()))
     }
+}
+
+/// The leads of an appointment's admins. It counts only if its issuer's grant would have, so an old
+/// one cannot bring back an admin that has been removed since.
+fn appointed(signed: &Signed<Appointment>, space: SpaceId, leads: &BTreeSet<Lead>) -> Vec<Lead> {
+    let Ok(Appointment { admins, rotations, .. }) = signed.unverified() else { return Vec::new() };
+    let issued = |lead: &&Lead| {
+        rotations.get(&lead.issuer.id()).is_some_and(|number| *number >= lead.number)
+            && signed.verify(space, &lead.issuer).is_ok()
+    };
+    let homes = leads.iter().filter(issued).map(|lead| &lead.homes);
+    let rotations = &rotations;
+    homes
+        .flat_map(|homes| admins.iter().map(move |admin| Lead::after(*admin, rotations, homes)))
+        .collect()
 }

@@ -135,7 +135,8 @@ impl Space {
     }
 
     /// Records a new epoch as a draft, and issues it.
-    pub(crate) async fn begin_rotation(&self, epoch: Epoch) -> Result<()> {
+    pub(crate) async fn begin_rotation(&self, mut epoch: Epoch) -> Result<()> {
+        epoch.appointments.push(Signed::new(&epoch.appointment(), self.space, &self.keys));
         let place = self.keys.draft(epoch.rotations[&self.me]);
         self.with_session(|session| session.draft = Some(epoch.clone()));
         self.reach
@@ -285,8 +286,8 @@ impl Space {
             }
         }
         let mut objects = Vec::new();
-        if identity != *kit && !self.with(|state| state.is_heard_by(to)) {
-            objects.extend(self.introduction(to, &wrap_key).await?);
+        if identity != *kit && !self.with(|state| state.is_heard_by(to, epoch)) {
+            objects.extend(self.introduction(epoch, to, &wrap_key)?);
         }
         for grant in grants {
             // A device whose key does not work has only itself to blame, and must not stop the rest.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, StoreId,
+    DeviceId, Signed, StoreId,
     enrolment::Role,
-    epoch::{Epoch, EpochId, StoreSpec, StoreState, Stratum},
+    epoch::{Appointment, Epoch, EpochId, StoreSpec, StoreState, Stratum},
     keys::{Identity, Secret},
     limits::HOMES_MAX,
     names::EpochKey,
@@ -149,8 +149,19 @@ impl State {
             stores,
             settings: top.settings.clone(),
             endorsements: endorsements.into_values().collect(),
+            appointments: self.open_appointments(),
             stratum,
         })
+    }
+
+    /// The appointments of the open epochs, lowest first. A device that one of them missed is
+    /// still in an open epoch, so it needs no others.
+    fn open_appointments(&self) -> Vec<Signed<Appointment>> {
+        let all = self.open_records().flat_map(|epoch| &epoch.appointments);
+        let by_epoch: BTreeMap<_, _> =
+            all.filter_map(|it| Some(((it.unverified().ok()?.epoch, it.hash()), it))).collect();
+        let open = by_epoch.into_iter().filter(|((id, _), _)| self.standing.open.contains(id));
+        open.map(|(_, signed)| signed.clone()).collect()
     }
 
     fn children_of(&self, sponsor: DeviceId) -> BTreeSet<DeviceId> {

@@ -8,7 +8,7 @@ use cranny_format::{
     document::{Attributes, Body, Chunk, Content, Node, Upload, UploadId, Version},
     enrolment::{Consent, Enrolment, Profile, Role},
     epoch::{
-        Endorsement, Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum,
+        Appointment, Endorsement, Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum,
         StrongCredential,
     },
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
@@ -155,8 +155,14 @@ pub fn epoch() -> Epoch {
             Endorsement::sign(&settings, &kit),
             Endorsement::sign(&enrolment(), &kit),
         ],
+        appointments: vec![Signed::new(&appointment(), space(), &admin())],
         settings,
     }
+}
+
+pub fn appointment() -> Appointment {
+    let (admins, rotations) = (vec![admin().identity()], [(admin().id(), 2)].into());
+    Appointment { epoch: epoch_id(), admins, rotations }
 }
 
 pub fn offer() -> Offer {

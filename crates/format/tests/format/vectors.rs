@@ -170,11 +170,11 @@ fn shards() {
 
 #[test]
 fn introduction() {
-    let (name, commits) = (ticket().introduction(), vec![signed(&epoch())]);
-    let fresh = wrap(&laptop().wrap_key(), name, &commits, &mut rng()).unwrap();
+    let (name, appointments) = (ticket().introduction(), vec![signed(&appointment())]);
+    let fresh = wrap(&laptop().wrap_key(), name, &appointments, &mut rng()).unwrap();
     let bytes = frozen_object("introduction", name, &fresh);
     let opened: Vec<Signed<_>> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
-    assert_eq!(opened, commits);
+    assert_eq!(opened, appointments);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Verb};
 
 use crate::script::*;
 
@@ -139,5 +139,127 @@ fn done_returns_when_a_store_is_destroyed_during_its_sweep() {
         let spec = StoreSpec { state: StoreState::Destroyed, ..cluster.store(2).spec() };
         admin.space().set_store(spec).unwrap();
         admin.reach(&laptop, Stage::Done).await;
+    });
+}
+
+#[test]
+fn a_sharer_puts_no_copy_while_the_record_of_its_link_is_queued() {
+    play(setup(), async |cluster| {
+        let (admin, [sharer]) = team(cluster, [Writer]).await;
+        sharer.write("plan", "secret").await.unwrap();
+        on(cluster, Action::Fail(Unreachable), (&sharer, Verb::Put), named(log_of(&sharer)));
+        sharer.share("plan").await.unwrap_err();
+        cluster.world().sleep(secs(20)).await;
+        let again = sharer.share("plan").await;
+        sharer.go_away();
+        revoke(&admin, &sharer).await;
+        again.unwrap_err();
+    });
+}
+
+#[test]
+fn a_keeper_puts_no_copy_of_a_link_whose_record_a_closing_may_miss() {
+    play(setup(), async |cluster| {
+        let (admin, [sharer, other]) = team(cluster, [Writer, Writer]).await;
+        let keeper = cluster.join_mine(&sharer, Writer).await;
+        sharer.write("plan", "secret").await.unwrap();
+        cluster.settle().await;
+        let log = log_of(&sharer);
+        let record = on(cluster, Action::Late, (&sharer, Verb::Put), named(log.clone()));
+        sharer.share("plan").await.unwrap_err();
+        sharer.go_away();
+
+        // The record lands after the drain has read that log, and only the keeper sees it.
+        let archive = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        caught(cluster, &archive, 1).await;
+        admin.machine().pause();
+        other.go_away();
+        record.release();
+        keeper.sync().await.unwrap();
+        assert_eq!(keeper.space().links().len(), 1);
+        cluster.world().sleep(secs(60)).await;
+        keeper.go_away();
+        let blind = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log));
+        admin.machine().resume();
+        cluster.world().sleep(secs(60)).await;
+        blind.release();
+        revoke(&admin, &sharer).await;
+    });
+}
+
+#[test]
+fn a_missed_device_hears_a_new_admin_whose_appointing_commit_a_thief_erased() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, sponsor, laptop]) = team(cluster, [Writer; 3]).await;
+        deputy.machine().set_online(false);
+        let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
+        joiner.machine().set_online(false);
+        // The deputy reads its appointment, and can put nothing until the commit is gone.
+        let mute = on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Put), |_| true);
+        deputy.machine().set_online(true);
+        until(cluster, "it is named", || epoch(&deputy) != epoch(&joiner)).await;
+        until(cluster, "the thief has the key", || epoch(&laptop) == epoch(&deputy)).await;
+        laptop.tamper(epoch_key(&laptop).commit().name, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        mute.release();
+        revoke(&deputy, &laptop).await;
+        assert_rejoins(cluster, &joiner, &deputy).await;
+    });
+}
+
+#[test]
+fn a_missed_device_hears_an_admin_that_never_read_the_first_of_two_appointments() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, heir, sponsor, laptop]) = team(cluster, [Writer; 4]).await;
+        heir.machine().set_online(false);
+        on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Get), named(log_of(&sponsor)));
+        let mute = on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Put), |_| true);
+        let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
+        joiner.machine().set_online(false);
+        until(cluster, "it is named", || epoch(&deputy) != epoch(&joiner)).await;
+        until(cluster, "the thief has the key", || epoch(&laptop) == epoch(&deputy)).await;
+        let (first, commit) = (epoch(&deputy), epoch_key(&laptop).commit().name);
+        mute.release();
+        deputy.space().set_role(heir.id(), Admin).unwrap();
+        until(cluster, "the deputy commits", || epoch(&deputy) != first).await;
+        deputy.go_away();
+        laptop.tamper(commit, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        heir.machine().set_online(true);
+        until(cluster, "the heir is named", || heir.space().status().role == Admin).await;
+        revoke(&heir, &laptop).await;
+        assert_rejoins(cluster, &joiner, &heir).await;
+    });
+}
+
+/// Demands that a device that was offline ends up saving where an admin reads.
+async fn assert_rejoins(cluster: &Cluster, device: &Node, admin: &Node) {
+    device.machine().set_online(true);
+    cluster.world().sleep(PAST_THE_PROMISE).await;
+    assert_eq!(epoch(device), epoch(admin));
+    device.write("news", "").await.unwrap();
+    sees(cluster, admin, "news").await;
+}
+
+#[test]
+fn a_cut_off_finds_a_moved_pickup_in_the_closing_of_an_admin_that_it_revokes_too() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        ana.machine().set_online(false);
+        let first = anchor(&laptop).ticket;
+        cluster.store(0).poke(shares(&laptop)[0], None);
+        until(cluster, "the pickup moves", || anchor(&laptop).ticket != first).await;
+        // Ben's closing is now the only record of that move.
+        revoke(&ben, &other).await;
+        let unread = on(cluster, Action::Fail(Unreachable), (&ana, Verb::Get), named(log_of(&ben)));
+        ben.go_away();
+        cluster.world().sleep(2 * STALENESS).await;
+        ana.revoke_all(&[ben, laptop.clone()], NOW).await.unwrap();
+        ana.machine().set_online(true);
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(ana.stage(&laptop), Some(Stage::Pending));
+        unread.release();
+        ana.reach(&laptop, Stage::Done).await;
     });
 }

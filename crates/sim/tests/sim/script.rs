@@ -8,7 +8,7 @@ use std::{
 };
 
 use cranny_crack::{Loot, Reach, Report, crack};
-use cranny_engine::{Compaction, Safeguard, Stage, Traffic};
+use cranny_engine::{Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic};
 use cranny_format::{Name, enrolment::Role, epoch::EpochId, names::EpochKey, pickup::Anchor};
 use cranny_sim::{
     Action, Cluster, Node, Promise, Request, Rule, Setup, StoreProfile, Verb, Xray, simulate,
@@ -195,6 +195,31 @@ pub async fn hold_rotation(
     cluster.world().sleep(secs(1)).await;
     let loot = admin.steal_keys().unwrap();
     (grant, loot.epoch_keys().find(|key| !known.contains(key)).unwrap().clone())
+}
+
+/// Has a device join through `sponsor` while `admin` appoints `deputy`. The admin commits without
+/// having heard of it, and then goes away.
+pub async fn join_unnoticed(
+    cluster: &Cluster,
+    admin: &Node,
+    sponsor: &Node,
+    deputy: &Node,
+) -> Node {
+    let (old, machine) = (epoch(admin), admin.machine().clone());
+    let (is_grant, mut first) = (named(grants(admin, sponsor)), true);
+    let grant = on(cluster, Action::Watch, (admin, Verb::Put), move |request| {
+        (is_grant(request) && std::mem::take(&mut first)).then(|| machine.pause()).is_some()
+    });
+    admin.space().set_role(deputy.id(), Role::Admin).unwrap();
+    caught(cluster, &grant, 1).await;
+    let joiner = cluster.join_mine(sponsor, Role::Writer).await;
+    assert_eq!(epoch(&joiner), old);
+    let blind = on(cluster, Action::Fail(Unreachable), (admin, Verb::Get), named(log_of(sponsor)));
+    admin.machine().resume();
+    until(cluster, "the admin commits", || epoch(admin) != old).await;
+    admin.go_away();
+    blind.release();
+    joiner
 }
 
 /// What a device's disk holds in the clear.

@@ -108,24 +108,8 @@ fn r15_the_rotating_admin_dies_before_it_rings_the_old_bell() {
 fn r16_a_device_joins_during_a_rotation_that_has_not_heard_of_it() {
     play(setup(), async |cluster| {
         let (admin, [deputy, sponsor]) = team(cluster, [Writer, Writer]).await;
-        let old = epoch(&admin);
-        let machine = admin.machine().clone();
-        let is_grant = named(grants(&admin, &sponsor));
-        let mut first = true;
-        let grant = on(cluster, Action::Watch, (&admin, Verb::Put), move |request| {
-            (is_grant(request) && std::mem::take(&mut first)).then(|| machine.pause()).is_some()
-        });
         // The rotation also names an admin that the joiner will not know, and its issuer then dies.
-        admin.space().set_role(deputy.id(), Admin).unwrap();
-        caught(cluster, &grant, 1).await;
-        let joiner = cluster.join_mine(&sponsor, Writer).await;
-        assert_eq!(epoch(&joiner), old);
-        let blind =
-            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log_of(&sponsor)));
-        admin.machine().resume();
-        until(cluster, "the admin commits", || epoch(&admin) != old).await;
-        admin.go_away();
-        blind.release();
+        let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
         for round in 0..20 {
             joiner.write(&format!("note {round}"), "news").await.unwrap();
             cluster.world().sleep(secs(4)).await;
