@@ -89,6 +89,8 @@ pub enum Table {
     Holding,
     /// Path: the same for this device, until it has said so.
     UnstatedHolding,
+    /// Device: how many blobs it has reserved for large uploads that it has not finished.
+    Unfinished,
 }
 
 /// A database key.

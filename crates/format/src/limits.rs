@@ -21,6 +21,10 @@ pub const BLOB_SHIFT_MAX: u8 = 24;
 /// The most blobs in one upload. It bounds the names that a reservation makes others sweep.
 pub const UPLOAD_BLOBS_MAX: u32 = 1 << 18;
 
+/// The most blobs that one device may have reserved for uploads that it has not finished. A few
+/// bytes reserve any number, and a move must try the name of each.
+pub const UNFINISHED_BLOBS_MAX: u64 = 1 << 18;
+
 /// The most facts in one manifest. A fact can take 2 bytes stored and over 100 in memory, so the
 /// size of a record does not bound them well enough.
 pub const MANIFEST_FACTS_MAX: usize = 1 << 18;

@@ -186,13 +186,14 @@ impl Fact {
     /// devices that they name.
     pub fn role_needed(&self) -> Role {
         match self {
-            Self::Clear(_) | Self::Cleared { .. } => Role::Admin,
+            // Nothing undoes these, so a stolen writer must not be able to state them.
+            Self::Clear(_) | Self::Cleared { .. } | Self::Drop { .. } | Self::Freed { .. } => {
+                Role::Admin
+            }
             Self::Version(_)
             | Self::Reserve { .. }
             | Self::Upload(_)
             | Self::Release(_)
-            | Self::Drop { .. }
-            | Self::Freed { .. }
             | Self::Share(_)
             | Self::Unshare { .. }
             | Self::Volunteer(_)

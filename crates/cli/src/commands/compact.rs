@@ -1,13 +1,15 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_format::enrolment::Role;
 use serde_json::{Value, json};
 
 use crate::{context::Context, report, words};
 
 /// Free the room taken by versions that are past the history period
 ///
-/// `cranny run` also does this now and then.
+/// `cranny run` also does this now and then. Only an admin's device frees anything. A writer's
+/// tells the admins what it no longer needs.
 #[derive(clap::Args)]
 pub struct Args {
     /// The space
@@ -37,6 +39,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             words::size(done.bytes_freed)
         ),
     );
+    if session.space.status().role < Role::Admin {
+        cx.explain(
+            "Only an admin's device frees old versions. This one has said what it no longer needs.",
+        );
+    }
     report::held_garbage(&roster, &done.held).into_iter().for_each(|line| cx.explain(line));
     Ok(())
 }

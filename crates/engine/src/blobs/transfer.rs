@@ -8,14 +8,15 @@ use cranny_format::{
     document::{BlobId, Upload, UploadId},
     epoch::EpochId,
     layout::{SHARDED_SHIFT_MIN, SHARDS, Scheme},
+    limits::UNFINISHED_BLOBS_MAX,
     manifest::Fact,
 };
 use parking_lot::Mutex;
 
 use crate::{
-    Event, Result, Space, Traffic,
+    Error, Event, Result, Space, Traffic,
     content::{Blobs, Budget, SMALL_SHIFT},
-    state::uploads::UploadRow,
+    state::uploads::{UploadRow, unfinished_blobs},
     tables::{self, Table},
 };
 
@@ -88,6 +89,14 @@ impl Blobs for Transfer {
             && let Some(spare) = space.with_session(|session| session.spares.pop())
         {
             return Ok(vec![self.claim(spare)]);
+        }
+        // Leaving as much room as is taken means that no crashed upload keeps smaller ones out.
+        let blobs: u64 =
+            wanted.iter().map(|(_, blobs)| u64::from(*blobs)).filter(|it| *it > 1).sum();
+        if blobs > 0 && unfinished_blobs(&*space.db, space.me)? + 2 * blobs > UNFINISHED_BLOBS_MAX {
+            return Err(Error::Waiting(
+                "too many of this device's uploads were interrupted; compact on an admin's device",
+            ));
         }
         let epoch = space.hold_clean_epoch().await?.epoch.id();
         let mut rng = space.rng();

@@ -197,6 +197,9 @@ impl Space {
             let Some(row) = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))? else {
                 continue;
             };
+            if row.is_excessive(&*self.db)? {
+                continue;
+            }
             let mut epochs = BTreeSet::new();
             for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
                 match self.find_blob(&row, blob, true, Traffic::Move).await? {

@@ -22,7 +22,11 @@ use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::Recipes,
     content::Window,
-    state::{State, jobs::JobState, uploads::UploadRow},
+    state::{
+        State,
+        jobs::JobState,
+        uploads::{self, UploadRow},
+    },
     tables::{self, Table},
 };
 
@@ -113,9 +117,7 @@ impl Space {
                 add(piece_of(&name), Task::Control(name, stratum.clone()));
             }
         }
-        for row in
-            tables::values::<UploadRow>(&self.db, Table::Upload.key(())).take_while(|_| job.moves)
-        {
+        for row in uploads::stored(&self.db).take_while(|_| job.moves) {
             let row = Arc::new(row?);
             self.with(|state| {
                 if job.from.iter().any(|epoch| state.may_hold(&row, *epoch)) {

@@ -1,17 +1,24 @@
 //! The record of every upload. With no listing, it is the only way to find a blob again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, Hash,
     document::{BlobId, Upload, UploadId},
     epoch::EpochId,
+    limits::UNFINISHED_BLOBS_MAX,
     manifest::Fact,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update};
-use crate::{Result, tables::Table};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
 
 /// What is known of one upload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,12 +80,54 @@ impl UploadRow {
         !self.freed.contains_key(&index) && (self.complete.is_some() || !self.released)
     }
 
+    /// The owner and the unfreed blobs of an unfinished upload. One of a single blob costs others
+    /// no more than it cost its owner, and is not counted.
+    fn unfinished(&self) -> Option<(DeviceId, u64)> {
+        let (owner, blobs, _) = self.reserved.filter(|_| self.complete.is_none())?;
+        (blobs > 1).then(|| (owner, u64::from(blobs).saturating_sub(self.freed.len() as u64)))
+    }
+
+    /// Whether this is one of more reservations than the stock client would ever make. They name
+    /// nothing that their maker lacks, and sweeping them could hold a revocation up for ever.
+    pub(crate) fn is_excessive(&self, db: &dyn Db) -> Result<bool> {
+        let Some((owner, _)) = self.unfinished() else { return Ok(false) };
+        // The margin covers saves that reserve at once, and a compaction that only the owner saw.
+        Ok(unfinished_blobs(db, owner)? > 2 * UNFINISHED_BLOBS_MAX)
+    }
+
     fn totals(&self) -> Totals {
+        if self.complete.is_none() {
+            return Totals::default();
+        }
         let kept = self.blobs().filter(|blob| !self.freed.contains_key(&blob.index));
         kept.filter_map(|blob| self.blob_size(blob.index)).fold(Totals::default(), |sum, size| {
             Totals { blobs: sum.blobs + 1, bytes: sum.bytes + size }
         })
     }
+}
+
+/// Every upload whose blobs may be on the stores.
+pub(crate) fn stored(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<UploadRow>> + use<> {
+    let (rows, db) = (tables::values::<UploadRow>(db, Table::Upload.key(())), db.clone());
+    rows.filter_map(move |row| {
+        row.and_then(|row| Ok((!row.is_excessive(&*db)?).then_some(row))).transpose()
+    })
+}
+
+/// How many blobs a device has reserved for large uploads that are neither finished nor freed.
+pub(crate) fn unfinished_blobs(db: &dyn Db, owner: DeviceId) -> Result<u64> {
+    Ok(tables::get(db, &Table::Unfinished.key(owner))?.unwrap_or(0))
+}
+
+fn recount_unfinished(
+    update: &mut Update,
+    owner: DeviceId,
+    count: impl FnOnce(u64) -> u64,
+) -> Result<()> {
+    let key = Table::Unfinished.key(owner);
+    let blobs = count(update.tx.get(&key)?.unwrap_or(0));
+    update.tx.put(key, &blobs);
+    Ok(())
 }
 
 impl State {
@@ -117,7 +166,7 @@ impl State {
         };
         let key = Table::Upload.key(id);
         let mut row = update.tx.get(&key)?.unwrap_or_else(|| UploadRow::new(id));
-        let before = row.totals();
+        let (before, was_unfinished) = (row.totals(), row.unfinished());
         let owns = row.reserved.is_none_or(|(owner, ..)| owner == author);
         match fact {
             Fact::Reserve { blobs, epoch, .. } if owns => {
@@ -144,6 +193,12 @@ impl State {
                 }
                 _ => update.tx.remove(Table::Reservation.key(id)),
             }
+        }
+        if let Some((owner, blobs)) = was_unfinished {
+            recount_unfinished(update, owner, |count| count.saturating_sub(blobs))?;
+        }
+        if let Some((owner, blobs)) = row.unfinished() {
+            recount_unfinished(update, owner, |count| count + blobs)?;
         }
         let after = row.totals();
         self.totals.blobs = (self.totals.blobs + after.blobs).saturating_sub(before.blobs);

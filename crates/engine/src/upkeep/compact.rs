@@ -13,6 +13,7 @@ use cranny_format::{
     DeviceId, VersionId,
     document::{BlobId, Chunk, UploadId},
     enrolment::Role,
+    epoch::EpochId,
     manifest::{Fact, Vector},
 };
 
@@ -20,7 +21,12 @@ use super::Next;
 use crate::{
     Compaction, Error, Result, Safeguard, Space, Traffic, VersionRef,
     logs::Draft,
-    state::{State, catalogue::VersionRow, facts::Origin, uploads::UploadRow},
+    state::{
+        State,
+        catalogue::VersionRow,
+        facts::Origin,
+        uploads::{self, UploadRow},
+    },
     tables::{self, Table},
     tasks::try_concurrently,
 };
@@ -47,7 +53,7 @@ struct Census {
 
 impl Space {
     /// Frees what is past the history period and that no unrevoked device can still need, and reaps
-    /// crashed uploads.
+    /// crashed uploads. Only an admin frees: a writer says what it no longer needs, and stops there.
     pub async fn compact(&self) -> Result<Compaction> {
         self.settle().await?;
         self.refresh().await?;
@@ -58,6 +64,9 @@ impl Space {
         if !self.abandoned_reservations()?.is_empty() {
             self.publish(Draft::default()).await?;
         }
+        if self.with(|state| state.role(self.me)) < Role::Admin {
+            return Ok(Compaction { held: self.held_garbage()?, ..Compaction::default() });
+        }
         // These are read before the catalogue, so nothing that arrives during the pass is a candidate.
         let drop_seen = || {
             Ok::<Vector, Error>(
@@ -67,7 +76,7 @@ impl Space {
         let (others_saw, floor) = (drop_seen()?, self.common_view()?);
         let (top, seen) = (self.top().id(), self.heads());
         let mut candidates = Vec::new();
-        for row in tables::values::<UploadRow>(&self.db, Table::Upload.key(())) {
+        for row in uploads::stored(&self.db) {
             let row = row?;
             let orphaned =
                 row.reserved.is_some_and(|(owner, ..)| self.with(|state| state.is_gone(owner)));
@@ -139,11 +148,7 @@ impl Space {
 
     /// Deletes blobs, then says so. If the epoch changes first, a move may have copied them, and a
     /// later compaction deletes them again.
-    async fn free(
-        &self,
-        blobs: &[(&UploadRow, BlobId)],
-        epoch: cranny_format::epoch::EpochId,
-    ) -> Result<()> {
+    async fn free(&self, blobs: &[(&UploadRow, BlobId)], epoch: EpochId) -> Result<()> {
         let mut sites = Vec::new();
         let mut freed: BTreeMap<UploadId, Vec<u32>> = BTreeMap::new();
         for (row, blob) in blobs {

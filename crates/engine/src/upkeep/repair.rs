@@ -13,8 +13,8 @@ use futures::{StreamExt, stream};
 use super::Next;
 use crate::{
     Check, Error, Result, Space, Traffic,
-    state::{State, chains::Verified, uploads::UploadRow},
-    tables::{self, Table},
+    state::{State, chains::Verified, uploads},
+    tables::Table,
     tasks::{concurrently, try_concurrently},
 };
 
@@ -199,7 +199,7 @@ impl Space {
             names = self.log_names(stratum)?;
             names.push(stratum.key.commit().name);
         }
-        for row in tables::values::<UploadRow>(&self.db, Table::Upload.key(())) {
+        for row in uploads::stored(&self.db) {
             let row = row?;
             if self.with(|state| state.may_hold(&row, stratum.id)) {
                 let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
@@ -229,7 +229,7 @@ impl Space {
             }
         }
         let mut blobs = Vec::new();
-        for row in tables::values::<UploadRow>(&self.db, Table::Upload.key(())) {
+        for row in uploads::stored(&self.db) {
             let row = Arc::new(row?);
             let kept =
                 row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));

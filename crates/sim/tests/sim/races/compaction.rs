@@ -171,7 +171,7 @@ fn r31_a_writer_sleeps_before_its_manifest_while_orphans_are_reaped() {
 #[test]
 fn r32_one_of_two_compactors_is_paused_between_choosing_and_deleting() {
     play(setup(), async |cluster| {
-        let (admin, [slow, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (admin, [slow, laptop]) = team(cluster, [Admin, Writer]).await;
         for text in ["first", "second", "third"] {
             admin.write("plan", text).await.unwrap();
         }

@@ -4,4 +4,5 @@
 mod compaction;
 mod delivery;
 mod revocation;
+mod stolen_writer;
 mod views;
