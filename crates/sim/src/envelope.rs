@@ -45,9 +45,9 @@ pub struct Conditions {
 
 /// When each path was reported saved, and when the last device saw it.
 #[derive(Default)]
-struct Times {
-    saved: BTreeMap<DocPath, Duration>,
-    seen: BTreeMap<DocPath, Duration>,
+pub(crate) struct Times {
+    pub saved: BTreeMap<DocPath, Duration>,
+    pub seen: BTreeMap<DocPath, Duration>,
 }
 
 /// The longest time from a write being saved to the last device seeing it, or `None` if some
@@ -79,7 +79,7 @@ pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
     })
 }
 
-async fn start(world: &World, conditions: Conditions) -> Vec<(Process, Space)> {
+pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process, Space)> {
     let profile = |index: usize| Profile {
         device: index.to_string(),
         member: index.to_string(),
@@ -125,7 +125,12 @@ fn keep_running(process: &Process, space: &Space) {
     process.start(async move { drop(space.run().await) });
 }
 
-fn note_sightings(world: &World, process: &Process, space: &Space, times: &Arc<Mutex<Times>>) {
+pub(crate) fn note_sightings(
+    world: &World,
+    process: &Process,
+    space: &Space,
+    times: &Arc<Mutex<Times>>,
+) {
     let (world, mut events, times) = (world.clone(), space.subscribe(), times.clone());
     process.start(async move {
         while let Some(event) = events.recv().await {
@@ -136,7 +141,7 @@ fn note_sightings(world: &World, process: &Process, space: &Space, times: &Arc<M
     });
 }
 
-async fn save(world: World, space: Space, index: u32, times: Arc<Mutex<Times>>) {
+pub(crate) async fn save(world: World, space: Space, index: u32, times: Arc<Mutex<Times>>) {
     let path = DocPath::new(&format!("note-{index}")).expect("the path is plain");
     let source = Arc::new(index.to_le_bytes().to_vec());
     let target = Target::File { path: path.clone(), attributes: Default::default(), source };

@@ -22,6 +22,7 @@
 
 mod cluster;
 pub mod envelope;
+pub mod overload;
 mod promises;
 mod scenario;
 mod sweep;

@@ -4,11 +4,14 @@
 //! it changes, a device in a small space reads the logs itself. In a large space two relays read
 //! them for everyone, and any device takes over from one that stops.
 
+mod backlog;
 mod bell;
 mod direct;
 mod follow;
+mod lane;
 mod pace;
 mod relay;
+mod takeover;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,7 +26,7 @@ use cranny_format::{
 };
 use rand::seq::IteratorRandom;
 
-use self::{follow::Lane, pace::RING_COVERS};
+use self::{backlog::Backlog, lane::Lane, pace::RING_COVERS, takeover::Strain};
 use crate::{
     Result, Space,
     logs::Log,
@@ -75,12 +78,11 @@ pub(crate) struct Listener {
     sampled_at: Duration,
     /// Writers that the bell named, and when.
     named: BTreeMap<DeviceId, Duration>,
-    /// When this poll should have begun, and by how much recent ones ran late.
+    /// When this poll should have begun.
     due: Option<Duration>,
-    strain: Duration,
+    strain: Strain,
     lanes: [Lane; LANES as usize],
-    /// Lengths of logs that relays reported and this device has not reached, and since when.
-    behind: BTreeMap<Log, (u64, Duration)>,
+    backlog: Backlog,
 }
 
 impl State {
@@ -157,7 +159,7 @@ impl Space {
             epoch: Some(top),
             epoch_since: now,
             lanes: std::array::from_fn(|_| Lane::awaited_until(alive_until)),
-            behind: std::mem::take(&mut listener.behind),
+            backlog: std::mem::take(&mut listener.backlog),
             sampled_at: listener.sampled_at,
             strain: listener.strain,
             ..Listener::default()

@@ -29,7 +29,7 @@ pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
 pub(super) const LOGS_ALWAYS_LISTED: usize = 1024;
 pub(super) const COMPLETE_EVERY: u32 = 3;
 /// The most digests that a follower reads to catch up. It is well below the number of slots.
-pub(super) const BACKLOG_MAX: u32 = 16;
+pub(super) const BACKLOG_MAX: u32 = 32;
 /// A larger entry is not copied into a digest. Followers fetch it from its log.
 pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
@@ -47,11 +47,6 @@ const WAKING_TIME: Duration = millis(8_500);
 const SWEEP_TIME: Duration = millis(4_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
-
-/// The most lateness in a device's own polls that counts, and how many times as long it then gives
-/// a silent relay.
-pub(super) const STRAIN_MAX: Duration = millis(4_000);
-pub(super) const GRACE_PER_STRAIN: u32 = 4;
 
 /// The waits above allow for a link on which the read lease is this long.
 const ORDINARY_LEASE: Duration = millis(2_000);

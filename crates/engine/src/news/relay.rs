@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
     Hash,
-    epoch::{EpochId, Stratum},
+    epoch::EpochId,
     manifest::{LogEntry, Vector},
     news::{Bells, Board, DIGEST_SLOTS, Digest},
 };
+use parking_lot::Mutex;
 use rand::RngExt;
 
 use super::{
@@ -26,6 +27,8 @@ const SWEEP_OVERDUE: Duration = Duration::from_secs(25);
 
 /// A relay that has published this many digests does not yield to a newcomer.
 const ESTABLISHED_AFTER: u32 = 4;
+/// The pause between looks for a rival: by a newcomer, and by an established relay.
+const RIVAL_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 /// One relay's time in one lane of one epoch.
 struct Term {
@@ -34,7 +37,15 @@ struct Term {
     lane: u8,
     /// The term and digest number of the board that this one took over from. It may still be served.
     replaced: Option<(Hash, u32)>,
+    /// When it began, by the wall clock.
+    began: u64,
     first: u32,
+    progress: Mutex<Progress>,
+}
+
+/// How far a term has come.
+struct Progress {
+    /// The number of its next digest.
     next: u32,
     /// How many of the recent entries have been published.
     published: u64,
@@ -70,15 +81,16 @@ impl Space {
                 epoch,
                 lane,
                 replaced,
+                began: self.wall(),
                 first,
-                next: first,
-                published: 0,
+                progress: Mutex::new(Progress { next: first, published: 0 }),
             };
             listener.watch(self.now(), self.staleness());
             let sweeps = Signal::new(Sweeps::default());
             tokio::select! {
                 biased;
-                result = self.keep_publishing(term, &sweeps) => result?,
+                () = self.until_outranked(&term) => {}
+                result = self.keep_publishing(&term, &sweeps) => result?,
                 error = self.keep_sweeping(listener, &sweeps) => return Err(error),
             }
             if self.top().id() == epoch {
@@ -139,7 +151,7 @@ impl Space {
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
-    async fn keep_publishing(&self, mut term: Term, sweeps: &Signal<Sweeps>) -> Result<()> {
+    async fn keep_publishing(&self, term: &Term, sweeps: &Signal<Sweeps>) -> Result<()> {
         let stratum = self.stratum(term.epoch);
         loop {
             let (began, lease) = (self.now(), self.hold_epoch().await?);
@@ -150,7 +162,7 @@ impl Space {
             let (rang, loud_at) =
                 self.with_session(|session| (session.tidings.rang, session.tidings.loud_at));
             let rang = rang.filter(|(epoch, _)| *epoch == term.epoch).map(|(_, at)| at);
-            let digest = self.next_digest(&mut term, finished.is_some());
+            let digest = self.next_digest(term, finished.is_some());
             let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
             let sealed = slot.seal(&digest, &mut self.rng());
             let board = Board {
@@ -187,46 +199,46 @@ impl Space {
                 biased;
                 () = self.clock().sleep_until(began + DIGEST_PAUSE) => {}
                 _ = first_sweep_done => {}
-                () = self.until_outranked(&stratum, &term) => return Ok(()),
             }
         }
     }
 
     /// Returns once the lane shows a rival with a better claim. A newcomer looks often, because many
     /// may have stepped in at once, and each is reading every log.
-    async fn until_outranked(&self, stratum: &Stratum, term: &Term) {
-        let established = term.next - term.first > ESTABLISHED_AFTER;
-        let outranks = |board: &Board| {
-            let (id, number) = (board.digest.term, board.digest.number);
-            let theirs = number - board.first >= ESTABLISHED_AFTER;
-            let is_dead = term.replaced.is_some_and(|(old, last)| old == id && number <= last)
-                || !established
-                    && self.wall().saturating_sub(board.time)
-                        > pace::relay_patience(self.news_delay()).as_secs();
-            board.finished.is_none() && !is_dead && (!theirs, id) < (!established, term.id)
-        };
+    ///
+    /// This runs beside the publishing, so that a relay that is slow to publish still gives way.
+    async fn until_outranked(&self, term: &Term) {
+        let stratum = self.stratum(term.epoch);
+        let patience = pace::relay_patience(self.news_delay()).as_secs();
         loop {
-            self.clock()
-                .sleep(if established { DIGEST_PAUSE * 2 / 3 } else { DIGEST_PAUSE / 6 })
-                .await;
-            let boards = self.read_boards(stratum, term.lane, Need::Quorum).await;
-            if boards.is_ok_and(|boards| {
-                boards.iter().any(|board| board.digest.term != term.id && outranks(board))
-            }) {
+            let established = term.progress.lock().next - term.first > ESTABLISHED_AFTER;
+            let outranks = |board: &Board| {
+                let (id, number) = (board.digest.term, board.digest.number);
+                let theirs = number - board.first >= ESTABLISHED_AFTER;
+                // A board's age is counted to the takeover, since under load all of them come late.
+                let is_dead = term.replaced.is_some_and(|(old, last)| old == id && number <= last)
+                    || !established && term.began.saturating_sub(board.time) > patience;
+                let is_rival = id != term.id && board.finished.is_none() && !is_dead;
+                is_rival && (!theirs, id) < (!established, term.id)
+            };
+            self.clock().sleep(RIVAL_PAUSES[usize::from(established)]).await;
+            let boards = self.read_boards(&stratum, term.lane, Need::Quorum).await;
+            if boards.is_ok_and(|boards| boards.iter().any(outranks)) {
                 return;
             }
         }
     }
 
     /// What has been accepted since the term's previous digest.
-    fn next_digest(&self, term: &mut Term, is_last: bool) -> Digest {
-        let number = term.next;
-        term.next += 1;
+    fn next_digest(&self, term: &Term, is_last: bool) -> Digest {
+        let mut progress = term.progress.lock();
+        let number = progress.next;
+        progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
         let overflowed = self.with_session(|session| {
             let (recent, count) = (&session.tidings.recent, session.tidings.recent_count);
-            let fresh = (count - std::mem::replace(&mut term.published, count)) as usize;
+            let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
             for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
                 match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
                     Some(entry) => {

@@ -1,5 +1,6 @@
 //! Stores, machines and a network, on virtual time.
 
+mod capacity;
 mod disk;
 mod machine;
 mod network;
@@ -67,6 +68,7 @@ struct Shared {
     stores: Mutex<Vec<store::State>>,
     machines: Mutex<usize>,
     rules: Mutex<Vec<Rule>>,
+    capacity: Mutex<capacity::Capacity>,
     log: Mutex<Vec<Exchange>>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     panicked: Notify,
@@ -80,6 +82,7 @@ impl World {
             stores: Mutex::default(),
             machines: Mutex::default(),
             rules: Mutex::default(),
+            capacity: Mutex::default(),
             log: Mutex::default(),
             panic: Mutex::default(),
             panicked: Notify::new(),

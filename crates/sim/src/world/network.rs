@@ -147,7 +147,7 @@ impl Flight {
             let lands_after = lands.then(|| profile.lateness.mul_f64(rng.random()));
             (profile.one_way(rng), profile.one_way(rng), fails, lands_after)
         };
-        sleep(out).await;
+        sleep(out + self.world.queue_request()).await;
         let action = self.rule.as_ref().map(Rule::action);
         match action {
             Some(Action::Fail(kind)) => return self.answer(Err(kind)),

@@ -7,6 +7,7 @@ mod hostile;
 mod links;
 mod merge;
 mod news;
+mod overload;
 mod pairing;
 mod races;
 mod regressions;

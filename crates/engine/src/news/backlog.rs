@@ -1,0 +1,166 @@
+//! What the relays have reported and this device has not accepted yet.
+//!
+//! An entry costs a reader almost nothing in a digest, and several requests in its author's log. If
+//! every reader fell back to the logs whenever it was late, the load would keep them all late. So
+//! no entry that a digest brought is dropped while it can be of use, and the logs are read only as
+//! fast as the stores answer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{keys::Identity, manifest::LogEntry, news::Digest};
+
+use super::{pace::DIGEST_PAUSE, relay::size_of, takeover::Strain};
+use crate::{
+    Result, Space,
+    logs::Log,
+    reach::Need,
+    state::{State, chains::Verified},
+};
+
+/// The most bytes of entries that are kept from one poll to the next.
+const HELD_BYTES_MAX: usize = 8 << 20;
+/// How many logs a device with no strain reads at first. The number doubles while answers are prompt.
+const FIRST_LOGS: f64 = 32.0;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// Entries by their place. Each place may have several, since a forged one must not displace
+    /// the real one.
+    held: BTreeMap<(Log, u64), Vec<LogEntry>>,
+    /// The reported length of each log that this device has not read as far, and since when.
+    wanted: BTreeMap<Log, (u64, Duration)>,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    /// Whether everything that was reported before `moment` has been accepted.
+    pub fn is_newer_than(&self, moment: Duration) -> bool {
+        self.wanted.values().all(|(_, since)| *since >= moment)
+    }
+
+    /// Takes in what is new in a digest.
+    pub fn add(&mut self, state: &State, digest: Digest, now: Duration) {
+        let mut want = |log: Log, length: u64| {
+            let is_new = length > state.chains.cursor(log.0, log.1);
+            if is_new {
+                let (wanted, _) = self.wanted.entry(log).or_insert((length, now));
+                *wanted = length.max(*wanted);
+            }
+            is_new
+        };
+        for (epoch, logs) in digest.logs {
+            logs.into_iter().for_each(|(device, length)| _ = want((epoch, device), length));
+        }
+        for entry in digest.entries {
+            let Ok(manifest) = entry.manifest.unverified() else { continue };
+            let log = (manifest.epoch, manifest.author);
+            if want(log, manifest.position.saturating_add(1)) {
+                let copies = self.held.entry((log, manifest.position)).or_default();
+                if !copies.contains(&entry) {
+                    copies.push(entry);
+                }
+            }
+        }
+    }
+
+    /// Whether every entry that was reported is at hand.
+    pub fn is_whole(&self, state: &State) -> bool {
+        self.wanted.iter().all(|(log, (length, _))| self.run(state, *log).end >= *length)
+    }
+
+    /// The positions from a log's cursor on that are held without a gap.
+    fn run(&self, state: &State, log: Log) -> std::ops::Range<u64> {
+        let cursor = state.chains.cursor(log.0, log.1);
+        let is_held = |position: &u64| self.held.contains_key(&(log, *position));
+        cursor..cursor + (cursor..).take_while(is_held).count() as u64
+    }
+
+    /// The held entries whose turn has come, with their authors.
+    fn due(&self, state: &State) -> Vec<((Log, u64), Identity)> {
+        let known = self.wanted.keys().filter_map(|log| Some((*log, state.identity(log.1)?)));
+        let places = |(log, author)| self.run(state, log).map(move |at| ((log, at), author));
+        known.flat_map(places).collect()
+    }
+
+    /// Forgets what has been accepted, and what can no longer be.
+    fn prune(&mut self, state: &State) {
+        let cursor = |log: &Log| state.chains.cursor(log.0, log.1);
+        let is_open = |log: &Log| state.standing.open.contains(&log.0);
+        self.wanted.retain(|log, (length, _)| is_open(log) && cursor(log) < *length);
+        let mut bytes = 0;
+        self.held.retain(|(log, position), copies| {
+            let is_needed = self.wanted.contains_key(log) && *position >= cursor(log);
+            bytes += if is_needed { copies.iter().map(size_of).sum() } else { 0 };
+            is_needed && bytes <= HELD_BYTES_MAX
+        });
+    }
+}
+
+impl Space {
+    /// Accepts the held entries whose turn has come. If that fails, they stay held.
+    pub(super) async fn accept_held(&self, backlog: &mut Backlog) -> Result<()> {
+        let mut result = Ok(());
+        // An entry by a device whose enrolment is held too takes a second round.
+        while result.is_ok() && !self.with(|state| backlog.due(state)).is_empty() {
+            result = self.accept_due(backlog).await;
+        }
+        self.with(|state| backlog.prune(state));
+        result
+    }
+
+    async fn accept_due(&self, backlog: &mut Backlog) -> Result<()> {
+        // Accepting needs the lease, and checking signatures without it would be wasted.
+        self.hold_epoch_for(Duration::ZERO).await?;
+        let due = self.with(|state| backlog.due(state));
+        let verify = |(place, author): &(_, Identity)| {
+            let copies = backlog.held[place].iter().cloned();
+            Vec::from_iter(copies.filter_map(|entry| Verified::new(entry, self.space, author)))
+        };
+        self.accept(due.iter().flat_map(verify).collect()).await?;
+        due.iter().for_each(|(place, _)| _ = backlog.held.remove(place));
+        Ok(())
+    }
+
+    /// Reads the logs that were reported before `reported` and are still behind, longest wanted
+    /// first. It leaves the rest for the next poll as soon as the stores are slow.
+    pub(super) async fn fetch_lacking(
+        &self,
+        backlog: &mut Backlog,
+        reported: Duration,
+        strain: Strain,
+    ) -> Result<()> {
+        // What is not there after S was erased, or was never true.
+        let (polled, patience) = (self.now(), 2 * self.staleness() + 2 * DIGEST_PAUSE);
+        let is_vain = |since: Duration| since + patience <= polled;
+        let (mut tried, mut count) =
+            (BTreeSet::new(), (FIRST_LOGS / strain.slowdown().powi(2)).ceil() as usize);
+        loop {
+            let mut logs = self.with(|state| {
+                let is_due = |log: &Log| !tried.contains(log) && state.identity(log.1).is_some();
+                let wanted = backlog.wanted.iter().map(|(log, (_, since))| (*since, *log));
+                Vec::from_iter(wanted.filter(|(since, log)| *since < reported && is_due(log)))
+            });
+            if logs.is_empty() {
+                backlog.wanted.retain(|_, (_, since)| !is_vain(*since));
+                return Ok(());
+            }
+            logs.sort();
+            let logs: BTreeSet<_> = logs.into_iter().take(count).map(|(_, log)| log).collect();
+            let began = self.now();
+            self.scan(logs.clone(), Need::Quorum).await?;
+            self.accept_held(backlog).await?;
+            backlog.wanted.retain(|log, (_, since)| !(logs.contains(log) && is_vain(*since)));
+            if self.now() > began + self.reach.lease_length() {
+                return Ok(());
+            }
+            tried.extend(logs);
+            count = count.saturating_mul(2);
+        }
+    }
+}

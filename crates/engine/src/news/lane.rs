@@ -1,0 +1,199 @@
+//! Reading one relay's board and digests.
+
+use std::time::Duration;
+
+use cranny_format::{
+    Hash,
+    epoch::Stratum,
+    limits::RECORD_BYTES_MAX,
+    news::{Bells, Board, DIGEST_SLOTS, Digest},
+};
+
+use super::{
+    pace::{self, BACKLOG_MAX, DIGEST_PAUSE},
+    takeover::Vacancy,
+};
+use crate::{Result, Space, Traffic, reach::Need, tasks::concurrently};
+
+/// How many missed digests are fetched together.
+const DIGESTS_AT_ONCE: usize = 8;
+
+/// What this device has seen of one lane.
+#[derive(Default)]
+pub(super) struct Lane {
+    /// The relay's term, and the next digest that this device lacks of it.
+    term: Option<Hash>,
+    next: u32,
+    /// Whether this device has read a complete digest of the term.
+    anchored: bool,
+    /// Whether the previous poll left a digest unread.
+    is_stuck: bool,
+    /// The latest board's digest number, and whether that digest is complete.
+    latest: u32,
+    latest_is_complete: bool,
+    /// When the board was last asked for.
+    asked_at: Option<Duration>,
+    /// When its relay counts as gone, unless the board changes.
+    pub alive_until: Option<Duration>,
+    /// What the latest board proves read, once its digests are.
+    covers: Option<Duration>,
+    /// The bell values that a relay covered in full before it stopped.
+    pub finished: Option<Bells>,
+    /// Set while the lane has no relay and needs one.
+    pub vacancy: Option<Vacancy>,
+}
+
+impl Lane {
+    pub fn awaited_until(alive_until: Option<Duration>) -> Self {
+        Self { alive_until, ..Self::default() }
+    }
+
+    pub fn is_alive(&self, now: Duration) -> bool {
+        self.alive_until.is_some_and(|until| now < until)
+    }
+
+    /// The term and digest number of the latest board.
+    pub fn latest(&self) -> Option<(Hash, u32)> {
+        Some((self.term?, self.latest))
+    }
+
+    /// The moment before which the relay has reported everything, if its digests have been read.
+    pub fn covers(&self) -> Option<Duration> {
+        self.covers.filter(|_| self.is_read())
+    }
+
+    /// Whether its relay stopped with nothing left to find, given what the bell now says.
+    pub fn is_settled(&self, bells: &Bells) -> bool {
+        let covered = |finished: &Bells| {
+            bells.iter().all(|(store, value)| finished.get(store) == Some(value))
+        };
+        self.is_read() && !bells.is_empty() && self.finished.as_ref().is_some_and(covered)
+    }
+
+    /// Passes over the missed digests if the latest one lists every log. The caller has checked
+    /// that it lacks nothing that is listed.
+    pub fn skip_to_latest(&mut self) {
+        if self.latest_is_complete {
+            (self.next, self.anchored, self.is_stuck) = (self.latest + 1, true, false);
+        }
+    }
+
+    fn is_read(&self) -> bool {
+        self.anchored && self.next > self.latest
+    }
+
+    /// Moves past a digest that has been read, if no earlier one is still awaited.
+    fn pass(&mut self, number: u32, complete: bool) {
+        // A missing digest may only be stale, so it is given one more poll before it is skipped.
+        if number == self.next || complete && number > self.next && self.is_stuck {
+            self.next = number.saturating_add(1);
+            self.anchored |= complete;
+        }
+    }
+}
+
+impl Space {
+    /// Reads a lane's board, and returns its digest if that is new.
+    pub(super) async fn read_lane(
+        &self,
+        stratum: &Stratum,
+        index: u8,
+        lane: &mut Lane,
+    ) -> Result<Option<Digest>> {
+        let (sent, staleness) = (self.now(), self.staleness());
+        let patience = pace::relay_patience(self.news_delay());
+        // One store will do while the relay is on time. Before judging it gone, ask more.
+        let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
+        let boards = self.read_boards(stratum, index, need).await?;
+        let asked_before = lane.asked_at.replace(sent);
+        let is_news = |board: &Board| {
+            Some(board.digest.term) != lane.term || board.digest.number > lane.latest
+        };
+        let news = boards.into_iter().filter(is_news);
+        let Some(board) = news.max_by_key(|board| (board.time, board.digest.number)) else {
+            return Ok(None);
+        };
+        let Board { first, lag, time, rang_ago, finished, digest, .. } = board;
+        if lane.term.replace(digest.term) != Some(digest.term)
+            || digest.number.saturating_sub(lane.next) > BACKLOG_MAX
+        {
+            lane.next = first.max(digest.number.saturating_sub(BACKLOG_MAX));
+            lane.anchored = false;
+        }
+        // With no recent look to date the board by, the wall clock gives a hint.
+        let asked_before = asked_before.filter(|at| sent < *at + patience + DIGEST_PAUSE);
+        let recent = asked_before.is_some() || self.wall().abs_diff(time) <= patience.as_secs();
+        let put_after = asked_before
+            .unwrap_or(sent.saturating_sub(patience))
+            .saturating_sub(staleness + DIGEST_PAUSE);
+        lane.alive_until = (recent && finished.is_none()).then(|| self.now() + patience);
+        lane.covers = lag
+            .filter(|_| recent)
+            .map(|lag| put_after.saturating_sub(lag).saturating_sub(staleness));
+        // Even a board that comes late shows that someone is at work.
+        lane.vacancy = None;
+        (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
+        lane.finished = finished;
+        if let Some(ago) = rang_ago.filter(|_| asked_before.is_some() && lane.covers.is_some()) {
+            let rang = Some((stratum.id, put_after.saturating_sub(ago)));
+            self.with_session(|session| session.tidings.rang = session.tidings.rang.max(rang));
+        }
+        Ok(Some(digest))
+    }
+
+    /// Fetches the digests before the board's that this device lacks, waiting `patience` for each.
+    pub(super) async fn read_missed(
+        &self,
+        stratum: &Stratum,
+        (index, lane): (u8, &mut Lane),
+        patience: Duration,
+    ) -> Vec<Digest> {
+        let Some(term) = lane.term else { return Vec::new() };
+        let reads = (lane.next..lane.latest)
+            .map(|number| self.read_digest(stratum, index, (term, number), patience));
+        let mut digests =
+            Vec::from_iter(concurrently(DIGESTS_AT_ONCE, reads).await.into_iter().flatten());
+        digests.sort_by_key(|digest| digest.number);
+        digests.iter().for_each(|digest| lane.pass(digest.number, digest.complete));
+        lane.pass(lane.latest, lane.latest_is_complete);
+        lane.is_stuck = lane.next <= lane.latest;
+        digests
+    }
+
+    /// The boards that the stores show for a lane, less those of revoked relays.
+    pub(super) async fn read_boards(
+        &self,
+        stratum: &Stratum,
+        lane: u8,
+        need: Need,
+    ) -> Result<Vec<Board>> {
+        let place = stratum.key.board(lane);
+        let open = |bytes| place.open::<Board>(bytes).ok().filter(Board::is_valid);
+        let mut boards =
+            self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?.values;
+        self.with(|state| boards.retain(|board| !state.standing.revoked.contains(&board.relay)));
+        Ok(boards)
+    }
+
+    /// A slot may still show the digest from one lap before, so each store is tried in turn.
+    async fn read_digest(
+        &self,
+        stratum: &Stratum,
+        lane: u8,
+        (term, number): (Hash, u32),
+        patience: Duration,
+    ) -> Option<Digest> {
+        let place = stratum.key.digest(lane, number % DIGEST_SLOTS);
+        for store in self.reach.preferred(&stratum.homes).into_iter().take(2) {
+            let get = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control);
+            let Some(Ok(Some(bytes))) = self.clock().timeout(patience, get).await else { continue };
+            match place.open::<Digest>(bytes) {
+                Ok(digest) if digest.term == term && digest.number == number => {
+                    return Some(digest);
+                }
+                _ => {}
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,105 @@
+//! When to take over a lane whose relay has gone silent.
+//!
+//! A relay may be silent because the stores or the network are overloaded, and each newcomer adds a
+//! sweep of every log to that load. So a device whose own polls run late lets its turn come slowly.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::pace::{self, DIGEST_PAUSE};
+use crate::{Space, status::PROMISE};
+
+/// The most lateness in a device's own polls that counts. A laptop that wakes is hours late.
+const STRAIN_MAX: Duration = Duration::from_secs(4);
+/// A silent relay is given this many times the strain, on top of its usual time.
+const GRACE_PER_STRAIN: u32 = 4;
+
+/// By how much this device's recent polls ran late.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Strain(Duration);
+
+/// A lane with no relay, and this device's place in the queue for it.
+pub(super) struct Vacancy {
+    since: Duration,
+    looked_at: Duration,
+    /// What is left of the wait that this device drew.
+    wait: Duration,
+}
+
+impl Strain {
+    /// Notes a poll that ended `late` after it should have.
+    pub fn note(&mut self, late: Duration) {
+        self.0 = late.min(STRAIN_MAX).max(self.0 * 2 / 3);
+    }
+
+    /// How much longer than usual others are given to act.
+    pub fn grace(self) -> Duration {
+        GRACE_PER_STRAIN * self.0
+    }
+
+    /// How many times slower than usual everything is taken to go.
+    pub fn slowdown(self) -> f64 {
+        1.0 + self.0.as_secs_f64()
+    }
+}
+
+impl Vacancy {
+    pub fn new(now: Duration, wait: Duration) -> Self {
+        Self { since: now, looked_at: now, wait }
+    }
+
+    /// Notes that a poll has found the lane still vacant, and returns when to step in.
+    ///
+    /// The wait runs down only from poll to poll. If it ran on through a stall, everyone's turn would
+    /// have come when the stall ended.
+    pub fn still_open(&mut self, now: Duration, strain: Strain) -> Duration {
+        let opens = self.since + strain.grace();
+        let watched = now.saturating_sub(self.looked_at.max(opens)).min(2 * DIGEST_PAUSE);
+        self.wait = self.wait.saturating_sub(watched.div_f64(strain.slowdown()));
+        self.looked_at = now;
+        now.max(opens) + self.wait.mul_f64(strain.slowdown())
+    }
+}
+
+impl Space {
+    /// How long this device leaves a vacant lane to others.
+    pub(super) fn takeover_wait(&self, lane: u8) -> Duration {
+        let (now, devices) = (self.now(), self.with(|state| state.roster.devices.len()));
+        let (covered, woke_it) = self.with_session(|session| {
+            let tidings = &session.tidings;
+            let just_rang = tidings.rang_myself.is_some_and(|at| now < at + DIGEST_PAUSE);
+            (
+                session.covered,
+                just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.me),
+            )
+        });
+        // A writer that has just woken a quiet space is known to be online, so it goes first.
+        let draw = if woke_it && lane == 0 { 0.0 } else { self.rng().random() };
+        pace::takeover_wait(covered.map_or(PROMISE, |at| now.saturating_sub(at)), devices, draw)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WAIT: Duration = Duration::from_secs(10);
+
+    #[test]
+    fn a_turn_comes_on_time_when_polls_do() {
+        let mut vacancy = Vacancy::new(Duration::ZERO, WAIT);
+        for poll in 0..4 {
+            assert_eq!(vacancy.still_open(poll * DIGEST_PAUSE, Strain::default()), WAIT);
+        }
+    }
+
+    #[test]
+    fn a_stall_uses_up_little_of_the_wait() {
+        let (mut vacancy, mut strain) = (Vacancy::new(Duration::ZERO, WAIT), Strain::default());
+        let stall = Duration::from_secs(100);
+        strain.note(stall);
+        vacancy.still_open(stall, strain);
+        assert!(vacancy.still_open(stall, Strain::default()) > stall + WAIT * 3 / 4);
+    }
+}
