@@ -116,6 +116,8 @@ pub enum Fact {
 pub enum Fault {
     /// A device cannot reach the stores.
     Offline(DeviceNo),
+    /// A device's machine cannot reach most of the home stores, for a reason outside the trace.
+    Partitioned(DeviceNo),
     /// A device is not running.
     Killed(DeviceNo),
     /// A device is frozen.
@@ -210,6 +212,17 @@ pub fn now() -> Micros {
 /// Shortens a hash or a random id.
 pub fn id(bytes: &[u8]) -> Id {
     bytes.iter().take(6).fold(0, |id, byte| id << 8 | Id::from(*byte))
+}
+
+impl Requests {
+    /// Adds the counts of `more`.
+    pub fn add(&mut self, more: &Self) {
+        self.control_gets += more.control_gets;
+        self.control_writes += more.control_writes;
+        self.content += more.content;
+        self.moves += more.moves;
+        self.bytes_moved += more.bytes_moved;
+    }
 }
 
 impl Who {

@@ -13,11 +13,16 @@ use std::{
 use anyhow::{Context, Result};
 use cranny_store::server::{LogLine, Op};
 use rayon::prelude::*;
+use tokio::runtime::Runtime;
 
 use crate::{
     record::{self, Entry, Fact, Id, Micros, Requests, SECOND, Who},
+    replay::{Meeting, Share},
     trace::{DeviceNo, StoreNo, Trace},
 };
+
+/// What comes before a space's number in the prefix of its names.
+const SPACE_PREFIX: &str = "space-";
 
 /// Turns stores' logs into a part of a record
 #[derive(clap::Args, Debug)]
@@ -30,6 +35,27 @@ pub struct Args {
     /// Where to write this part of the record.
     #[arg(long)]
     pub record: PathBuf,
+    /// Which of the store machines this is. All of them must run this command at once.
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub share: Share,
+    /// A plain store at which they tell each other which names revoked devices know.
+    #[arg(long, value_name = "URL")]
+    pub meet: Option<String>,
+}
+
+/// Tells apart spaces that share stores. A space on its own is 0.
+pub type SpaceNo = u32;
+
+/// The devices that get revoked in each space.
+pub type Targets = BTreeMap<SpaceNo, BTreeSet<DeviceNo>>;
+
+/// What some stores' logs come to.
+#[derive(Default)]
+pub(crate) struct Served {
+    /// The counts of requests in each second, over all spaces.
+    pub requests: Vec<Entry>,
+    /// What bears on each space's revocations.
+    pub facts: BTreeMap<SpaceNo, Vec<Entry>>,
 }
 
 /// One line of a store's log.
@@ -39,6 +65,8 @@ pub struct Request {
     pub t: Micros,
     /// Who sent it, if it was labelled.
     pub who: Option<Who>,
+    /// The space that its prefix names.
+    pub space: SpaceNo,
     /// The object.
     pub name: Id,
     /// What it was for.
@@ -73,20 +101,45 @@ pub enum Verb {
 
 /// Reduces logs that were written on this machine for a replay on others.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let entries = reduce(&args.logs, &Trace::open(&args.trace)?.targets())?;
-    record::write(&args.record, &entries)?;
+    let targets = Targets::from([(0, Trace::open(&args.trace)?.targets())]);
+    let meeting = Meeting::new(args.share, args.meet.as_deref())?;
+    let served = Runtime::new()?.block_on(reduce_with(&meeting, &args.logs, &targets))?;
+    record::write(&args.record, &served.into_entries())?;
     Ok(ExitCode::SUCCESS)
 }
 
-/// Reduces the logs of a replay that revoked `targets`.
+/// The URL under which a space keeps its objects in a store that it shares.
+pub(crate) fn url_for(store: &str, space: SpaceNo) -> String {
+    format!("{store}/{SPACE_PREFIX}{space}")
+}
+
+/// Reduces all the logs of a replay that revoked `targets`.
 pub fn reduce(logs: &[PathBuf], targets: &BTreeSet<DeviceNo>) -> Result<Vec<Entry>> {
-    let is_target =
-        |request: &Request| request.who.is_some_and(|who| targets.contains(&who.device()));
+    let targets = Targets::from([(0, targets.clone())]);
+    Ok(select(logs, &targets, &known(logs, &targets)?)?.into_entries())
+}
+
+/// Reduces one machine's logs. A device that touched one copy of a blob knows the name of every
+/// copy, so the machines first pool those names.
+pub(crate) async fn reduce_with(
+    meeting: &Meeting,
+    logs: &[PathBuf],
+    targets: &Targets,
+) -> Result<Served> {
+    let known = meeting.exchange("known", known(logs, targets)?).await?;
+    select(logs, targets, &known.into_iter().flatten().collect())
+}
+
+/// The blobs that revoked devices put or were served.
+fn known(logs: &[PathBuf], targets: &Targets) -> Result<HashSet<Id>> {
     let known = |log: &PathBuf| {
         let mut names = Vec::new();
-        if !targets.is_empty() {
+        if targets.values().any(|devices| !devices.is_empty()) {
             read(log, |request| {
-                if request.succeeded && request.purpose != Purpose::Control && is_target(&request) {
+                if request.succeeded
+                    && request.purpose != Purpose::Control
+                    && request.is_by(targets)
+                {
                     names.push(request.name);
                 }
             })?;
@@ -94,14 +147,24 @@ pub fn reduce(logs: &[PathBuf], targets: &BTreeSet<DeviceNo>) -> Result<Vec<Entr
         Ok(names)
     };
     let known: Vec<_> = logs.par_iter().map(known).collect::<Result<_>>()?;
-    let known: HashSet<_> = known.into_iter().flatten().collect();
+    Ok(known.into_iter().flatten().collect())
+}
+
+fn select(logs: &[PathBuf], targets: &Targets, known: &HashSet<Id>) -> Result<Served> {
     let keeps = |request: &Request| match request.verb {
-        Verb::Get => is_target(request),
-        Verb::Put => is_target(request) || known.contains(&request.name),
+        Verb::Get => request.is_by(targets),
+        Verb::Put => request.is_by(targets) || known.contains(&request.name),
         Verb::Delete => known.contains(&request.name),
     };
     let parts: Vec<_> = logs.par_iter().map(|log| reduce_one(log, keeps)).collect::<Result<_>>()?;
-    Ok(parts.into_iter().flatten().collect())
+    let mut all = Served::default();
+    for part in parts {
+        all.requests.extend(part.requests);
+        for (space, facts) in part.facts {
+            all.facts.entry(space).or_default().extend(facts);
+        }
+    }
+    Ok(all)
 }
 
 /// Calls `each` with every request in a log.
@@ -116,10 +179,10 @@ pub fn read(log: &Path, mut each: impl FnMut(Request)) -> Result<()> {
     Ok(())
 }
 
-fn reduce_one(log: &Path, keeps: impl Fn(&Request) -> bool) -> Result<Vec<Entry>> {
+fn reduce_one(log: &Path, keeps: impl Fn(&Request) -> bool) -> Result<Served> {
     let store = log.file_stem().and_then(|stem| stem.to_str()?.parse::<StoreNo>().ok());
     let store = store.with_context(|| format!("{} is not named like 7.log", log.display()))?;
-    let (mut entries, mut seconds) = (Vec::new(), BTreeMap::<_, Requests>::new());
+    let (mut facts, mut seconds) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Requests>::new());
     read(log, |request| {
         let Request { t, who, name, verb, .. } = request;
         let by = who.and_then(|who| matches!(who, Who::Device(_)).then(|| who.device()));
@@ -133,12 +196,17 @@ fn reduce_one(log: &Path, keeps: impl Fn(&Request) -> bool) -> Result<Vec<Entry>
                 Verb::Put => Some(Fact::Stored { store, by, name, content }),
                 Verb::Delete => Some(Fact::Deleted { store, name }),
             };
-            entries.extend(fact.map(|fact| Entry { t, fact }));
+            facts.entry(request.space).or_default().extend(fact.map(|fact| Entry { t, fact }));
         }
     })?;
     let counts = seconds.into_iter().map(|(t, all)| Entry { t, fact: Fact::Requests(all.into()) });
-    entries.extend(counts);
-    Ok(entries)
+    Ok(Served { requests: counts.collect(), facts })
+}
+
+impl Served {
+    fn into_entries(self) -> Vec<Entry> {
+        self.facts.into_values().flatten().chain(self.requests).collect()
+    }
 }
 
 impl Request {
@@ -154,16 +222,24 @@ impl Request {
             "move" => Purpose::Move,
             _ => Purpose::Control,
         };
-        let name: cranny_format::Name = line.name.rsplit('/').next()?.parse().ok()?;
+        let (prefix, name) = line.name.rsplit_once('/').unwrap_or(("", &line.name));
+        let name: cranny_format::Name = name.parse().ok()?;
+        let space = prefix.strip_prefix(SPACE_PREFIX).and_then(|number| number.parse().ok());
         Some(Self {
             t: line.done_us as Micros,
             who: Who::from_label(&line.who),
+            space: space.unwrap_or(0),
             name: record::id(&name.0),
             purpose,
             verb,
             succeeded: (200..300).contains(&line.status),
             bytes: line.bytes,
         })
+    }
+
+    /// Whether a revoked device or its thief sent it.
+    fn is_by(&self, targets: &Targets) -> bool {
+        self.who.zip(targets.get(&self.space)).is_some_and(|(who, all)| all.contains(&who.device()))
     }
 
     fn count(&self, requests: &mut Requests) {

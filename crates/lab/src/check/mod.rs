@@ -81,10 +81,7 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
             Fact::Requests(requests) => {
                 report.bytes_moved += requests.bytes_moved;
                 if (from..to).contains(t) {
-                    sum.control_gets += requests.control_gets;
-                    sum.control_writes += requests.control_writes;
-                    sum.content += requests.content;
-                    sum.moves += requests.moves;
+                    sum.add(requests);
                 }
             }
             Fact::Used { devices, cpu_s: cpu, memory_mb: memory } => {

@@ -6,11 +6,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{
     record::{Entry, Fact, Fault, Micros, SECOND},
-    trace::{DeviceNo, Setup},
+    trace::{DeviceNo, HOMES, Setup},
 };
-
-/// A space has this many home stores, if it has as many stores.
-const HOMES: u32 = 3;
 
 /// Stretches of time in order, the last of which may never end.
 #[derive(Clone, Debug, Default)]
@@ -98,9 +95,10 @@ impl Timeline {
         let mut stores_out = BTreeSet::new();
         for fault in faults {
             match *fault {
-                Fault::Offline(no) | Fault::Killed(no) | Fault::Paused(no) => {
-                    devices_out.insert(no)
-                }
+                Fault::Offline(no)
+                | Fault::Partitioned(no)
+                | Fault::Killed(no)
+                | Fault::Paused(no) => devices_out.insert(no),
                 Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.insert(no),
             };
         }

@@ -2,6 +2,7 @@
 
 mod enrol;
 mod hosts;
+mod outages;
 mod play;
 mod process;
 mod rig;
@@ -23,7 +24,9 @@ use anyhow::{Context, Result, bail, ensure};
 use cranny_format::keys::ContentKey;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use parking_lot::Mutex;
+pub(crate) use share::Meeting;
 pub use share::Share;
+pub(crate) use stores::Store;
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::{JoinSet, spawn_blocking},
@@ -66,7 +69,7 @@ pub struct Args {
 }
 
 /// How to run a trace.
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "replay")]
 pub struct Options {
     /// Where the disks of stores and devices go. The default is the temporary directory.
@@ -90,6 +93,9 @@ pub struct Options {
     /// Uses running stores, in this order, and starts none. `served` reads their logs.
     #[arg(long = "store", value_name = "URL", value_delimiter = ',')]
     pub stores: Vec<String>,
+    /// Dials those stores every second and records their outages, for faults done from outside.
+    #[arg(long, requires = "stores")]
+    pub watch_stores: bool,
     /// Runs one machine's share of the devices. `check` merges the shares' records.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub share: Share,
@@ -174,7 +180,8 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
         sleep_until(start + Duration::from_secs_f64(rig.trace.setup.warm_up_s)).await;
         Ok(rig.hosts().into_iter().map(|host| (host.process.usage(), host)).collect::<Vec<_>>())
     };
-    let (hosts, ()) = tokio::try_join!(warm_up, player.play(timed, Some(start)))?;
+    let (hosts, (), ()) =
+        tokio::try_join!(warm_up, player.play(timed, Some(start)), rig.watch_stores(start))?;
     rig.record.add(Fact::Stopped);
     for (before, host) in hosts {
         if let Some((before, after)) = before.zip(host.process.usage()) {

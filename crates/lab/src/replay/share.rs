@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, ensure};
+use bytes::Bytes;
 use cranny_engine::{Connector, Store, Traffic};
 use cranny_format::{Name, limits::RECORD_BYTES_MAX};
 use futures::future::try_join_all;
@@ -28,14 +29,16 @@ pub struct Share {
 }
 
 /// Where the shares leave messages for each other.
-pub(super) struct Meeting {
+pub(crate) struct Meeting {
     share: Share,
     store: Option<Arc<dyn Store>>,
 }
 
 impl Share {
-    /// All of a replay.
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
+    /// Its number, from 0.
+    pub fn index(self) -> usize {
+        self.index
+    }
 
     /// This share's items, when they are dealt out in turn.
     pub fn deal<T>(self, items: impl Iterator<Item = T>) -> Vec<T> {
@@ -73,6 +76,13 @@ impl Share {
     }
 }
 
+impl Default for Share {
+    /// All of a replay.
+    fn default() -> Self {
+        Self { index: 0, count: 1 }
+    }
+}
+
 impl FromStr for Share {
     type Err = Error;
 
@@ -97,29 +107,54 @@ impl Meeting {
         topic: &str,
         mine: T,
     ) -> Result<Vec<T>> {
-        let Some(store) = &self.store else { return Ok(vec![mine]) };
-        let name = |index| {
-            Name::from_digest(blake3::hash(format!("{topic} {index}").as_bytes()).as_bytes())
+        self.say(topic, &mine).await?;
+        self.hear(topic, mine).await
+    }
+
+    /// Hands each item to the share that [`Share::deal`] gives its number to, and gives the items
+    /// that every share had for this one.
+    pub async fn deliver<T: Serialize + DeserializeOwned>(
+        &self,
+        topic: &str,
+        items: impl Iterator<Item = (usize, T)>,
+    ) -> Result<Vec<T>> {
+        let mut parcels: Vec<_> = (0..self.share.count).map(|_| Vec::new()).collect();
+        items.for_each(|(number, item)| parcels[number % self.share.count].push(item));
+        let topic = |to| format!("{topic} for {to}");
+        for (to, parcel) in parcels.iter().enumerate() {
+            self.say(&topic(to), parcel).await?;
+        }
+        let mine = parcels.swap_remove(self.share.index);
+        Ok(self.hear(&topic(self.share.index), mine).await?.into_iter().flatten().collect())
+    }
+
+    async fn say(&self, topic: &str, mine: &impl Serialize) -> Result<()> {
+        let Some(store) = &self.store else { return Ok(()) };
+        let (name, message) =
+            (name(topic, self.share.index), Bytes::from(serde_json::to_vec(mine)?));
+        let put = async {
+            while store.put(name, message.clone(), Traffic::Control).await.is_err() {
+                sleep(LOOK_EVERY).await;
+            }
         };
-        let message = bytes::Bytes::from(serde_json::to_vec(&mine)?);
+        timeout(PATIENCE, put).await.context("the store to meet at takes no message")
+    }
+
+    /// What every share said on a topic. With no other share, that is `mine`.
+    async fn hear<T: DeserializeOwned>(&self, topic: &str, mine: T) -> Result<Vec<T>> {
+        let Some(store) = &self.store else { return Ok(vec![mine]) };
         let hear = async |index| loop {
-            if let Ok(Some(bytes)) =
-                store.get(name(index), RECORD_BYTES_MAX, Traffic::Control).await
-            {
+            let message = store.get(name(topic, index), RECORD_BYTES_MAX, Traffic::Control).await;
+            if let Ok(Some(bytes)) = message {
                 return serde_json::from_slice(&bytes);
             }
             sleep(LOOK_EVERY).await;
         };
-        let meet = async {
-            while store
-                .put(name(self.share.index), message.clone(), Traffic::Control)
-                .await
-                .is_err()
-            {
-                sleep(LOOK_EVERY).await;
-            }
-            try_join_all((0..self.share.count).map(hear)).await
-        };
-        Ok(timeout(PATIENCE, meet).await.with_context(|| format!("no meeting on {topic}"))??)
+        let all = timeout(PATIENCE, try_join_all((0..self.share.count).map(hear))).await;
+        Ok(all.with_context(|| format!("no meeting on {topic}"))??)
     }
+}
+
+fn name(topic: &str, speaker: usize) -> Name {
+    Name::from_digest(blake3::hash(format!("{topic} {speaker}").as_bytes()).as_bytes())
 }

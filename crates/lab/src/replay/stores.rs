@@ -23,7 +23,7 @@ use crate::trace::{Setup, StoreNo};
 const HOME_THREADS: u32 = 4;
 
 /// A store process, which keeps its address and disk when it is started again.
-pub(super) struct Store {
+pub(crate) struct Store {
     program: PathBuf,
     dir: PathBuf,
     options: Vec<String>,
@@ -62,6 +62,11 @@ impl Store {
         }
     }
 
+    /// Has it listen at `address`.
+    pub fn at(self, address: SocketAddr) -> Self {
+        Self { address: Mutex::new(address), ..self }
+    }
+
     pub fn url(&self) -> String {
         format!("http://{}", self.address.lock())
     }
@@ -71,7 +76,7 @@ impl Store {
         self.dir.with_extension("log")
     }
 
-    pub fn process(&self) -> Option<Arc<Process>> {
+    pub(super) fn process(&self) -> Option<Arc<Process>> {
         self.running.lock().as_ref().map(|(process, _)| process.clone())
     }
 

@@ -23,6 +23,9 @@ pub type DeviceNo = u32;
 /// A store's number in a trace.
 pub type StoreNo = u32;
 
+/// A space has this many home stores, if it has as many stores.
+pub const HOMES: u32 = 3;
+
 /// The longest time that a trace may name, in seconds. It keeps every time a valid `Duration`.
 const SECONDS_MAX: f64 = 1e7;
 
