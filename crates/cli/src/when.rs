@@ -2,13 +2,24 @@
 
 use std::time::Duration;
 
-use jiff::{Timestamp, Zoned, civil};
+use cranny_format::limits::{LEASE_MAX, WAIT_MAX};
+use humantime::format_duration;
+use jiff::{
+    Timestamp, Zoned,
+    civil::{Date, DateTime, Time},
+};
 
 /// No setting or wait makes sense past this, and sums of such durations cannot overflow.
 const DURATION_MAX: Duration = Duration::from_secs(100 * 366 * 86_400);
 
 /// A smaller bare number (this one is in 2001) is more likely a mistyped date, time or duration.
 const BARE_SECONDS_MIN: i64 = 1_000_000_000;
+
+/// A shorter lease would be spent on renewing it.
+const LEASE_MIN: Duration = Duration::from_millis(100);
+
+/// A time that was read off another clock may be this far ahead of this one's.
+const CLOCK_SLACK: Duration = Duration::from_secs(300);
 
 /// A moment that the user named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,40 +54,77 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
-/// Parses `now`, `today`, `yesterday`, `3h` (ago), a local date or time, an RFC 3339 timestamp, or
+/// Parses a read lease.
+pub fn lease(text: &str) -> Result<Duration, String> {
+    within(text, LEASE_MIN, LEASE_MAX)
+}
+
+/// Parses a store's staleness bound.
+pub fn staleness(text: &str) -> Result<Duration, String> {
+    within(text, Duration::ZERO, WAIT_MAX)
+}
+
+fn within(text: &str, least: Duration, most: Duration) -> Result<Duration, String> {
+    let range = || format!("give {} to {}", format_duration(least), format_duration(most));
+    Some(duration(text)?).filter(|given| (least..=most).contains(given)).ok_or_else(range)
+}
+
+/// Parses a past moment: `now`, `3h` (ago), a day, a time of day or both, an RFC 3339 timestamp, or
 /// the seconds from 1970 that `--json` prints.
 pub fn moment(text: &str) -> Result<When, String> {
     moment_from(text, &Zoned::now())
 }
 
 fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {
-    let text = text.trim().to_lowercase();
-    let local =
-        |time: civil::DateTime| Some(time.to_zoned(now.time_zone().clone()).ok()?.timestamp());
-    let moment = match &text[..] {
-        "now" => return Ok(When::Now),
-        "today" => local(now.date().into()),
-        "yesterday" => now.date().yesterday().ok().and_then(|date| local(date.into())),
-        text => (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
-            .and_then(|seconds| Timestamp::from_second(seconds).ok())
-            .or_else(|| text.parse().ok())
-            .or_else(|| local(text.parse().ok()?))
-            .or_else(|| {
-                local(now.date().to_datetime(text.parse().ok().filter(|_| text.contains(':'))?))
-            })
-            .or_else(|| {
-                now.timestamp()
-                    .checked_sub(duration(text.trim_end_matches("ago").trim()).ok()?)
-                    .ok()
-            }),
-    };
-    match moment {
-        Some(moment) => Ok(When::At(moment.as_second().try_into().unwrap_or(0))),
-        None => {
-            Err("say now, yesterday, 3h (ago), 14:30, 2027-01-31 or \"2027-01-31 14:30\""
-                .to_owned())
-        }
+    let text = text.trim();
+    if text.eq_ignore_ascii_case("now") {
+        return Ok(When::Now);
     }
+    let latest = now.timestamp() + CLOCK_SLACK;
+    let moment = (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
+        .and_then(|seconds| Timestamp::from_second(seconds).ok())
+        .or_else(|| text.parse().ok())
+        .or_else(|| local_moment(&text.to_lowercase(), now, latest))
+        .or_else(|| now.timestamp().checked_sub(time_ago(text)?).ok())
+        .ok_or("say now, 3h (ago), 14:30, \"yesterday 2pm\" or \"2027-01-31 14:30\"")?;
+    // Nothing has happened since then, so a report would wrongly come out clean.
+    if moment > latest {
+        return Err(format!("that is in the future: here it is {}", now.strftime("%F %R")));
+    }
+    Ok(When::At(moment.as_second().try_into().unwrap_or(0)))
+}
+
+/// A day means its start, and a time of day alone means the last time that it came round.
+fn local_moment(text: &str, now: &Zoned, latest: Timestamp) -> Option<Timestamp> {
+    let at = |date: Date, time| {
+        Some(date.to_datetime(time).to_zoned(now.time_zone().clone()).ok()?.timestamp())
+    };
+    let (today, yesterday) = (now.date(), now.date().yesterday().ok()?);
+    if let Some(time) = time_of_day(text) {
+        return at(today, time).filter(|moment| *moment <= latest).or(at(yesterday, time));
+    }
+    if let Ok(both) = text.parse::<DateTime>() {
+        return at(both.date(), both.time());
+    }
+    let (day, time) = text.split_once(' ').unwrap_or((text, "0:00"));
+    let date = match day {
+        "today" => today,
+        "yesterday" => yesterday,
+        date => date.parse().ok()?,
+    };
+    at(date, time_of_day(time.trim_start_matches("at "))?)
+}
+
+fn time_of_day(text: &str) -> Option<Time> {
+    let text = text.replace(' ', "");
+    let forms = ["%H:%M", "%H:%M:%S", "%I%p", "%I:%M%p"];
+    forms.into_iter().find_map(|form| Time::strptime(form, &text).ok())
+}
+
+/// `1M` is a month and `1m` a minute, so the letters are first taken as they were typed.
+fn time_ago(text: &str) -> Option<Duration> {
+    let parse = |text: &str| duration(text.trim_end_matches("ago").trim()).ok();
+    parse(text).or_else(|| parse(&text.to_lowercase()))
 }
 
 #[cfg(test)]
@@ -99,6 +147,21 @@ mod tests {
         assert_eq!(hours("1970-01-02T05:00:00Z"), Some(29));
         assert_eq!(hours("01/02/1970"), None);
         assert_eq!(hours("12"), None);
-        assert_eq!(hours("1800000000"), Some(500_000));
+        assert_eq!(hours("9:00"), Some(55));
+        assert_eq!(hours("9 AM"), Some(55));
+        assert_eq!(hours("yesterday at 2:30pm"), Some(36));
+        assert_eq!(hours("1970-01-02 5pm"), Some(39));
+        assert_eq!(hours("3H"), Some(55));
+    }
+
+    #[test]
+    fn a_moment_is_never_later_than_was_meant() {
+        let now: Zoned = "2027-01-15T08:00Z[UTC]".parse().unwrap();
+        let ago = |text| Ok::<_, String>(1_800_000_000 - moment_from(text, &now)?.seconds());
+        assert_eq!(ago("1800000000"), Ok(0));
+        assert_eq!(ago("23:00"), Ok(9 * 3600));
+        assert_eq!(ago("1M").map(|seconds| seconds / 86_400), Ok(30));
+        assert!(ago("today 23:00").unwrap_err().contains("future"));
+        assert!(ago("2072-01-15").unwrap_err().contains("future"));
     }
 }

@@ -5,12 +5,18 @@ use std::{fmt::Display, path::Path, time::Duration};
 use cranny_engine::{DeviceInfo, MoveProgress, Stage};
 use cranny_format::{DeviceId, enrolment::Role};
 
-/// Text from another person, with nothing in it that could steer a terminal or forge a line.
+/// Text from another person, with nothing in it that could steer a terminal, forge a line, or make
+/// two names look the same without showing. Joiners stay: many scripts need them.
 pub fn safe(text: impl Display) -> String {
-    let reorders = |c| matches!(c, '\u{61c}' | '\u{200e}'..='\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let reorders = |c| matches!(c, '\u{61c}' | '\u{200e}'..='\u{200f}' | '\u{2028}'..='\u{202e}');
+    let hides = |c| matches!(c, '\u{ad}' | '\u{200b}' | '\u{2060}'..='\u{206f}' | '\u{feff}');
     let mut safe = String::new();
     for c in text.to_string().chars() {
-        if c.is_control() || reorders(c) { safe.extend(c.escape_default()) } else { safe.push(c) }
+        if c.is_control() || reorders(c) || hides(c) {
+            safe.extend(c.escape_default())
+        } else {
+            safe.push(c)
+        }
     }
     safe
 }
@@ -114,6 +120,7 @@ mod tests {
     #[test]
     fn names_cannot_steer_a_terminal() {
         assert_eq!(safe("a\x1b[2J\nb\u{202e}é"), r"a\u{1b}[2J\nb\u{202e}é");
+        assert_eq!(safe("lap\u{200b}top\u{2066}"), r"lap\u{200b}top\u{2066}");
     }
 
     #[test]

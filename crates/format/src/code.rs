@@ -66,8 +66,9 @@ impl Kit {
     /// Reads a kit from text, starting from the last signpost in the text if there is one.
     pub fn read(text: &str) -> Result<Self, FormatError> {
         let mut kit: Self = text.parse()?;
-        if let Some(at) = text.to_ascii_lowercase().rfind("signpost-") {
-            let signpost: Signpost = format!("cranny-{}", &text[at..]).parse()?;
+        let letters = letters(text);
+        if let Some(at) = letters.rfind(&prefix("signpost")) {
+            let signpost: Signpost = letters[at..].parse()?;
             if signpost.space != kit.signpost.space {
                 return Err(FormatError::Code("its signpost belongs to another space"));
             }
@@ -91,22 +92,32 @@ pub fn read_code<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, Forma
     if text.len() > CODE_BYTES_MAX {
         return Err(FormatError::TooLarge);
     }
-    let letters: String = text
-        .chars()
-        .filter(char::is_ascii_alphanumeric)
-        .map(|letter| match letter.to_ascii_uppercase() {
-            // Base32 has no such digits, so they are misread letters.
-            '0' => 'O',
-            '1' => 'L',
-            '8' => 'B',
-            other => other,
-        })
-        .collect();
-    let prefix = format!("CRANNY{}", kind.to_ascii_uppercase());
+    let (letters, prefix) = (letters(text), prefix(kind));
     let mut starts = letters.match_indices(&prefix).peekable();
     starts.peek().ok_or(FormatError::Code("it does not start as such a code does"))?;
     let mut bodies = starts.filter_map(|(at, _)| checked_body(kind, &letters[at + prefix.len()..]));
     decode(after_version(&bodies.next().ok_or(DAMAGED)?)?)
+}
+
+/// Whether text holds the start of a code of the given kind.
+pub fn mentions_code(kind: &str, text: &str) -> bool {
+    letters(text).contains(&prefix(kind))
+}
+
+fn prefix(kind: &str) -> String {
+    format!("CRANNY{}", kind.to_ascii_uppercase())
+}
+
+/// The capitals and digits of a text, with nothing between them.
+fn letters(text: &str) -> String {
+    let mend = |letter: char| match letter.to_ascii_uppercase() {
+        // Base32 has no such digits, so they are misread letters.
+        '0' => 'O',
+        '1' => 'L',
+        '8' => 'B',
+        other => other,
+    };
+    text.chars().filter(char::is_ascii_alphanumeric).map(mend).collect()
 }
 
 /// Reads a length, that many bytes and their checksum from the start of `letters`.

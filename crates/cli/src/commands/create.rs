@@ -21,11 +21,11 @@ pub struct Args {
     #[arg(long = "store", value_name = "URL", required = true)]
     stores: Vec<String>,
     /// How old a store's answer may be [default: found by trying each store]
-    #[arg(long, value_name = "T", value_parser = when::duration)]
+    #[arg(long, value_name = "T", value_parser = when::staleness)]
     staleness: Option<Duration>,
     /// How long a device may work before it checks again that it is not revoked [default: 2s, or
     /// more on a slow link]
-    #[arg(long, value_name = "T", value_parser = when::duration)]
+    #[arg(long, value_name = "T", value_parser = when::lease)]
     lease: Option<Duration>,
     /// How long to keep old versions
     #[arg(long, value_name = "T", value_parser = when::duration, default_value = "30d")]

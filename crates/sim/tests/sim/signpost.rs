@@ -44,7 +44,9 @@ fn a_signpost_leads_the_kit_past_grants_that_a_stolen_founder_deleted() {
             process.run(read).await.unwrap()
         };
         assert!(matches!(recover(kit.to_string()).await, Err(Error::Invalid(_))));
-        let both = format!("{kit}\n\nAdded in March:\n{}", signpost.to_string().to_uppercase());
+        // As a word processor leaves it.
+        let typed = signpost.to_string().to_uppercase().replace('-', "\u{2013}\r\n");
+        let both = format!("{kit}\n\nThe signpost-code of March:\n{typed}");
         assert_eq!(recover(both).await.unwrap(), b"meet at noon");
     });
 }

@@ -18,7 +18,7 @@ pub struct Check {
     #[arg(value_name = "URL|FOLDER", required = true)]
     targets: Vec<String>,
     /// How old a store's answer may be. For a space, this changes the setting
-    #[arg(long, value_name = "T", value_parser = when::duration)]
+    #[arg(long, value_name = "T", value_parser = when::staleness)]
     staleness: Option<Duration>,
 }
 

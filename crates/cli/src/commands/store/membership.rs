@@ -17,7 +17,7 @@ pub struct Add {
     /// The store. Its credential is read from the environment, as for `cranny create`
     url: String,
     /// How old its answers may be [default: found by trying it]
-    #[arg(long, value_name = "T", value_parser = when::duration)]
+    #[arg(long, value_name = "T", value_parser = when::staleness)]
     staleness: Option<Duration>,
 }
 
