@@ -22,8 +22,9 @@ use tokio::{
 use zeroize::Zeroizing;
 
 use crate::{
+    codes,
     commands::{Hosted, Manner},
-    failure::Failure,
+    failure::{Failure, Kind},
     relay::{Answer, Frame, Invocation, Question, Shared},
     words,
 };
@@ -126,6 +127,22 @@ impl Context {
         Ok(slots)
     }
 
+    /// Opens a space and brings it up to date.
+    pub async fn current(&self, slot: &Slot) -> Result<Session> {
+        let session = self.open(slot).await?;
+        self.catch_up(&session).await?;
+        Ok(session)
+    }
+
+    /// Opens one of several spaces. An inviter may be off for days, and the other spaces should not
+    /// wait for that unless `--timeout` says so.
+    pub async fn open(&self, slot: &Slot) -> Result<Session, Failure> {
+        match slot.is_joining() && self.timeout().is_none() {
+            true => self.glance(slot, Duration::ZERO).await,
+            false => self.retry(|| self.device().session(slot.id)).await,
+        }
+    }
+
     /// Opens the space that holds a typed path.
     pub async fn session(&self, typed: &Path) -> Result<Session> {
         let slot = self.device().slot_of(&self.path(typed))?;
@@ -148,6 +165,13 @@ impl Context {
         let session = self.session(typed).await?;
         let path = session.doc_path(&self.path(typed))?;
         Ok((session, path))
+    }
+
+    /// [`Self::locate`], for a command that cannot take a whole space.
+    pub async fn locate_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
+        let (session, path) = self.locate(typed).await?;
+        let whole = || Failure::new(Kind::Usage, "that is a whole space; name a file in it");
+        Ok((session, path.ok_or_else(whole)?))
     }
 
     /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so.
@@ -304,7 +328,7 @@ impl Context {
         kind: &str,
     ) -> Result<T> {
         let text = if typed == "-" { self.read_text("-".as_ref()).await? } else { typed.into() };
-        Ok(text.parse().map_err(|error| Failure::broken_code(kind, error))?)
+        Ok(codes::parse(kind, &text)?)
     }
 
     /// Whether the device's keys are out of memory.

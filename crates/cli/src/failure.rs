@@ -4,6 +4,7 @@ use std::{fmt, process::ExitCode};
 
 use cranny_device::Error as DeviceError;
 use cranny_engine::{Error as EngineError, StoreErrorKind};
+use cranny_folder::Error as FolderError;
 use serde::{Deserialize, Serialize};
 
 use crate::{terminal, words};
@@ -47,15 +48,21 @@ impl Failure {
         Self::new(Kind::Unfinished, message)
     }
 
-    /// A code of the given kind that does not parse.
-    pub fn broken_code(kind: &str, error: cranny_format::FormatError) -> Self {
-        Self::error(format!("that is not a whole {kind} code: {error}"))
-            .hint(format!("Copy all of it again, from \"cranny-{kind}-\" on."))
+    /// A name that matches no device or member.
+    pub fn nobody_called(name: &str) -> Self {
+        Self::error(format!("found nobody called {name:?}"))
+            .hint("`cranny devices` lists everyone.")
     }
 
     /// Adds the next step.
     pub fn hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// Adds a sentence after any next step that it has.
+    pub fn and_hint(self, more: String) -> Self {
+        let hint = self.hint.iter().chain([&more]).cloned().collect::<Vec<_>>().join(" ");
+        self.hint(hint)
     }
 
     /// The cause and the next step, on one line.
@@ -78,6 +85,14 @@ impl Failure {
     pub fn worst(failures: impl IntoIterator<Item = Self>) -> Option<Self> {
         let urgency = [Kind::Usage, Kind::Error, Kind::Revoked, Kind::Unfinished];
         failures.into_iter().min_by_key(|failure| urgency.iter().position(|k| *k == failure.kind))
+    }
+
+    /// Succeeds if all of these did, and otherwise fails with the [worst](Self::worst).
+    pub fn unless_all<E: Into<Self>>(
+        outcomes: impl IntoIterator<Item = Result<(), E>>,
+    ) -> Result<(), Self> {
+        let failures = outcomes.into_iter().filter_map(Result::err).map(Into::into);
+        Self::worst(failures).map_or(Ok(()), Err)
     }
 }
 
@@ -116,6 +131,8 @@ impl From<&DeviceError> for Failure {
             DeviceError::Unnamed => failure.hint("Run `cranny init DEVICE` first."),
             DeviceError::Leaving => failure.hint("Run `cranny forget FOLDER` to finish."),
             DeviceError::Locked => failure.hint("Run `cranny unlock`."),
+            DeviceError::Folder(FolderError::NotFound(_)) => failure
+                .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),
             DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),
             _ => failure,
         }
@@ -129,7 +146,7 @@ impl From<anyhow::Error> for Failure {
             .or_else(|error| error.downcast::<DeviceError>().map(|error| (&error).into()))
             .or_else(|error| error.downcast::<EngineError>().map(|error| (&error).into()))
             .or_else(|error| {
-                let error = error.downcast::<cranny_folder::Error>();
+                let error = error.downcast::<FolderError>();
                 error.map(|error| (&DeviceError::from(error)).into())
             });
         known.unwrap_or_else(|error| Self::error(format!("{error:#}")))

@@ -3,6 +3,7 @@
 //! Each command is a file in [`commands`]. Most need the device's home directory, which one process
 //! holds at a time, so they run in that process and reach their user through the [`relay`].
 
+mod codes;
 mod commands;
 mod context;
 mod failure;

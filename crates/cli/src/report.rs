@@ -3,10 +3,10 @@
 use std::{fmt::Write, path::PathBuf};
 
 use anyhow::Result;
-use cranny_device::{Session, Slot};
-use cranny_engine::{DeviceInfo, Stage, Status};
+use cranny_device::{Request, Session, Slot};
+use cranny_engine::{DeviceInfo, LinkStage, Space, Stage, Status};
 use cranny_folder::FolderStatus;
-use cranny_format::DeviceId;
+use cranny_format::{DeviceId, DocPath};
 use serde_json::{Value, json};
 
 use crate::{
@@ -37,6 +37,8 @@ struct Details {
     space: Status,
     roster: Vec<DeviceInfo>,
     held: Option<Vec<(DeviceId, u64)>>,
+    /// The files that a link may open, and whether that link is being ended.
+    links: Vec<(DocPath, bool)>,
 }
 
 /// The answer to "is my work safe?".
@@ -80,6 +82,7 @@ impl Report {
                 space: session.space.status(),
                 roster: session.space.devices(),
                 held,
+                links: links(&session.space),
             }),
         }
     }
@@ -127,19 +130,13 @@ impl Report {
 
     /// For scripts.
     pub fn json(&self) -> Value {
-        let mut line = json!({
-            "folder": self.folder.to_string_lossy(),
-            "state": self.state,
-            "queued": self.queued,
-            "trouble": self.trouble.as_ref().map(|failure| &failure.message),
-        });
-        if let (Some(line), Some(Value::Object(more))) =
-            (line.as_object_mut(), self.open.as_ref().map(Details::json))
-        {
-            line.extend(more);
-            if self.queued.is_none() {
-                line["saved"] = Value::Null;
-            }
+        let mut line = self.open.as_ref().map_or_else(Details::unknown, Details::json);
+        line["folder"] = json!(self.folder.to_string_lossy());
+        line["state"] = json!(self.state);
+        line["queued"] = json!(self.queued);
+        line["trouble"] = json!(self.trouble.as_ref().map(|failure| &failure.message));
+        if self.queued.is_none() {
+            line["saved"] = Value::Null;
         }
         line
     }
@@ -190,8 +187,18 @@ const DELETIONS_HINT: &str =
     "Run `cranny deletions FOLDER --confirm` if you meant it, or `--undo`.";
 
 impl Details {
+    /// The fields of [`Self::json`] for a space that is not open. Each is null or an empty list, so
+    /// that a script written for an open space runs on.
+    fn unknown() -> Value {
+        json!({
+            "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
+            "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
+            "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
+        })
+    }
+
     fn json(&self) -> Value {
-        let Self { files, space, roster, held } = self;
+        let Self { files, space, roster, held, links } = self;
         let name = |id| words::device_in(roster, id);
         let revocations = space.revocations.iter().map(|revocation| {
             json!({
@@ -217,6 +224,7 @@ impl Details {
             "warnings": space.warnings.iter().chain(&files.warnings).collect::<Vec<_>>(),
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
+            "links": Vec::from_iter(links.iter().map(|(path, ending)| json!({"path": path, "ending": ending}))),
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
@@ -256,7 +264,7 @@ impl Details {
     }
 
     fn background(&self) -> Vec<String> {
-        let Self { files, space, roster, held } = self;
+        let Self { files, space, roster, held, links } = self;
         let fetching = (files.fetching > 0).then(|| format!(", {} to fetch", files.fetching));
         let mut lines = vec![format!(
             "{} here{}. {}. {}. This device: {}.",
@@ -269,6 +277,10 @@ impl Details {
         lines.extend(few(space.stores.iter().filter_map(|store| {
             Some(safe(format!("Store {}: {}.", store.url, store.trouble.as_ref()?)))
         })));
+        lines.extend(few(links.iter().map(|(path, ending)| {
+            let remark = if *ending { " (being ended; it may still open)" } else { "" };
+            format!("Shared by link: {}{remark}", safe(path))
+        })));
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
         let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
         lines.extend(few(
@@ -277,6 +289,15 @@ impl Details {
         lines.extend(held_garbage(roster, held.as_deref().unwrap_or_default()));
         lines
     }
+}
+
+fn links(space: &Space) -> Vec<(DocPath, bool)> {
+    let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
+    live.filter_map(|link| {
+        let path = space.history(link.doc).ok()?.into_iter().find_map(|version| version.path)?;
+        Some((path, link.stage == LinkStage::Ending))
+    })
+    .collect()
 }
 
 /// Which devices hold back how much garbage, the most first.
@@ -292,23 +313,20 @@ pub fn held_garbage(roster: &[DeviceInfo], held: &[(DeviceId, u64)]) -> Vec<Stri
 /// Tells of revocations that are remembered but not under way.
 pub fn warn_of_requests(cx: &Context) -> Result<()> {
     for request in cx.device().requests()? {
-        let name = safe(&request.label);
-        let (state, text) = match &request.refused {
-            Some(why) => (
-                "refused",
-                format!("{name} was NOT REVOKED: {}. Run `cranny revoke` again.", safe(why)),
-            ),
-            None => (
-                "pending",
-                format!("Revoking {name}: pending. It starts when the stores can be reached."),
-            ),
-        };
-        cx.say(
-            json!({"revoking": request.label, "state": state, "trouble": request.refused}),
-            text,
-        );
+        let state = if request.refused.is_some() { "refused" } else { "pending" };
+        let json = json!({"revoking": request.label, "state": state, "trouble": request.refused});
+        cx.say(json, request_in_words(&request));
     }
     Ok(())
+}
+
+/// What has become of a revocation that is not under way.
+pub fn request_in_words(request: &Request) -> String {
+    let name = &request.label;
+    safe(match &request.refused {
+        Some(why) => format!("{name} was NOT REVOKED: {why}."),
+        None => format!("Revoking {name}: pending. It starts when the stores can be reached."),
+    })
 }
 
 fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {

@@ -1,9 +1,13 @@
 //! The user's terminal: results on standard output, and everything else on standard error.
 
 use std::{
-    io::{self, BufWriter, IsTerminal, Stdout, Write},
+    fs::File,
+    io::{self, BufWriter, IsTerminal, Read, Stdout, Write},
+    path::Path,
     time::{Duration, Instant},
 };
+
+use cranny_format::limits::CODE_BYTES_MAX;
 
 /// How often progress is printed where it cannot be redrawn, as in a log.
 const LOGGED_PROGRESS_EVERY: Duration = Duration::from_secs(10);
@@ -19,6 +23,20 @@ pub fn tell(text: &str) {
 /// Prints a line on standard output. A reader that has gone away is no reason to stop.
 pub fn print(text: &str) {
     let _ = writeln!(io::stdout(), "{text}");
+}
+
+/// The bytes of a file that holds a code. `-` is standard input.
+pub fn read_code_file(path: &Path) -> io::Result<Vec<u8>> {
+    let is_input = path == Path::new("-");
+    if is_input && io::stdin().is_terminal() {
+        tell("Paste the code, then press Enter and Ctrl-D.");
+    }
+    let file: Box<dyn Read> =
+        if is_input { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut bytes = Vec::new();
+    // One byte past the limit lets the parser say that the file is too long.
+    file.take(CODE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// The width of standard output, if that is a terminal.

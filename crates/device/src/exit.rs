@@ -18,8 +18,16 @@ impl Device {
         let slot = self.slot(id)?;
         if let Some(anchor) = slot.anchor() {
             Space::destroy_pickup(&self.env(&slot).0, anchor).await?;
+            self.withdraw_offers(anchor.space).await?;
         }
-        self.forget(id).await
+        self.forget(id).await?;
+        self.home().update(|file| {
+            // A credential says where the space was kept, and opens its stores.
+            if file.slots.is_empty() {
+                file.own_credentials.clear();
+                file.requests.clear();
+            }
+        })
     }
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that

@@ -25,6 +25,8 @@ pub enum Target {
     Enrolment(DeviceId),
     /// Every device of the member with this name.
     Member(String),
+    /// A device in a space that this one is not in. All that can be done is to tell the user.
+    OutOfReach,
 }
 
 /// A revocation that some spaces have not taken over yet.
@@ -91,6 +93,7 @@ impl Target {
                 Some(target) => target.select(roster, me)?,
                 None => Vec::new(),
             },
+            Self::OutOfReach => Vec::new(),
             Self::Device(tag) => those(&|device| device.profile.tag == *tag),
             Self::Enrolment(id) => those(&|device| device.id == *id),
             Self::Member(name) => {
@@ -102,7 +105,7 @@ impl Target {
     }
 
     /// Whether `roster` has no admin left once these enrolments are out.
-    pub fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
+    fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
         let is_admin = |device: &&DeviceInfo| device.role == Role::Admin && !device.revoked;
         let mut admins = roster.iter().filter(is_admin).peekable();
         admins.peek().is_some() && admins.all(|admin| leaving.iter().any(|out| out.id == admin.id))
@@ -173,10 +176,33 @@ impl Device {
         request.since =
             request.since.map(|since| since.min(self.options().runtime.wall().as_secs() + 1));
         self.home().update(|file| {
-            if let Some(at) = file.requests.iter().position(|old| old.label == request.label) {
-                request.slots.extend(file.requests.remove(at).slots);
-            }
+            let is_replaced =
+                |old: &mut Request| old.label == request.label && old.target != Target::OutOfReach;
+            let replaced: Vec<_> = file.requests.extract_if(.., is_replaced).collect();
+            request.slots.extend(replaced.into_iter().flat_map(|old| old.slots));
             file.requests.push(request);
+        })
+    }
+
+    /// Remembers that a lost device has a space which this one is not in, and cannot help with.
+    pub(crate) fn remember_out_of_reach(&self, lost: &str, space: &str) -> Result<()> {
+        let why = format!(
+            "it is also in the space {space:?}, which this device is not in. Revoke it there from \
+             another device, or after `cranny recover`"
+        );
+        let request = Request {
+            label: lost.to_owned(),
+            target: Target::OutOfReach,
+            since: None,
+            last_admin: false,
+            slots: BTreeSet::new(),
+            found: false,
+            refused: Some(why),
+        };
+        self.home().update(|file| {
+            if !file.requests.contains(&request) {
+                file.requests.push(request);
+            }
         })
     }
 
@@ -212,7 +238,8 @@ impl Device {
     ) -> Result<()> {
         let me = self.profile()?.tag;
         let applied = async {
-            let known = request.apply(session, me, &[])?;
+            // A refusal stands only if the roster is current.
+            let known = request.apply(session, me, &[]).unwrap_or_default();
             taken(&known);
             if let Target::Device(tag) = request.target {
                 session.space.withdraw_invites(tag).await?;
@@ -229,13 +256,17 @@ impl Device {
             Ok(_) => None,
         };
         self.home().update(|file| {
-            for kept in file.requests.iter_mut().filter(|kept| kept.label == request.label) {
+            let is_this =
+                |kept: &&mut Request| kept.label == request.label && !kept.slots.is_empty();
+            for kept in file.requests.iter_mut().filter(is_this) {
                 kept.slots.remove(&session.slot);
                 kept.slots.retain(|id| file.slots.get(id).is_some_and(|s| s.anchor().is_some()));
                 kept.found |= matches!(applied, Ok(true));
                 kept.refused = refused.clone().or(kept.refused.take());
                 if kept.slots.is_empty() && !kept.found {
-                    kept.refused.get_or_insert_with(|| "no space has such a device".to_owned());
+                    kept.refused.get_or_insert_with(|| {
+                        "no space has such a device; `cranny devices` lists them".to_owned()
+                    });
                 }
             }
             file.requests.retain(|kept| !kept.slots.is_empty() || kept.refused.is_some());

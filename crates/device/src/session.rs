@@ -9,7 +9,7 @@ use std::{
 
 use cranny_engine::{Batch, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
-use cranny_format::{DeviceId, DeviceTag, DocPath, Hash, decode, encode};
+use cranny_format::{DeviceId, DeviceTag, DocPath, Hash, decode, encode, enrolment::Role};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result, Slot, SlotDisk, SlotId, resolve};
@@ -94,6 +94,29 @@ impl Session {
         self.space.devices().into_iter().find(|device| device.id == self.space.device())
     }
 
+    /// Whether any of these devices still has keys. One that went travelling stays in the roster.
+    pub async fn any_has_keys(&self, devices: impl IntoIterator<Item = DeviceId>) -> Result<bool> {
+        for device in devices {
+            if device == self.space.device() || !self.space.has_left(device).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether these enrolments include every admin that could still act.
+    pub async fn are_last_admins(&self, leaving: &[DeviceInfo]) -> Result<bool> {
+        let mut admins = self.space.devices();
+        admins.retain(|device| device.role == Role::Admin && !device.revoked);
+        let (out, mut staying): (Vec<_>, Vec<_>) = admins
+            .into_iter()
+            .map(|admin| admin.id)
+            .partition(|id| leaving.iter().any(|it| it.id == *id));
+        // This device needs no look at the stores.
+        staying.sort_by_key(|id| *id != self.space.device());
+        Ok(!out.is_empty() && !self.any_has_keys(staying).await?)
+    }
+
     /// Whether a device has been in this space, and has no way left into it.
     pub(crate) fn has_revoked(&self, tag: DeviceTag) -> bool {
         let roster = self.space.devices();
@@ -127,6 +150,7 @@ impl Session {
         }
         self.space.publish_view().await?;
         self.remember_files(status.files)?;
+        self.folder.note_finished_revocations()?;
         self.recount_held_garbage(Duration::ZERO)?;
         Ok(status)
     }
@@ -177,6 +201,7 @@ impl Session {
         if !files.scanning {
             self.remember_files(files.files)?;
         }
+        self.folder.note_finished_revocations()?;
         crate::platform::release_freed_memory();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }

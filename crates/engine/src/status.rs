@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceId, epoch::StoreState, manifest::JOB_PIECES};
+use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
 
 use crate::{
-    DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus, space::Session,
-    state::State, upkeep::Duty,
+    DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
+    space::Session,
+    state::{State, roster::Device},
+    upkeep::Duty,
 };
 
 /// Every device sees a saved write within this long.
@@ -74,11 +76,11 @@ impl Space {
     /// Every device ever enrolled.
     pub fn devices(&self) -> Vec<DeviceInfo> {
         let state = self.state.lock();
-        let describe = |(id, device): (&DeviceId, &crate::state::roster::Device)| {
+        let describe = |(id, device): (&DeviceId, &Device)| {
             let chain = state.chains.get(*id);
             DeviceInfo {
                 id: *id,
-                profile: device.profile.clone(),
+                profile: Profile { member: owner_name(&state, device), ..device.profile.clone() },
                 member: device.member,
                 role: state.role(*id),
                 sponsor: device.sponsor,
@@ -115,6 +117,14 @@ impl Space {
             helpers: job.helpers.len(),
         })
     }
+}
+
+/// What its owner's first device calls them. Later ones may have been given any name, or none.
+fn owner_name(state: &State, device: &Device) -> String {
+    let devices = &state.roster.devices;
+    let sponsor = |of: &&Device| devices.get(&of.sponsor?).filter(|it| it.member == of.member);
+    let first = std::iter::successors(Some(device), sponsor).take(devices.len()).last();
+    first.unwrap_or(device).profile.member.clone()
 }
 
 fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation {

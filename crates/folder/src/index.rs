@@ -13,6 +13,7 @@ const RECORDS: u8 = 0x80;
 const SELECTION: u8 = 0x81;
 const INTENTS: u8 = 0x82;
 const REVIVED: u8 = 0x83;
+pub const HORIZONS: u8 = 0x84;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;

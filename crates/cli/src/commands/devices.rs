@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cranny_device::Session;
 use cranny_engine::Stage;
+use futures::future::join_all;
 use serde_json::json;
 
 use crate::{context::Context, failure::Failure, words};
@@ -16,13 +17,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let slots = cx.slots(args.folder.as_deref())?;
-    let opened = futures::future::join_all(slots.iter().map(|slot| async {
-        let session = cx.session(slot.folder()).await?;
-        if session.me().is_none() {
-            cx.catch_up(&session).await?;
-        }
-        anyhow::Ok(session)
-    }));
+    let opened = join_all(slots.iter().map(|slot| cx.current(slot)));
     let mut failures = Vec::new();
     for (slot, opened) in slots.iter().zip(opened.await) {
         cx.explain(words::path(slot.folder()));

@@ -4,6 +4,7 @@ use anyhow::Result;
 use cranny_device::{Session, Target};
 use cranny_engine::DeviceInfo;
 use cranny_folder::{Exposure, Fate, Suspects, Tampered};
+use futures::future::join_all;
 use serde_json::json;
 
 use crate::{
@@ -43,26 +44,33 @@ pub struct Lost {
 }
 
 impl Lost {
-    /// Each of the device's enrolments, with its space.
-    pub async fn find(&self, cx: &Context) -> Result<Vec<(Session, DeviceInfo)>> {
-        let mut sessions = Vec::new();
-        for slot in cx.chosen_slots(&self.spaces)? {
-            let session = cx.retry(|| cx.device().session(slot.id)).await?;
-            cx.catch_up(&session).await?;
-            sessions.push(session);
+    /// Each of the device's enrolments, with its space. Spaces that cannot be read do not hold up the
+    /// others: they are named, and the worst of their failures comes second.
+    pub async fn find(&self, cx: &Context) -> Result<(Vec<(Session, DeviceInfo)>, Result<()>)> {
+        let slots = cx.chosen_slots(&self.spaces)?;
+        let opened = join_all(slots.iter().map(|slot| cx.current(slot))).await;
+        let (mut sessions, mut failures) = (Vec::new(), Vec::new());
+        for (slot, opened) in slots.iter().zip(opened) {
+            match opened.map_err(Failure::from) {
+                Ok(session) => sessions.push(session),
+                Err(failure) => {
+                    cx.warn(format!("NOT COVERED: {}.", words::path(slot.folder())));
+                    failures.push(failure);
+                }
+            }
         }
+        let unread = Failure::worst(failures);
         let me = cx.device().profile()?.tag;
         let rosters: Vec<_> = sessions.iter().flat_map(|session| session.space.devices()).collect();
         let target = Target::find(&self.device, &rosters, me)?.ok_or_else(|| {
-            Failure::error(format!("nobody called {:?} is in this device's spaces", self.device))
-                .hint("`cranny devices` lists them.")
+            unread.clone().unwrap_or_else(|| Failure::nobody_called(&self.device))
         })?;
         let mut found = Vec::new();
         for session in sessions {
             let enrolments = target.select(&session.space.devices(), me)?;
             found.extend(enrolments.into_iter().map(|device| (session.clone(), device)));
         }
-        Ok(found)
+        Ok((found, unread.map_or(Ok(()), |failure| Err(failure.into()))))
     }
 
     /// Whose changes are in doubt. With no time given, none are.
@@ -73,7 +81,8 @@ impl Lost {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    for (session, device) in args.lost.find(cx).await? {
+    let (found, coverage) = args.lost.find(cx).await?;
+    for (session, device) in found {
         let exposure = session.folder.exposure(args.lost.suspects(&device, args.since));
         let exposure = cx.showing(|| "Reading the history".to_owned(), exposure).await?;
         let roster = session.space.devices();
@@ -98,9 +107,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
         );
         match args.since {
-            Some(_) => lines.push(format!(
-                "  It changed {} since.",
-                words::count(exposure.changed.len(), "file")
+            Some(since) => lines.push(format!(
+                "  It changed {} since {}.",
+                words::count(exposure.changed.len(), "file"),
+                words::moment(since.seconds())
             )),
             None => lines
                 .push("  Add --since WHEN to see what it changed after it went missing.".into()),
@@ -112,7 +122,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         "This is what the device had told the space. It may have fetched more since, and whoever \
          used it before its revocation was done could have fetched any file.",
     );
-    Ok(())
+    coverage
 }
 
 /// One change in words.

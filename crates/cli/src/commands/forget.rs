@@ -25,7 +25,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slot.is_in_use() && !args.force {
         let session = cx.session(slot.folder()).await?;
         cx.catch_up(&session).await?;
-        super::travel::check_can_leave(cx, &session, false)?;
+        super::travel::check_can_leave(cx, &session, false).await?;
         cx.confirm(&format!("Stop syncing {folder}? Coming back takes a new invite.")).await?;
     }
     match cx.retry(|| cx.device().leave(slot.id)).await {

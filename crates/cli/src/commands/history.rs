@@ -3,11 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::{
-    context::Context,
-    failure::{Failure, Kind},
-    words,
-};
+use crate::{context::Context, words};
 
 /// List the kept versions of a file, newest first
 ///
@@ -22,9 +18,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate(&args.file).await?;
-    let path =
-        path.ok_or_else(|| Failure::new(Kind::Usage, "that is a whole space; name a file"))?;
+    let (session, path) = cx.locate_file(&args.file).await?;
     cx.catch_up(&session).await?;
     let roster = session.space.devices();
     for one in session.folder.history(&path, args.all).await? {

@@ -24,7 +24,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({"device": args.device, "member": member}),
         format!("This device is {member}/{}.", args.device),
     );
-    cx.explain("Next, share a folder with `cranny create`, or enter one with `cranny join`.");
+    cx.explain("Next, `cranny create` shares a folder, `cranny join` enters one, and `cranny pair` brings yours.");
     Ok(())
 }
 

@@ -13,6 +13,7 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Args {}
 
 pub async fn run(_: Args, cx: &Context) -> Result<()> {
+    let has_passphrase = cx.device().home().has_passphrase()?;
     let restart = cx.shared().restart.as_ref().filter(|_| !cx.is_locked());
     match restart {
         Some(_) => _ = tokio::time::timeout(CLOSE_PATIENCE, cx.device().lock()).await,
@@ -23,7 +24,7 @@ pub async fn run(_: Args, cx: &Context) -> Result<()> {
         false => "`cranny run` is not running, so no key is in memory.",
     };
     cx.say_once("locked", json!({"locked": true}), text);
-    if !cx.device().home().has_passphrase()? {
+    if !has_passphrase {
         cx.explain_once("Anyone at this device can unlock it. `cranny passphrase` stops that.");
     }
     let Some(restart) = restart else { return Ok(()) };

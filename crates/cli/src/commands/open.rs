@@ -1,6 +1,6 @@
 use std::{
     fs::File,
-    io::{self, Read},
+    io,
     os::unix::fs::FileExt,
     path::{self, PathBuf},
     sync::Arc,
@@ -10,11 +10,16 @@ use std::{
 use anyhow::{Context, Result};
 use cranny_device::SystemRuntime;
 use cranny_engine::{Error, Sink, open_link};
-use cranny_format::{limits::CODE_BYTES_MAX, link::Link};
+use cranny_format::link::Link;
 use cranny_store::{Connector, server::stop_request};
 use serde_json::json;
 
-use crate::{Globals, context::timed_out, failure::Failure, terminal, words};
+use crate::{
+    Globals, codes,
+    context::timed_out,
+    failure::{Failure, Kind},
+    terminal, words,
+};
 
 /// Fetch the file that a link shows. It needs no device and keeps nothing else
 #[derive(clap::Args)]
@@ -34,13 +39,17 @@ impl Sink for Output<'_> {
 }
 
 pub fn run(args: Args, globals: &Globals) -> Result<()> {
-    let mut text = args.link;
-    if text == "-" {
-        io::stdin().take(CODE_BYTES_MAX as u64).read_to_string(&mut text)?;
-    }
-    let link: Link = text.parse().map_err(|error| Failure::broken_code("link", error))?;
+    let text = match &args.link[..] {
+        "-" => String::from_utf8_lossy(&terminal::read_code_file("-".as_ref())?).into_owned(),
+        _ => args.link,
+    };
+    let link: Link = codes::parse("link", &text)?;
     let cannot_write = || format!("cannot write {:?}", args.outfile);
     let target = path::absolute(&args.outfile).with_context(cannot_write)?;
+    if target.is_dir() {
+        let failure = Failure::new(Kind::Usage, format!("{:?} is a directory", args.outfile));
+        return Err(failure.hint("A link carries no name, so give the file one.").into());
+    }
     // The file appears whole or not at all.
     let mut builder = tempfile::Builder::new();
     let partial = builder.prefix(".cranny-open-").tempfile_in(target.parent().unwrap_or(&target));

@@ -6,7 +6,7 @@ use cranny_engine::{DeviceInfo, Stage};
 use cranny_format::code::Kit;
 use serde_json::json;
 
-use crate::{context::Context, failure::Failure, words};
+use crate::{codes, context::Context, words};
 
 /// Restore a space from its recovery kit, with this device as an admin
 #[derive(clap::Args)]
@@ -19,11 +19,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let kit = Kit::read(&cx.read_text(&args.kit_file).await?).map_err(|error| {
-        Failure::error(format!("{:?} holds no whole recovery kit: {error}", args.kit_file)).hint(
-            "Check it letter by letter, from \"cranny-kit-\" on. Case and spaces do not matter.",
-        )
-    })?;
+    let text = cx.read_text(&args.kit_file).await?;
+    let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
     let folder = cx.path(&args.folder);
     let recovered = cx.retry(|| cx.device().recover(kit.clone(), &folder));
     let session = cx.showing(|| "Recovering the space".to_owned(), recovered).await?;

@@ -41,10 +41,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut devices = target.select(&roster, cx.device().profile()?.tag)?;
     devices.retain(|device| !device.revoked);
     if devices.is_empty() {
-        let unknown = format!("nobody in this space is called {:?}", args.who);
-        return Err(Failure::error(unknown).hint("`cranny devices` lists them.").into());
+        return Err(Failure::nobody_called(&args.who).into());
     }
-    if role < Role::Admin && Target::leaves_no_admin(&roster, &devices) {
+    if role < Role::Admin && session.are_last_admins(&devices).await? {
         let failure = Failure::error("that would leave the space with no admin");
         return Err(failure.hint("Make another device an admin first.").into());
     }

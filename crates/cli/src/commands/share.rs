@@ -3,11 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::{
-    context::Context,
-    failure::{Failure, Kind},
-    words,
-};
+use crate::{context::Context, failure::Failure, words};
 
 /// Make a read-only link to one file, for someone outside the space
 ///
@@ -21,9 +17,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate(&args.file).await?;
-    let path =
-        path.ok_or_else(|| Failure::new(Kind::Usage, "a link is to one file, not a space"))?;
+    let (session, path) = cx.locate_file(&args.file).await?;
     // The link should show the file as the user sees it, with edits that are not saved yet.
     cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
     let entry = session.space.entry(&path)?.ok_or_else(|| {

@@ -53,19 +53,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
     }
     crate::report::warn_of_requests(cx)?;
-    Ok(Failure::worst(outcomes.into_iter().filter_map(Result::err)).map_or(Ok(()), Err)?)
+    Ok(Failure::unless_all(outcomes)?)
 }
 
 async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
-    let synced = async {
-        let session = match slot.is_joining() && cx.timeout().is_none() {
-            // The inviter may be off for days, and the other spaces' results should not wait.
-            true => cx.glance(slot, Duration::ZERO).await?,
-            false => cx.retry(|| cx.device().session(slot.id)).await?,
-        };
-        pass(cx, &session).await
-    };
-    let synced = synced.await;
+    let synced = async { pass(cx, &cx.open(slot).await?).await }.await;
     let report = match (cx.device().open_session(slot.id), &synced) {
         (Some(session), Ok(files)) => {
             // The pass has looked at everything. Any later look is the daemon's.

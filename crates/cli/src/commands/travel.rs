@@ -1,8 +1,9 @@
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
 use anyhow::Result;
-use cranny_device::Session;
+use cranny_device::{Session, Slot};
 use cranny_engine::Stage;
+use cranny_folder::Cleared;
 use cranny_format::enrolment::Role;
 use serde_json::json;
 
@@ -27,57 +28,27 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (mut sessions, mut unused) = (Vec::new(), Vec::new());
-    // Every space is checked before any is touched, so that a refusal changes nothing.
-    for slot in cx.chosen_slots(&args.folders)? {
-        if !slot.is_in_use() {
-            unused.push(slot);
-            continue;
-        }
-        let session = cx.session(slot.folder()).await?;
-        let files = super::sync::pass(cx, &session).await?;
-        Report::of_open(&session, files, None).unfinished()?;
-        check_can_leave(cx, &session, args.force)?;
-        sessions.push(session);
+    let slots = cx.chosen_slots(&args.folders)?;
+    if slots.is_empty() {
+        cx.explain("This device has no spaces, so there is nothing to remove.");
+        return Ok(());
+    }
+    // Unsaved work or no way back, in any space, refuses the lot.
+    for slot in slots.iter().filter(|slot| slot.is_in_use()) {
+        let session = cx.open(slot).await.map_err(|failure| still_here(failure, &slots))?;
+        let saved = super::sync::pass(cx, &session).await;
+        let saved = saved.and_then(|files| Report::of_open(&session, files, None).unfinished());
+        saved.map_err(|failure| still_here(failure, &slots))?;
+        check_can_leave(cx, &session, args.force).await?;
     }
     if !args.yes {
         let list: String =
-            sessions.iter().map(|session| format!("  {}\n", words::path(session.root()))).collect();
+            slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
         cx.confirm(&format!("This removes from this device, and from no other:\n{list}Go ahead?"))
             .await?;
     }
-    for session in &sessions {
-        let cleared = cx.retry(|| session.folder.clear_for_travel());
-        let cleared =
-            cx.showing(|| "Checking that every file is stored".to_owned(), cleared).await?;
-        let left = cx
-            .showing(
-                || "Destroying this device's keys".to_owned(),
-                cx.retry(|| cx.device().leave(session.slot)),
-            )
-            .await;
-        let (folder, files) = (words::path(session.root()), words::count(cleared.removed, "file"));
-        left.map_err(|failure| {
-            failure.hint(format!(
-                "The files of {folder} are removed, but NOT its names and keys. Run this again."
-            ))
-        })?;
-        cx.say(
-            json!({"folder": session.root().to_string_lossy(), "removed": cleared.removed, "left": cleared.left}),
-            format!("Removed {folder}: {files}, its names and its keys."),
-        );
-        for path in &cleared.left {
-            cx.explain(format!("  STILL HERE, because it never synced: {}", words::safe(path)));
-        }
-    }
-    for slot in unused {
-        cx.retry(|| cx.device().leave(slot.id)).await?;
-        if slot.folder().read_dir().is_ok_and(|mut files| files.next().is_some()) {
-            let folder = words::path(slot.folder());
-            cx.warn(format!(
-                "STILL HERE: the files in {folder}, which was not syncing. Its keys are gone."
-            ));
-        }
+    for (index, slot) in slots.iter().enumerate() {
+        remove(slot, cx).await.map_err(|failure| still_here(failure, &slots[index..]))?;
     }
     cx.explain(
         "Deleted files can often be read back from a disk that is not encrypted.\n\
@@ -86,8 +57,42 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// Removes a space's files if it is syncing, and then its keys.
+async fn remove(slot: &Slot, cx: &Context) -> Result<(), Failure> {
+    let folder = words::path(slot.folder());
+    let mut cleared = None;
+    if slot.is_in_use() {
+        let session = cx.open(slot).await?;
+        let clearing = cx.retry(|| session.folder.clear_for_travel());
+        let checking = || "Checking that every file is stored".to_owned();
+        cleared = Some(cx.showing(checking, clearing).await?);
+    }
+    let leaving = cx.retry(|| cx.device().leave(slot.id));
+    cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await?;
+    // The folder's own name says what the space is. It stays if it holds anything or is a mount.
+    let is_gone = fs::remove_dir(slot.folder()).is_ok() || !slot.folder().exists();
+    let Cleared { removed, left } = cleared.unwrap_or_default();
+    cx.say(
+        json!({"folder": slot.folder().to_string_lossy(), "removed": removed, "left": left, "folder_removed": is_gone}),
+        format!("Removed {folder}: {}, its names and its keys.", words::count(removed, "file")),
+    );
+    for path in &left {
+        cx.explain(format!("  STILL HERE, because it never synced: {}", words::safe(path)));
+    }
+    if !is_gone && left.is_empty() {
+        cx.warn(format!("  STILL HERE: the folder {folder}, and whatever is in it."));
+    }
+    Ok(())
+}
+
+/// Nobody may cross a border thinking that a space is gone when it is not.
+fn still_here(failure: Failure, slots: &[Slot]) -> Failure {
+    let folders: Vec<_> = slots.iter().map(|slot| words::path(slot.folder())).collect();
+    failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
+}
+
 /// Refuses to strand a revocation, or to leave with no way back.
-pub fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> Result<()> {
+pub async fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> Result<()> {
     let folder = words::path(session.root());
     let remembered =
         cx.device().requests()?.iter().any(|request| request.slots.contains(&session.slot));
@@ -107,7 +112,7 @@ pub fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> Result
             .into());
     }
     let me = session.me();
-    let has_way_back = session.space.devices().iter().any(|other| {
+    let ways_back = session.space.devices().into_iter().filter(|other| {
         me.as_ref().is_some_and(|me| {
             let may_invite = other.role == Role::Admin || other.member == me.member;
             may_invite
@@ -116,7 +121,7 @@ pub fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> Result
                 && other.profile.tag != me.profile.tag
         })
     });
-    if has_way_back || has_kit {
+    if has_kit || session.any_has_keys(Vec::from_iter(ways_back.map(|other| other.id))).await? {
         return Ok(());
     }
     let failure = Failure::error(format!(

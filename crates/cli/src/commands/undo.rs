@@ -1,5 +1,5 @@
 use anyhow::Result;
-use cranny_folder::{Fate, Restored};
+use cranny_folder::Fate;
 
 use super::{
     exposure::{Lost, change},
@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     context::Context,
+    failure::Failure,
     when::{self, When},
     words,
 };
@@ -29,21 +30,30 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let mut all = Restored::default();
-    for (session, device) in args.lost.find(cx).await? {
+    let (found, coverage) = args.lost.find(cx).await?;
+    let mut outcomes = vec![coverage];
+    for (session, device) in found {
         let suspects = args.lost.suspects(&device, Some(args.since));
         let (name, folder) = (words::device(&device), words::path(session.root()));
         let changed = session.folder.exposure(suspects.clone()).await?.changed;
         let standing = changed.iter().filter(|one| one.fate == Fate::Standing).count();
-        if standing > 0 && !args.yes {
-            let changes = words::count(standing, "change");
-            cx.confirm(&format!("Take back {changes} that {name} made in {folder}?")).await?;
+        let undone = async {
+            if standing > 0 && !args.yes {
+                let changes = words::count(standing, "change");
+                cx.confirm(&format!("Take back {changes} that {name} made in {folder}?")).await?;
+            }
+            let undone = cx.retry(|| session.folder.undo(suspects.clone()));
+            anyhow::Ok(cx.showing(|| progress(&session), undone).await?)
+        };
+        // One space's refusal neither stops the others nor hides what was done in them.
+        cx.explain(format!("{name} in {folder}"));
+        match undone.await {
+            Ok(done) => outcomes.push(report(&done, cx)),
+            Err(error) => {
+                cx.warn(format!("NOT UNDONE: {folder}."));
+                outcomes.push(Err(error));
+            }
         }
-        let undone = cx.retry(|| session.folder.undo(suspects.clone()));
-        let done = cx.showing(|| progress(&session), undone).await?;
-        all.restored.extend(done.restored);
-        all.removed.extend(done.removed);
-        all.failed.extend(done.failed);
         for one in changed.iter().filter(|one| one.fate == Fate::BuiltOn) {
             cx.warn(format!("Left alone: {}", change(one)));
         }
@@ -51,5 +61,5 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             cx.warn(format!("{name} can still write to {folder}. `cranny revoke` stops it."));
         }
     }
-    report(&all, cx)
+    Ok(Failure::unless_all(outcomes)?)
 }

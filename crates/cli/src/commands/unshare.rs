@@ -32,9 +32,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn unshare(args: &Args, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate(&args.file).await?;
-    let path =
-        path.ok_or_else(|| Failure::new(Kind::Usage, "a link is to one file, not a space"))?;
+    let (session, path) = cx.locate_file(&args.file).await?;
     let space = &session.space;
     // What is known already is recorded at once, so that an outage cannot lose the request.
     let request = |docs: &BTreeSet<DocId>| docs.iter().try_for_each(|doc| space.unshare(*doc));

@@ -3,12 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     env,
-    fs::File,
-    io::{self, BufRead, IsTerminal, Read, Write},
+    io::{self, BufRead, IsTerminal, Write},
     time::Duration,
 };
 
-use cranny_format::limits::CODE_BYTES_MAX;
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
     time::Instant,
@@ -165,8 +163,6 @@ impl Client {
 
 fn find_out(question: Question) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    // One byte past the limit lets the parser say that the file is too long.
-    let limit = CODE_BYTES_MAX as u64 + 1;
     match question {
         Question::CaughtUp => {}
         Question::Secret(prompt) => bytes = rpassword::prompt_password(prompt)?.into_bytes(),
@@ -174,10 +170,7 @@ fn find_out(question: Question) -> io::Result<Vec<u8>> {
             write!(io::stderr(), "{prompt}")?;
             io::stdin().lock().read_until(b'\n', &mut bytes)?;
         }
-        Question::File(path) if path == "-" => {
-            _ = io::stdin().take(limit).read_to_end(&mut bytes)?
-        }
-        Question::File(path) => _ = File::open(path)?.take(limit).read_to_end(&mut bytes)?,
+        Question::File(path) => bytes = terminal::read_code_file(path.as_ref())?,
     }
     Ok(bytes)
 }

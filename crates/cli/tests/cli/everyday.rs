@@ -117,7 +117,7 @@ fn mistakes_name_the_next_step() {
     desk.exits(2, "sync --timeout soon");
     desk.exits(2, "create other --store ftp://127.0.0.1");
     assert!(desk.exits(1, "ls elsewhere").err.contains("cranny status"));
-    assert!(desk.exits(1, "join cranny-invite-abc other").err.contains("Copy all of it"));
+    assert!(desk.exits(1, "join cranny-invite-abc other").err.contains("Check it from"));
     assert!(desk.exits(1, "create news/inner --store file:///unused").err.contains("overlaps"));
     assert!(desk.exits(1, "create . --store file:///unused").err.contains("own state"));
     assert!(desk.exits(1, "init renamed").err.contains("already in spaces"));
@@ -154,4 +154,36 @@ fn a_folder_can_move_be_refilled_and_be_forgotten() {
     laptop.ok("forget moved");
     assert!(laptop.json("status").is_empty());
     assert_eq!(laptop.read("moved/draft.txt").unwrap(), "first words");
+}
+
+#[test]
+fn status_has_the_same_fields_in_an_outage_and_names_shared_files() {
+    let world = World::new();
+    let desk = world.founder();
+    desk.ok("share news/draft.txt");
+    let status = || desk.json("status").remove(0);
+    let fields =
+        |line: serde_json::Value| Vec::from_iter(line.as_object().unwrap().keys().cloned());
+    let online = status();
+    assert_eq!(online["links"][0]["path"], "draft.txt");
+    world.set_outage(true);
+    assert_eq!(fields(status()), fields(online));
+}
+
+#[test]
+fn settings_out_of_range_are_wrong_usage() {
+    let world = World::new();
+    let desk = world.device("ana/desk");
+    for setting in ["--lease 0s", "--lease 1h", "--staleness 8d"] {
+        desk.exits(2, &format!("create news --store {} {setting}", world.urls()[0]));
+    }
+}
+
+#[test]
+fn a_code_given_to_the_wrong_command_names_the_right_one() {
+    let world = World::new();
+    let desk = world.founder();
+    let invite = &desk.json("invite news")[0]["invite"];
+    let ended = desk.exits(1, &format!("pair {}", invite.as_str().unwrap()));
+    assert!(ended.err.contains("cranny join"), "{ended:?}");
 }

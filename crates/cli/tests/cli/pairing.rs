@@ -1,6 +1,6 @@
 //! One pairing for all of a person's spaces.
 
-use crate::harness::{Device, World, field, files, holds_text, until};
+use crate::harness::{Device, World, field, holds_text, until};
 
 fn pair(old: &Device, new: &Device) {
     let showing = old.start("--json pair");
@@ -60,7 +60,7 @@ fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
     laptop.sees("Cranny/news/draft.txt", "first words");
     world.set_outage(true);
     laptop.write("Cranny/news/sources/unsaved.txt", "the only copy");
-    laptop.exits(75, "travel --timeout 2s");
+    assert!(laptop.exits(75, "travel --timeout 2s").err.contains("STILL ON THIS DEVICE"));
     assert_eq!(laptop.read("Cranny/news/sources/unsaved.txt").unwrap(), "the only copy");
     world.set_outage(false);
 
@@ -69,16 +69,46 @@ fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
     std::fs::copy(laptop.home().join("device"), remnant.home().join("device")).unwrap();
     assert_eq!(laptop.json("travel")[0]["removed"], 2);
     drop(daemon);
-    assert!(files(&laptop.dir.join("Cranny")).is_empty());
+    assert!(!laptop.dir.join("Cranny/news").exists());
     assert!(!holds_text(&laptop.home(), "news") && !holds_text(&laptop.home(), "127.0.0.1"));
     assert_eq!(
         remnant.json("status")[0]["trouble"],
         "the home stores no longer hold this device's keys"
     );
 
+    // The laptop is still in the roster, and could neither let the desk back in nor act as admin.
+    assert!(desk.exits(1, "travel").err.contains("No other device"));
+    assert!(desk.exits(1, "role news desk writer").err.contains("no admin"));
+
     pair(&desk, &laptop);
     laptop.ok("sync");
     assert_eq!(laptop.read("Cranny/news/sources/unsaved.txt").unwrap(), "the only copy");
     assert_eq!(field(&desk.json("revoke laptop"), "state"), ["pending", "cut-off", "done"]);
     assert_eq!(desk.state_of("news", "laptop"), ["revoked"; 2]);
+}
+
+#[test]
+fn a_paired_device_shows_under_its_owners_name() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.unnamed("laptop"));
+    laptop.ok("init laptop");
+    pair(&desk, &laptop);
+    assert_eq!(field(&desk.json("devices"), "member"), ["ana"; 2]);
+}
+
+#[test]
+fn revoke_names_the_lost_devices_spaces_that_this_one_never_entered() {
+    for has_asked_to_enter in [false, true] {
+        let world = World::new();
+        let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+        pair(&desk, &laptop);
+        world.create(&laptop, "field");
+        laptop.ok("sync");
+        if has_asked_to_enter {
+            assert!(desk.ok("sync").contains("NEW"));
+        }
+        let ended = desk.exits(0, "revoke laptop --timeout 2m");
+        assert!(ended.err.contains("NOT REVOKED: it is also in the space \"field\""), "{ended:?}");
+        desk.ok("sync");
+    }
 }

@@ -48,3 +48,38 @@ fn a_lost_devices_changes_are_reported_and_undone() {
     assert_eq!(desk.read("news/city/story.txt").unwrap(), "true");
     assert!(desk.ok("exposure laptop --since 1h").contains("edited city/story.txt (undone)"));
 }
+
+#[test]
+fn exposure_leaves_out_what_was_saved_after_done() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    desk.ok("revoke laptop");
+    desk.write("news/later.txt", "under the new keys");
+    desk.ok("sync");
+    assert_eq!(desk.json("exposure laptop")[0]["could_hold"], json!(["draft.txt"]));
+}
+
+#[test]
+fn undo_spares_this_device_even_if_the_lost_one_let_it_in_lately() {
+    let world = World::new();
+    let (laptop, phone) = (world.founder(), world.device("ana/phone"));
+    laptop.admit(&phone, "news", "--mine", "");
+    phone.write("news/mine.txt", "written on the phone");
+    phone.ok("sync");
+    phone.ok("undo desk --since 1h");
+    assert_eq!(phone.read("news/mine.txt").unwrap(), "written on the phone");
+}
+
+#[test]
+fn a_space_that_cannot_be_read_does_not_hide_the_others() {
+    let world = World::new();
+    let (desk, laptop, cy) = (world.founder(), world.device("ben/laptop"), world.device("cy/desk"));
+    desk.admit(&laptop, "news", "", "");
+    world.create(&cy, "other");
+    let invite = &cy.json("invite other")[0]["invite"];
+    desk.exits(75, &format!("join {} other --timeout 2s", invite.as_str().unwrap()));
+    let ended = desk.exits(75, "exposure laptop");
+    assert!(ended.out.contains("ben/laptop in") && ended.err.contains("NOT COVERED"), "{ended:?}");
+}

@@ -57,8 +57,10 @@ fn revoke_refuses_a_doubtful_target() {
     assert!(desk.exits(1, "revoke laptop").err.contains("ben/laptop"));
     assert!(desk.exits(1, "revoke labtop").err.contains("Nothing was revoked"));
     assert!(desk.exits(1, "revoke desk").err.contains("itself"));
-    assert!(bens.exits(1, "revoke desk").err.contains("no admin"));
-    assert!(bens.exits(1, "revoke cy/laptop").err.contains("only an admin"));
+    for line in ["revoke desk", "revoke cy/laptop"] {
+        let ended = bens.exits(1, line);
+        assert!(ended.err.contains("Only an admin") && ended.out.is_empty(), "{ended:?}");
+    }
     assert!(desk.exits(1, "role news desk writer").err.contains("no admin"));
     desk.ok("revoke Ben/laptop --until cut-off");
     bens.exits(77, "sync");
@@ -122,9 +124,20 @@ fn the_kit_finishes_the_revocation_of_the_last_admin() {
         (world.device("ana/laptop"), world.device("ana/phone"), world.device("ana/spare"));
     spare.write("kit.txt", &world.create(&laptop, "news"));
     laptop.admit(&phone, "news", "--mine --read-only", "");
+    assert!(phone.exits(1, "revoke laptop").err.contains("no admin"));
     phone.ok("revoke laptop --last-admin --until cut-off");
     laptop.exits(77, "sync");
     spare.ok("recover news --kit-file kit.txt");
     assert_eq!(spare.state_of("news", "laptop"), ["revoked"]);
     phone.ok("revoke laptop");
+}
+
+#[test]
+fn the_guard_goes_by_the_present_admins_not_by_those_last_seen() {
+    let world = World::new();
+    let (desk, phone) = (world.founder(), world.device("ana/phone"));
+    desk.admit(&phone, "news", "--mine --read-only", "");
+    desk.ok("role news phone admin");
+    phone.ok("revoke desk --since now");
+    desk.exits(77, "sync");
 }

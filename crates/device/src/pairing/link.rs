@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceTag, Hash, envelope::Place, epoch::StoreSpec, keys::Secret};
+use cranny_format::{DeviceTag, Hash, SpaceId, envelope::Place, epoch::StoreSpec, keys::Secret};
 use serde::{Deserialize, Serialize};
 
 use super::{Landing, Offer, Offers, mailbox::Mailbox};
-use crate::{Device, Result, Session, entry::fingerprint, session::Note};
+use crate::{Device, Error, Result, Session, entry::fingerprint, session::Note};
 
 /// The other device may be off for a holiday. An offer that expires is made again.
 const OFFER_VALID_FOR: Duration = Duration::from_secs(30 * 86_400);
@@ -48,6 +48,13 @@ impl Link {
         offers: Offers,
     ) -> Self {
         Self { secret, side, peer, landing, offers, letters: 0, posted: true, taken: Vec::new() }
+    }
+
+    /// What the peer offers in its latest letter.
+    async fn read_offers(&self, carrier: &Session, mailbox: &Mailbox) -> Result<Offers> {
+        carrier.space.hold_lease().await?;
+        let letters = mailbox.get::<Letter>(&self.inbox()).await?;
+        Ok(letters.into_iter().max_by_key(|(number, _)| *number).unwrap_or_default().1)
     }
 
     fn outbox(&self) -> Place {
@@ -137,9 +144,7 @@ impl Device {
         mut link: Link,
         mailbox: &Mailbox,
     ) -> Result<()> {
-        carrier.space.hold_lease().await?;
-        let letters = mailbox.get::<Letter>(&link.inbox()).await?;
-        let (_, offers) = letters.into_iter().max_by_key(|(number, _)| *number).unwrap_or_default();
+        let offers = link.read_offers(carrier, mailbox).await?;
         let now = self.options().runtime.wall().as_secs();
         for (space, offer) in offers {
             let slots = self.slots()?;
@@ -175,7 +180,7 @@ impl Device {
                     .revoke(&Vec::from_iter(entered.iter().map(|device| device.id)), Some(0))?;
             }
         }
-        carrier.space.hold_lease().await?;
+        self.give_up_offers(carrier, link, mailbox).await?;
         mailbox.delete(&link.outbox()).await?;
         mailbox.delete(&link.inbox()).await?;
         // A space that is not open may still hold an invite, so the link waits to withdraw that too.
@@ -185,6 +190,55 @@ impl Device {
             return Ok(());
         }
         replace(carrier, link.peer, None)
+    }
+
+    /// Notes each space that a revoked peer offered and will now never let this device into.
+    async fn give_up_offers(
+        &self,
+        carrier: &Session,
+        link: &Link,
+        mailbox: &Mailbox,
+    ) -> Result<()> {
+        let mut known =
+            self.open_sessions().into_iter().flat_map(|session| session.space.devices());
+        let Some(peer) = known.find(|device| device.profile.tag == link.peer) else {
+            return Ok(());
+        };
+        for (space, offer) in link.read_offers(carrier, mailbox).await? {
+            let slot = self.slots()?.into_iter().find(|slot| slot.space() == Some(space));
+            if let Some(slot) = &slot {
+                let is_by_this_offer = slot.invite == Some(fingerprint(&offer.invite));
+                if !slot.is_joining() || !is_by_this_offer {
+                    continue;
+                }
+                match self.session(slot.id).await {
+                    Err(Error::Engine(cranny_engine::Error::Waiting(_))) => {}
+                    opened => {
+                        opened?;
+                        continue;
+                    }
+                }
+            }
+            self.remember_out_of_reach(&peer.profile.device, &offer.name)?;
+            if let Some(slot) = slot {
+                self.forget(slot.id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a space's name and invite out of what this device keeps for its peers.
+    pub(crate) async fn withdraw_offers(&self, space: SpaceId) -> Result<()> {
+        let _turn = self.links_turn().lock().await;
+        for carrier in self.open_sessions() {
+            for mut link in links(&carrier)? {
+                if link.offers.remove(&space).is_some() {
+                    (link.letters, link.posted) = (link.letters + 1, false);
+                    replace(&carrier, link.peer, Some(&link))?;
+                }
+            }
+        }
+        Ok(())
     }
 }
 

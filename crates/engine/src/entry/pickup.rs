@@ -143,6 +143,23 @@ impl Space {
         Ok(())
     }
 
+    /// Whether a device that is still in the roster has no pickup left, as after a journey. Only
+    /// admins and its owner can tell: to anyone else it seems to be there.
+    pub async fn has_left(&self, device: DeviceId) -> Result<bool> {
+        let (_, tickets) = self.tickets(device)?;
+        for ticket in tickets.iter().rev() {
+            let mut missing = 0;
+            for (index, home) in ticket.homes.iter().enumerate() {
+                let held = self.reach.holds(*home, ticket.share_name(index), Traffic::Control);
+                missing += usize::from(held.await == Ok(false));
+            }
+            if missing < write_quorum(ticket.homes.len()) {
+                return Ok(false);
+            }
+        }
+        Ok(!tickets.is_empty())
+    }
+
     /// Moves this device's pickup if a share is lost, the home stores have changed, or a revoked
     /// device knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {

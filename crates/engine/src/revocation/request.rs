@@ -29,21 +29,7 @@ impl Space {
     /// `u64::MAX` means now, and `None` that the user has not said.
     pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
         self.update(|state, update| {
-            for device in devices {
-                if !state.roster.devices.contains_key(device) {
-                    return Err(Error::Invalid(format!("this space has no device {device}")));
-                }
-                if *device == self.me {
-                    return Err(Error::Forbidden(
-                        "a device cannot revoke itself; use another device",
-                    ));
-                }
-                if !state.roster.may_revoke(self.me, *device, &state.standing.top.stratum) {
-                    return Err(Error::Forbidden(
-                        "only an admin can revoke another person's device",
-                    ));
-                }
-            }
+            devices.iter().try_for_each(|device| state.check_revocable(*device))?;
             let asked_at = update.wall;
             state.edit_local(update, |local| {
                 for device in devices {
@@ -59,6 +45,11 @@ impl Space {
             });
             Ok(())
         })
+    }
+
+    /// Fails as [`Self::revoke`] would, and records nothing.
+    pub fn check_revocable(&self, device: DeviceId) -> Result<()> {
+        self.with(|state| state.check_revocable(device))
     }
 
     /// Adds a store, or replaces the description of the one with the same id. It takes effect with
@@ -149,6 +140,18 @@ impl Space {
 }
 
 impl State {
+    fn check_revocable(&self, device: DeviceId) -> Result<()> {
+        if !self.roster.devices.contains_key(&device) {
+            Err(Error::Invalid(format!("this space has no device {device}")))
+        } else if device == self.me {
+            Err(Error::Forbidden("a device cannot revoke itself; use another device"))
+        } else if !self.roster.may_revoke(self.me, device, &self.standing.top.stratum) {
+            Err(Error::Forbidden("only an admin can revoke another person's device"))
+        } else {
+            Ok(())
+        }
+    }
+
     fn require_admin(&self) -> Result<()> {
         match self.role(self.me) {
             Role::Admin => Ok(()),

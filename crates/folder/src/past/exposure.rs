@@ -1,12 +1,13 @@
 //! What a lost device could have held, what it changed, and undoing that.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::successors};
 
 use cranny_engine::{Revision, Space};
-use cranny_format::{DeviceId, DocPath};
+use cranny_format::{DeviceId, DocPath, manifest::Vector};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    horizon::horizon,
     lineage::{ancestors, each_history, last_sound, shape},
     rewrite::{Restored, Rewrite},
 };
@@ -105,8 +106,16 @@ impl Suspects {
         };
         let mut exposure = Exposure { followed: places.roots(), ..Exposure::default() };
         let mut rewrites = Vec::new();
+        // A device that it let in and that is still there can read on.
+        let is_out = |id: &DeviceId| space.revocation(*id).is_some();
+        let horizon = horizon(space, self.device)?.filter(|_| enrolled.iter().all(is_out));
+        let could_read = |one: &&Revision| {
+            let last = |heads: &Vector| heads.get(&one.author).copied().unwrap_or(0);
+            horizon.as_ref().is_none_or(|heads| one.sequence <= last(heads))
+        };
         each_history(space, |history| {
-            let files = history.iter().filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
+            let files = history.iter().filter(could_read);
+            let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
             if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path)) {
                 let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
                 exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
@@ -128,11 +137,15 @@ impl Suspects {
 
     fn enrolled(&self, space: &Space) -> BTreeSet<DeviceId> {
         let (devices, mut found) = (space.devices(), BTreeSet::new());
+        // This device is in its owner's hands, and so were those that let it in. Revoking spares them.
+        let sponsor = |id: &DeviceId| devices.iter().find(|one| one.id == *id)?.sponsor;
+        let own: Vec<_> = successors(Some(space.device()), sponsor).take(devices.len()).collect();
         let mut sponsors = vec![self.device];
         while let Some(sponsor) = sponsors.pop() {
             let joiners = devices.iter().filter(|one| one.sponsor == Some(sponsor));
-            let joiners = joiners.filter(|one| one.enrolled_at >= self.since).map(|one| one.id);
-            sponsors.extend(joiners.filter(|id| found.insert(*id)));
+            let joiners =
+                joiners.filter(|one| one.enrolled_at >= self.since && !own.contains(&one.id));
+            sponsors.extend(joiners.map(|one| one.id).filter(|id| found.insert(*id)));
         }
         found
     }

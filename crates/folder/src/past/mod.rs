@@ -4,6 +4,7 @@
 //! undone.
 
 mod exposure;
+mod horizon;
 pub mod lineage;
 mod restore;
 mod rewrite;

@@ -6,10 +6,12 @@ mod watch;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_device::Target;
 use cranny_engine::Stage;
 
 use crate::{
     context::Context,
+    report,
     when::{self, When},
 };
 
@@ -60,6 +62,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.device().remember(request)?;
     }
     let outcome = watch::until(goal, &plan, cx).await;
+    for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
+        session.folder.note_finished_revocations()?;
+    }
+    for request in cx.device().requests()?.iter().filter(|it| it.target == Target::OutOfReach) {
+        cx.warn(report::request_in_words(request));
+    }
     // Whatever was refused has just been said.
     cx.device().dismiss_refusals()?;
     outcome

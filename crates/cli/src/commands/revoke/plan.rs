@@ -16,10 +16,21 @@ use crate::{
     words,
 };
 
+/// The next step after a name that matches nobody.
+pub const NOTHING_REVOKED: &str = "`cranny devices` lists them. Nothing was revoked.";
+
 /// What the user has agreed to.
 pub struct Plan {
     pub requests: Vec<Request>,
     pub slots: Vec<Slot>,
+}
+
+/// One enrolment that a name stands for.
+struct Verdict {
+    device: DeviceInfo,
+    folder: String,
+    /// Why this device may not revoke it.
+    refusal: Option<cranny_engine::Error>,
 }
 
 pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
@@ -38,18 +49,27 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
 
     let mut targets = find(args, &sessions, me)?;
     let mut all_known = sessions.len() == slots.len();
-    if unknown(&targets, &sessions, me).is_some() {
-        // The device may have joined since this one last looked.
+    let mut checked = check(args, &targets, &sessions, me).await;
+    if checked.is_err() || unknown(&targets, &sessions, me).is_some() {
+        // Devices may have joined, or changed roles, since this one last looked.
         let refreshed = join_all(sessions.iter().map(|session| cx.within(session.catch_up())));
         let refreshed = cx.showing(|| "Looking for that device".to_owned(), refreshed).await;
         all_known &= refreshed.iter().all(|outcome| matches!(outcome, Some(Ok(()))));
         targets = find(args, &sessions, me)?;
+        checked = check(args, &targets, &sessions, me).await;
     }
     if let Some(label) = unknown(&targets, &sessions, me).filter(|_| all_known) {
-        let failure = Failure::error(format!("nobody called {label:?} is in this device's spaces"));
-        return Err(failure.hint("`cranny devices` lists them. Nothing was revoked.").into());
+        return Err(Failure::nobody_called(label).hint(NOTHING_REVOKED).into());
     }
-    confirm(args, &targets, &sessions, slots.len() - sessions.len(), cx).await?;
+    let verdicts = checked?;
+    // Where it is allowed in some spaces, those go ahead, and the others are reported.
+    let is_hopeless = all_known && verdicts.iter().all(|verdict| verdict.refusal.is_some());
+    if let Some(Verdict { refusal: Some(why), .. }) = verdicts.first().filter(|_| is_hopeless) {
+        return Err(Failure::error(why).hint("Nothing was revoked. Ask an admin.").into());
+    }
+    if !args.yes {
+        confirm(&verdicts, &targets, slots.len() - sessions.len(), cx).await?;
+    }
 
     let since = args.since.map(|since| match since {
         When::Now => u64::MAX,
@@ -92,49 +112,65 @@ fn unknown<'a>(
     unknown.map(|(label, _)| &label[..])
 }
 
-/// Shows who would go, and stops short of locking everyone out.
-async fn confirm(
+/// Finds who would go from each space, and stops short of locking everyone out.
+async fn check(
     args: &Args,
     targets: &[(String, Target)],
     sessions: &[Session],
-    unopened: usize,
-    cx: &Context,
-) -> Result<()> {
-    let me = cx.device().profile()?.tag;
-    let mut question = String::new();
+    me: DeviceTag,
+) -> Result<Vec<Verdict>> {
+    let mut verdicts = Vec::new();
     for session in sessions {
         let (roster, folder) = (session.space.devices(), words::path(session.root()));
-        let mut leaving: Vec<DeviceInfo> = Vec::new();
+        let mut leaving = Vec::new();
         for (_, target) in targets {
-            leaving
-                .extend(target.select(&roster, me)?.into_iter().filter(|device| !device.revoked));
+            leaving.extend(target.select(&roster, me)?);
         }
         if leaving.iter().any(|device| device.id == session.space.device()) {
             let hint =
                 "Revoke it from another device. `cranny travel` removes spaces from this one.";
             return Err(Failure::error("a device cannot revoke itself").hint(hint).into());
         }
-        if !args.last_admin && Target::leaves_no_admin(&roster, &leaving) {
+        let refusal = |device: &DeviceInfo| session.space.check_revocable(device.id).err();
+        let is_allowed = leaving.iter().all(|device| refusal(device).is_none());
+        if is_allowed && !args.last_admin && session.are_last_admins(&leaving).await? {
             let failure = Failure::error(format!("that would leave {folder} with no admin"));
             let hint = "Make another admin with `cranny role`. If the last one is lost, add \
                         --last-admin to cut it off, then finish with `cranny recover`.";
             return Err(failure.hint(hint).into());
         }
-        for device in &leaving {
+        verdicts.extend(leaving.into_iter().map(|device| Verdict {
+            refusal: refusal(&device),
+            folder: folder.clone(),
+            device,
+        }));
+    }
+    Ok(verdicts)
+}
+
+/// Shows who would go, and asks.
+async fn confirm(
+    verdicts: &[Verdict],
+    targets: &[(String, Target)],
+    unopened: usize,
+    cx: &Context,
+) -> Result<()> {
+    let mut list = String::new();
+    for Verdict { device, folder, refusal } in verdicts {
+        if !device.revoked && refusal.is_none() {
             let seen = words::ago(device.active_at.unwrap_or(device.enrolled_at));
             let (name, role) = (words::device(device), words::role(device.role));
-            question += &format!("  {name} ({role}, last seen {seen}) in {folder}\n");
+            list += &format!("  {name} ({role}, last seen {seen}) in {folder}\n");
         }
     }
     if unopened > 0 {
         let names =
             words::safe(targets.iter().map(|(label, _)| &label[..]).collect::<Vec<_>>().join(", "));
         let spaces = words::count(unopened, "space");
-        question +=
-            &format!("  whoever is called {names} in {spaces} that cannot be reached now\n");
+        list += &format!("  whoever is called {names} in {spaces} that cannot be reached now\n");
     }
-    if args.yes || question.is_empty() {
+    if list.is_empty() {
         return Ok(());
     }
-    cx.confirm(&format!("This cannot be undone. It revokes:\n{question}Go ahead?")).await
+    cx.confirm(&format!("This cannot be undone. It revokes:\n{list}Go ahead?")).await
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::plan::Plan;
+use super::plan::{NOTHING_REVOKED, Plan};
 use crate::{
     commands::store::instructions,
     context::Context,
@@ -96,8 +96,7 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
     loop {
         let now = standings(jobs);
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
-            let failure = Failure::error(format!("nobody called {who} is in this device's spaces"));
-            return Err(failure.hint("`cranny devices` lists them. Nothing was revoked.").into());
+            return Err(Failure::nobody_called(who).hint(NOTHING_REVOKED).into());
         };
         for space in now.iter().filter(|space| now.len() > 1 && space.stage > Stage::Pending) {
             let line = format!("  {}: {}", space.folder, in_words(space.stage));
@@ -149,15 +148,19 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
 fn announce(stage: Stage, who: &str, spaces: &[Standing], cx: &Context) {
     let text = match stage {
         Stage::Pending => {
-            format!("pending: {who} can still fetch documents. Keep this device online.")
+            format!("pending: {who} may still fetch documents. Keep this device online.")
         }
         Stage::CutOff => format!(
             "cut off: {who} can fetch nothing more, and nor can a copy of its disk.\n  \
              Someone who took its keys while it was running still could, until this is done."
         ),
         Stage::Done => format!(
-            "done: no key that {who} ever held opens anything in the stores.\n  \
-             Files that it had already fetched are still on its disk."
+            "done: no key that {who} ever held opens anything in {}.\n  \
+             Files that it had already fetched are still on its disk.",
+            match spaces {
+                [only] => only.folder.clone(),
+                all => format!("these {} spaces", all.len()),
+            }
         ),
     };
     let spaces = spaces.iter().map(|space| {
@@ -236,6 +239,11 @@ impl Job<'_> {
     async fn work(&self, plan: &Plan, cx: &Context) {
         loop {
             let Err(error) = self.attempt(plan, cx).await;
+            if cx.device().slots().is_ok_and(|all| all.iter().all(|slot| slot.id != self.slot.id)) {
+                // Only the target could have let this device in. That is told at the end.
+                *self.known.lock() = Known { complete: true, ..Known::default() };
+                return;
+            }
             self.known.lock().trouble = Some((&error).into());
             if !error.is_transient() {
                 return;
