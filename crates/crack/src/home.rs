@@ -6,7 +6,7 @@ use cranny_device::{Home, SlotDisk};
 use cranny_engine::{Connector, Disk};
 use tempfile::TempDir;
 
-use crate::{Loot, Reach, Report, crack};
+use crate::{GoOn, Loot, Reach, Report, walk::crack_while};
 
 /// A private copy of a device's home, which is deleted on drop.
 pub struct StolenHome {
@@ -38,6 +38,17 @@ impl StolenHome {
         connector: &dyn Connector,
         reach: Reach,
     ) -> Vec<Report> {
+        self.crack_while(loot, connector, reach, &|| true).await
+    }
+
+    /// The same, but it sends no request once `go_on` is false, and reports what it has.
+    pub async fn crack_while(
+        &self,
+        loot: &mut Vec<Loot>,
+        connector: &dyn Connector,
+        reach: Reach,
+        go_on: &GoOn<'_>,
+    ) -> Vec<Report> {
         let same_device = |a: &Loot, b: &Loot| a.anchor.unwrap_key == b.anchor.unwrap_key;
         for (on_disk, _) in &self.spaces {
             match loot.iter_mut().find(|known| same_device(known, on_disk)) {
@@ -52,7 +63,7 @@ impl StolenHome {
         for loot in loot {
             let space = self.spaces.iter().find(|(on_disk, _)| same_device(loot, on_disk));
             let disk = space.map(|(_, disk)| disk as &dyn Disk);
-            reports.push(crack(loot, connector, disk, reach).await);
+            reports.push(crack_while(loot, connector, disk, reach, go_on).await);
         }
         reports
     }

@@ -25,7 +25,7 @@ pub use loot::Loot;
 pub use report::{Document, Kind, Report, Served};
 pub use scan::{Finding, Needles};
 pub use vandal::{Damage, Vandalism, vandalise};
-pub use walk::{Reach, crack};
+pub use walk::{GoOn, Reach, crack};
 
 /// Requests in flight at once. It keeps a walk quick without exhausting a process's sockets.
 const CONCURRENCY: usize = 512;

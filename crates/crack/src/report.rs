@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cranny_engine::VersionRef;
 use cranny_format::{DocPath, Name, StoreId, epoch::EpochId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// What one run of [`crate::crack`] got.
 #[derive(Clone, Debug, Default)]
@@ -19,8 +19,10 @@ pub struct Report {
     pub titles: BTreeSet<DocPath>,
     /// The gets that it sent.
     pub requests: u64,
-    /// The gets that failed. While this is not zero, an empty report proves nothing.
-    pub unanswered: u64,
+    /// The gets that failed. While there are any, an empty report proves nothing.
+    pub unanswered: Vec<(Name, Kind)>,
+    /// Whether it was stopped with names left to try.
+    pub cut_short: bool,
     /// Every copy that a store served.
     pub served: Vec<Served>,
     /// The versions whose every byte came from the stores in this run. Empty files are left out.
@@ -43,7 +45,7 @@ pub struct Served {
 }
 
 /// What belongs under a name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// A share of a pickup, the device's own or another's.

@@ -20,7 +20,7 @@ use cranny_format::{
     news::Board,
     pickup::Share,
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 
 use crate::{CONCURRENCY, Kind, Loot, Report, Served, content::Blobs, database, targets::Target};
 
@@ -33,6 +33,9 @@ pub enum Reach {
     Everything,
 }
 
+/// Says whether the thief may send another request.
+pub type GoOn<'a> = dyn Fn() -> bool + Sync + 'a;
+
 /// Follows everything that `loot` and `disk` lead to, and adds what it finds to `loot`.
 ///
 /// It only reads the stores. Opening a database can change its files, so pass a copy of the disk.
@@ -42,9 +45,21 @@ pub async fn crack(
     disk: Option<&dyn Disk>,
     reach: Reach,
 ) -> Report {
+    crack_while(loot, connector, disk, reach, &|| true).await
+}
+
+/// The same, but it sends no request once `go_on` is false. It waits for those already sent, so the
+/// report accounts for every one.
+pub(crate) async fn crack_while(
+    loot: &mut Loot,
+    connector: &dyn Connector,
+    disk: Option<&dyn Disk>,
+    reach: Reach,
+    go_on: &GoOn<'_>,
+) -> Report {
     let mut walk = Walk { had: loot.captured.clone(), ..Walk::default() };
-    loop {
-        let asked = walk.ask(loot, connector, reach).await;
+    while !walk.report.cut_short {
+        let asked = walk.ask(loot, connector, reach, go_on).await;
         walk.open_pickup(loot);
         let read_database = !walk.report.database_opened
             && disk.is_some_and(|disk| database::read(loot, disk).is_some());
@@ -80,7 +95,13 @@ struct Walk {
 
 impl Walk {
     /// Makes every request that has not been made yet. Returns whether there was one.
-    async fn ask(&mut self, loot: &mut Loot, connector: &dyn Connector, reach: Reach) -> bool {
+    async fn ask(
+        &mut self,
+        loot: &mut Loot,
+        connector: &dyn Connector,
+        reach: Reach,
+        go_on: &GoOn<'_>,
+    ) -> bool {
         let unconnected = &loot.stores[self.clients.len()..];
         self.clients.extend(unconnected.iter().map(|store| connector.connect(store)));
         let mut targets = loot.control_targets();
@@ -98,13 +119,15 @@ impl Walk {
             }
         }
         let count = requests.len() as u64;
-        self.report.requests += count;
-        let mut replies = stream::iter(requests).buffer_unordered(CONCURRENCY);
+        let total = self.report.requests + count;
+        let permitted = stream::iter(requests).take_while(|_| future::ready(go_on()));
+        let mut replies = permitted.buffer_unordered(CONCURRENCY).boxed();
         while let Some(((index, store), reply)) = replies.next().await {
-            self.report.unanswered += u64::from(reply.is_none());
-            let Some(Some(bytes)) = reply else { continue };
+            self.report.requests += 1;
             let target: &Target = &targets[index];
             let (name, kind) = (target.name(), target.kind());
+            self.report.unanswered.extend(reply.is_none().then_some((name, kind)));
+            let Some(Some(bytes)) = reply else { continue };
             let opened = self.open(loot, target, bytes.clone()).is_ok();
             let object = (name, bytes);
             let fresh = !self.had.contains(&object);
@@ -113,6 +136,7 @@ impl Walk {
                 loot.captured.insert(object);
             }
         }
+        self.report.cut_short = self.report.requests < total;
         count > 0
     }
 

@@ -101,7 +101,7 @@ fn summary(reports: &[Report], damage: &[Damage]) -> Value {
         "epochs": sum(|report| report.epochs.len() as u64),
         "titles": sum(|report| report.titles.len() as u64),
         "requests": sum(|report| report.requests),
-        "unanswered": sum(|report| report.unanswered),
+        "unanswered": sum(|report| report.unanswered.len() as u64),
         "served": sum(|report| report.served.len() as u64),
         "gains": sum(|report| report.gains().count() as u64),
         "gains_by_kind": gains_by_kind,

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+pub use cranny_crack::Kind;
 use cranny_format::DocPath;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -95,9 +96,8 @@ pub enum Fact {
     Pickup { device: DeviceNo, names: Vec<Id> },
     /// A device that the trace revokes committed to a get.
     Asked { device: DeviceNo, name: Id },
-    /// The cracker finished a run that it `began` earlier. `kinds` says what it took each object
-    /// for that was new to it.
-    Cracked { who: Who, began: Micros, gains: u64, documents: u64, kinds: Vec<(Id, String)> },
+    /// The cracker ended a run.
+    Cracked(Box<Haul>),
     /// A store handed an object to a device that the trace revokes, or to its thief.
     Served { store: StoreNo, who: Who, name: Id, content: bool },
     /// A store took an object from a device, which a revoked device put or was served at some time.
@@ -187,6 +187,48 @@ pub struct Audit {
     pub missing: Vec<Id>,
     /// The versions that it could not ask for, as stores were out.
     pub unreachable: Vec<Id>,
+}
+
+/// What one run of the cracker got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Haul {
+    /// What it worked from.
+    pub who: Who,
+    /// When it began.
+    pub began: Micros,
+    /// Whether it tried every name that it had.
+    pub finished: bool,
+    /// Whether it was served enough shares to open the device's pickup.
+    pub pickup_opened: bool,
+    /// The versions that it read in full.
+    pub documents: u64,
+    /// Every object that a store gave it, or may have. A run that ends before the claim lists none.
+    pub objects: Vec<Taken>,
+}
+
+/// One object that the cracker asked for and was not denied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Taken {
+    /// Its name.
+    pub name: Id,
+    /// What belongs under that name.
+    pub kind: Kind,
+    /// What came of the get.
+    pub outcome: Outcome,
+}
+
+/// What came of one of the cracker's gets, from the least to the most that it can yield.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// No reply arrived, though the store may have sent one.
+    Unanswered,
+    /// The cracker could not decrypt it.
+    Sealed,
+    /// It opened bytes that it had before the run.
+    Known,
+    /// It opened bytes that were new to it.
+    New,
 }
 
 /// Counts of requests.

@@ -3,6 +3,7 @@
 //! It reads nothing but the record, and shares no code with the engine.
 
 mod chunks;
+mod copies;
 mod history;
 mod report;
 mod revocations;

@@ -1,11 +1,11 @@
 //! `cut off` and `done` are true when they are said, judged by what the stores served.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::{Breach, Report, SEEN_WITHIN, report::Waits, timeline::Timeline};
+use super::{Breach, Report, SEEN_WITHIN, copies::Copies, report::Waits, timeline::Timeline};
 use crate::{
-    record::{Entry, Fact, Id, Micros, Stage, Who},
-    trace::{DeviceNo, StoreNo},
+    record::{Entry, Fact, Haul, Id, Kind, Micros, Outcome, Stage, Taken, Who},
+    trace::DeviceNo,
 };
 
 /// What the record says about one revoked device.
@@ -16,80 +16,101 @@ struct Case {
     cut_off: Option<Micros>,
     done: Option<Micros>,
     /// Its notice and its pickup shares, which open nothing one at a time.
-    harmless: HashSet<Id>,
-    /// What the cracker took some objects for.
-    kinds: HashMap<Id, String>,
+    pickup: HashSet<Id>,
+    /// What its thieves made of each object, by when the run began.
+    taken: BTreeMap<(Who, Id, Micros), Taken>,
     /// When it last committed to a get of each name.
     asked: HashMap<Id, Micros>,
-    /// What it or its thief had put or been served.
-    had: HashSet<Id>,
     /// The blobs that it had put or been served.
     content: HashSet<Id>,
 }
 
 pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
     let mut cases = cases(entries);
-    // Which stores hold each name, since when, and from whom.
-    let mut stored: HashMap<Id, BTreeMap<StoreNo, (Micros, Option<DeviceNo>)>> = HashMap::new();
+    let mut copies = Copies::default();
+    // An object counts once, however many copies of it are served.
+    let mut counted = BTreeSet::new();
     for &Entry { t, ref fact } in entries {
-        let at = timeline.seconds(t);
+        copies.follow(t, fact);
         match *fact {
             Fact::Served { store, who, name, content } => {
                 let Some(case) = cases.get_mut(&who.device()) else { continue };
-                if let Some(breach) = case.judge_served(t, who, name) {
+                if let Some(breach) = case.judge_served(t, who, name)
+                    && counted.insert((who, name))
+                {
                     report.breach(breach, || {
-                        let kind = case.kinds.get(&name).map_or("object", String::as_str);
-                        format!(
-                            "at {at:.1} s store {store} served {kind} {name:012x} to {}",
-                            who.label()
-                        )
+                        let (at, label) = (timeline.seconds(t), who.label());
+                        let what = case.taken(t, who, name);
+                        let what = what.map_or("object".to_owned(), |taken| {
+                            format!("{:?} ({:?})", taken.kind, taken.outcome)
+                        });
+                        let origin = copies.origin(store, name, timeline);
+                        format!("at {at:.1} s store {store} served {what} {name:012x} to {label}: {origin}")
                     });
                 }
                 // The cracker calls all its requests content.
-                case.learn(name, content && matches!(who, Who::Device(_)));
+                case.content.extend((content && matches!(who, Who::Device(_))).then_some(name));
             }
-            Fact::Stored { store, by, name, content } => {
-                stored.entry(name).or_default().insert(store, (t, by));
-                if let Some(case) = by.and_then(|device| cases.get_mut(&device)) {
-                    case.learn(name, content);
-                }
+            Fact::Stored { by: Some(device), name, content: true, .. } => {
+                cases.entry(device).and_modify(|case| _ = case.content.insert(name));
             }
-            Fact::Deleted { store, name } => _ = stored.entry(name).or_default().remove(&store),
-            Fact::Wiped { store } => stored.values_mut().for_each(|held| _ = held.remove(&store)),
-            Fact::Cracked { who, began, gains, documents, .. } => {
-                let Some(breach) = cases.get(&who.device()).and_then(|case| case.bars(began, who))
-                else {
-                    continue;
-                };
-                report.cracks += 1;
-                if gains + documents > 0 {
-                    report.breach(breach, || {
-                        let who = who.label();
-                        format!("at {at:.1} s {who} got {gains} objects and {documents} documents")
-                    });
-                }
+            Fact::Cracked(ref haul) => {
+                judge_haul(haul, &cases[&haul.who.device()], timeline, report)
             }
-            Fact::Told { device, stage: Stage::Done, .. } => {
-                let Some(case) = cases.get(&device).filter(|case| case.done == Some(t)) else {
-                    continue;
-                };
-                for name in &case.content {
-                    // A stated limit: the device's own put, already on its way, can land late.
-                    let left = stored.get(name).into_iter().flatten().find(|(_, (since, by))| {
-                        *by != Some(device) || Some(*since) <= case.cut_off
-                    });
-                    if let Some((store, _)) = left {
-                        report.breach(Breach::FalseDone, || {
-                            format!("store {store} still holds {name:012x}, which {device} knows")
-                        });
-                    }
-                }
+            Fact::Told { device, stage: Stage::Done, .. } if cases[&device].done == Some(t) => {
+                check_deleted(device, &cases[&device], &copies, timeline, report);
             }
             _ => {}
         }
     }
     check_discarded(entries, &cases, timeline, report);
     measure(&cases, timeline, report);
+}
+
+/// Judges what only the cracker can tell. The stores' logs judge each object.
+fn judge_haul(haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report) {
+    let &Haul { who, began, finished, pickup_opened, documents, .. } = haul;
+    let run = format!("{}'s run from {:.1} s", who.label(), timeline.seconds(began));
+    let Some(breach) = case.bars(began, who) else {
+        if !pickup_opened {
+            report.note(format!("{run} took no keys, so its later runs prove nothing"));
+        }
+        return;
+    };
+    report.cracks += 1;
+    if !finished {
+        report.note(format!("{run} was stopped with names left to try"));
+    }
+    let is_gain = |taken: &&Taken| taken.outcome == Outcome::New && !taken.is_harmless();
+    let gains = haul.objects.iter().filter(is_gain).count();
+    if pickup_opened || gains > 0 || documents > 0 {
+        report.breach(breach, || {
+            let pickup = if pickup_opened { ", and opened the pickup" } else { "" };
+            format!("{run} got {gains} new objects and {documents} documents{pickup}")
+        });
+    }
+}
+
+/// At `done`, no store holds a blob that the device has put or been served.
+fn check_deleted(
+    device: DeviceNo,
+    case: &Case,
+    copies: &Copies,
+    timeline: &Timeline,
+    report: &mut Report,
+) {
+    for &name in &case.content {
+        // A stated limit: the device's own put, already on its way, can land late.
+        let left = copies
+            .held(name)
+            .find(|(_, copy)| copy.by != Some(device) || Some(copy.at) <= case.cut_off);
+        if let Some((store, _)) = left {
+            report.breach(Breach::FalseDone, || {
+                let origin = copies.origin(store, name, timeline);
+                format!("store {store} still holds {name:012x}, which {device} knows: {origin}")
+            });
+        }
+    }
 }
 
 fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
@@ -105,14 +126,15 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
                 }
             }
             Fact::Pickup { device, ref names } => {
-                cases.entry(device).or_default().harmless.extend(names);
+                cases.entry(device).or_default().pickup.extend(names);
             }
-            Fact::Cracked { who, ref kinds, .. } => {
-                let case = cases.entry(who.device()).or_default();
-                // A stated limit: a thief may know other devices' pickups, and cannot open them.
-                let pickups = kinds.iter().filter(|(_, kind)| kind == "Notice" || kind == "Share");
-                case.harmless.extend(pickups.map(|(name, _)| name));
-                case.kinds.extend(kinds.iter().cloned());
+            Fact::Cracked(ref haul) => {
+                let case = cases.entry(haul.who.device()).or_default();
+                for &taken in &haul.objects {
+                    let most =
+                        case.taken.entry((haul.who, taken.name, haul.began)).or_insert(taken);
+                    *most = taken.max(*most);
+                }
             }
             Fact::Asked { device, name } => {
                 _ = cases.entry(device).or_default().asked.insert(name, t)
@@ -190,17 +212,33 @@ impl Case {
         (t > since).then_some(breach)
     }
 
-    fn learn(&mut self, name: Id, content: bool) {
-        self.had.insert(name);
-        self.content.extend(content.then_some(name));
+    /// What a thief made of an object that it was served at `t`.
+    fn taken(&self, t: Micros, who: Who, name: Id) -> Option<&Taken> {
+        let runs = (who, name, Micros::MIN)..=(who, name, t);
+        self.taken.range(runs).next_back().map(|(_, taken)| taken)
     }
 
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {
         let excused = match who {
             Who::Device(_) => self.asked.get(&name).is_some_and(|at| Some(*at) <= self.cut_off),
-            Who::Disk(_) => false,
-            Who::Keys(_) => self.had.contains(&name) && !self.content.contains(&name),
+            Who::Disk(_) | Who::Keys(_) => self.taken(t, who, name).is_some_and(Taken::may_stay),
         };
-        self.bars(t, who).filter(|_| !excused && !self.harmless.contains(&name))
+        self.bars(t, who).filter(|_| !excused && !self.pickup.contains(&name))
+    }
+}
+
+impl Taken {
+    /// A notice says only that some device is revoked. A share opens only with its own device's
+    /// file, and the run says whether there were enough of those.
+    fn is_harmless(&self) -> bool {
+        matches!(self.kind, Kind::Notice | Kind::Share)
+    }
+
+    /// Whether `done` may leave this object. Only its issuer can name a grant, and a spent invite
+    /// stays until it expires, so those must merely be nothing new. Anything else counts even if
+    /// this thief has it already, as a slower one would not.
+    fn may_stay(&self) -> bool {
+        self.is_harmless()
+            || matches!(self.kind, Kind::Grant | Kind::Entry) && self.outcome != Outcome::New
     }
 }

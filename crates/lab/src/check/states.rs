@@ -61,7 +61,16 @@ pub(super) fn check(
     };
     for device in devices {
         if last.get(&device).is_none_or(|(_, theirs)| *theirs != catalogue) {
-            report.breach(Breach::Diverged, || format!("device {device} did not converge"));
+            let manifests = |heads: &[_]| history.counts(&history.view(heads));
+            let cause = match last.get(&device) {
+                None => "it showed no catalogue",
+                Some((theirs, _)) if manifests(theirs) == manifests(heads) => {
+                    "its manifests are the same"
+                }
+                Some(_) => "it has read other manifests, so one of them is behind",
+            };
+            report
+                .breach(Breach::Diverged, || format!("device {device} did not converge: {cause}"));
         }
     }
     check_listing(listed, &history.view(heads), timeline, history, report);

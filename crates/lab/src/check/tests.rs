@@ -4,7 +4,10 @@ use cranny_format::DocPath;
 
 use super::{Breach, Report, check};
 use crate::{
-    record::{Audit, Entry, Fact, Fault, Id, Listing, SECOND, Stage, Version, Who},
+    record::{
+        Audit, Entry, Fact, Fault, Haul, Id, Kind, Listing, Outcome, SECOND, Stage, Taken, Version,
+        Who,
+    },
     trace::{DeviceNo, Setup},
 };
 
@@ -35,6 +38,11 @@ fn changed(device: DeviceNo, before: Option<Id>, after: Id) -> Fact {
 
 fn served(who: Who, name: Id) -> Fact {
     Fact::Served { store: 0, who, name, content: name == BLOB }
+}
+
+fn haul(who: Who, second: i64, objects: &[Taken]) -> Haul {
+    let (began, objects) = (second * SECOND, objects.to_vec());
+    Haul { who, began, finished: true, pickup_opened: false, documents: 0, objects }
 }
 
 fn audit(read: &[(Id, Id)]) -> Fact {
@@ -235,14 +243,10 @@ fn anything_served_after_cut_off_counts() {
     for who in [Who::Device(3), Who::Disk(3)] {
         honest().add(17, served(who, LOG)).shows(&[Breach::FetchedAfterRevoke]);
     }
-    let cracked = Fact::Cracked {
-        who: Who::Disk(3),
-        began: 16 * SECOND,
-        gains: 0,
-        documents: 1,
-        kinds: vec![],
-    };
-    honest().add(17, cracked).shows(&[Breach::FetchedAfterRevoke]);
+    let empty = haul(Who::Disk(3), 16, &[]);
+    for haul in [Haul { documents: 1, ..empty.clone() }, Haul { pickup_opened: true, ..empty }] {
+        honest().add(17, Fact::Cracked(haul.into())).shows(&[Breach::FetchedAfterRevoke]);
+    }
 }
 
 #[test]
@@ -265,6 +269,45 @@ fn reply_in_flight_is_excused_only_if_asked_before_and_discarded() {
 fn live_keys_are_barred_by_done_and_not_before() {
     honest().add(39, served(Who::Keys(3), LOG)).shows(&[]);
     honest().add(41, served(Who::Keys(3), LOG)).shows(&[Breach::FalseDone]);
+}
+
+#[test]
+fn what_may_be_served_after_done_depends_on_its_kind() {
+    for (kind, outcome, breaches) in [
+        (Kind::Notice, Outcome::New, &[][..]),
+        (Kind::Share, Outcome::Sealed, &[]),
+        (Kind::Grant, Outcome::Known, &[]),
+        (Kind::Grant, Outcome::New, &[Breach::FalseDone]),
+        (Kind::Log, Outcome::Known, &[Breach::FalseDone]),
+        (Kind::Blob, Outcome::Unanswered, &[Breach::FalseDone]),
+    ] {
+        let (mut story, who) = (honest(), Who::Keys(3));
+        let haul = haul(who, 41, &[Taken { name: LOG, kind, outcome }]);
+        story.add(9, served(who, LOG)).add(42, served(who, LOG));
+        story.add(43, Fact::Cracked(haul.into())).shows(breaches);
+    }
+}
+
+#[test]
+fn share_that_live_keys_may_see_is_still_barred_to_the_client() {
+    let share = Taken { name: LOG, kind: Kind::Share, outcome: Outcome::Sealed };
+    let mut story = honest();
+    story.add(43, Fact::Cracked(haul(Who::Keys(3), 41, &[share]).into()));
+    story.add(42, served(Who::Device(3), LOG)).shows(&[Breach::FetchedAfterRevoke]);
+}
+
+#[test]
+fn object_served_after_done_is_identified() {
+    let taken = Taken { name: LOG, kind: Kind::Log, outcome: Outcome::Known };
+    let mut story = honest();
+    story.add(39, Fact::Stored { store: 0, by: Some(1), name: LOG, content: false });
+    story.add(42, served(Who::Keys(3), LOG));
+    story.add(43, Fact::Cracked(haul(Who::Keys(3), 41, &[taken]).into()));
+    let finding = story.check().findings().next().unwrap();
+    assert!(
+        finding.contains("Log (Known)") && finding.contains("device 1 at 39.00 s"),
+        "{finding}"
+    );
 }
 
 #[test]

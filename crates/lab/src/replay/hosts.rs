@@ -18,6 +18,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     process::{ChildStdout, Command},
     sync::{mpsc, oneshot, watch},
+    time::Instant,
 };
 
 use super::process::Process;
@@ -37,8 +38,8 @@ pub(super) struct Notes {
     pub stages: BTreeMap<DeviceNo, Stage>,
     /// Why a host ended without being killed.
     pub crash: Option<String>,
-    /// Whether the replay has stopped waiting for revocations.
-    pub ended: bool,
+    /// When the replay stopped waiting for revocations.
+    pub ended: Option<Instant>,
 }
 
 /// A running host.

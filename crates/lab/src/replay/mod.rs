@@ -30,7 +30,7 @@ pub(crate) use stores::Store;
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 pub use user::bytes;
 
@@ -45,9 +45,6 @@ use crate::{
 
 /// How long devices may take to catch up before the clock starts.
 const SET_UP_MAX: Duration = Duration::from_secs(1500);
-
-/// How long crackers may go on after the end. In a large space they have millions of names to try.
-const CRACKING_MAX: Duration = Duration::from_secs(45);
 
 /// How many devices are inspected at once at the end.
 const INSPECTED_MAX: usize = 64;
@@ -196,15 +193,9 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
         say(&format!("Not settled: {obstacle}"));
     }
     rig.record.add(Fact::Ended);
-    rig.notes.send_modify(|notes| notes.ended = true);
+    rig.notes.send_modify(|notes| notes.ended = Some(Instant::now()));
     say("Inspecting devices and stores");
-    let (inspected, cracked) =
-        tokio::join!(inspect(&player), timeout(CRACKING_MAX, finish(&player.thieves)));
-    inspected?;
-    match cracked {
-        Ok(result) => result?,
-        Err(_) => say("Stopped a cracker; the stores' logs judge what it had tried"),
-    }
+    tokio::try_join!(inspect(&player), finish(&player.thieves))?;
     say("Checking the record");
     Ok(())
 }

@@ -1,29 +1,38 @@
 //! Sets the cracker on a stolen disk at the moments that a revocation's claims are made.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use cranny_crack::{Loot, Reach, Report, StolenHome};
 
 use super::{hosts::Notes, rig::Rig};
 use crate::{
-    record::{self, Fact, Stage, Who},
+    record::{self, Fact, Haul, Outcome, Stage, Taken, Who},
     trace::DeviceNo,
 };
 
+/// How long crackers may go on after the end. In a large space they have millions of names to try.
+const CRACKING_MAX: Duration = Duration::from_secs(45);
+
 /// Takes live keys from the copy at once. Then it tries the bare copy after `cut off`, and the keys
-/// after `done`. It gives up when the replay ends.
+/// after `done` and again at the end, when any late put has landed.
 pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) -> Result<()> {
+    let go_on = || rig.notes.borrow().ended.is_none_or(|at| at.elapsed() < CRACKING_MAX);
     let crack = async |who: Who, loot: &mut Vec<Loot>, reach| {
         let connector = cranny_store::Connector::new().labelled(who.label());
-        let is_claimed = matches!(who, Who::Disk(_)) || !loot.is_empty();
-        let (began, reports) = (record::now(), home.crack(loot, &connector, reach).await);
-        let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>() as u64;
-        let (gains, documents) = (sum(|one| one.gains().count()), sum(|one| one.documents.len()));
-        let served = reports.iter().flat_map(|report| &report.served);
-        let fresh = served.filter(|served| served.fresh && is_claimed);
-        let kinds = fresh.map(|one| (record::id(&one.name.0), format!("{:?}", one.kind))).collect();
-        rig.record.add(Fact::Cracked { who, began, gains, documents, kinds });
+        let (began, reports) =
+            (record::now(), home.crack_while(loot, &connector, reach, &go_on).await);
+        let is_claimed = matches!(who, Who::Disk(_))
+            || rig.notes.borrow().stages.get(&device) == Some(&Stage::Done);
+        let objects: BTreeSet<_> = reports.iter().filter(|_| is_claimed).flat_map(taken).collect();
+        rig.record.add(Fact::Cracked(Box::new(Haul {
+            who,
+            began,
+            finished: reports.iter().all(|report| !report.cut_short),
+            pickup_opened: reports.iter().any(|report| report.pickup_opened),
+            documents: reports.iter().map(|report| report.documents.len() as u64).sum(),
+            objects: objects.into_iter().collect(),
+        })));
     };
     let with_disk = async {
         if reached(&rig, device, Stage::CutOff).await? {
@@ -32,21 +41,41 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
         anyhow::Ok(())
     };
     let with_keys = async {
-        let mut keys = Vec::new();
-        crack(Who::Keys(device), &mut keys, Reach::Keys).await;
+        let (who, mut keys) = (Who::Keys(device), Vec::new());
+        crack(who, &mut keys, Reach::Keys).await;
         if reached(&rig, device, Stage::Done).await? {
-            // The short run comes first, since the long one may be stopped before it reports.
-            for reach in [Reach::Keys, Reach::Everything] {
-                crack(Who::Keys(device), &mut keys, reach).await;
-            }
+            // The short run comes first, since the long one may not get through its names.
+            crack(who, &mut keys, Reach::Keys).await;
+            crack(who, &mut keys, Reach::Everything).await;
+            rig.notes.subscribe().wait_for(|notes| notes.ended.is_some()).await?;
+            crack(who, &mut keys, Reach::Keys).await;
         }
         Ok(())
     };
     tokio::try_join!(with_disk, with_keys).map(drop)
 }
 
+/// Waits for a stage to be claimed, and gives false if the replay ends first.
 async fn reached(rig: &Rig, device: DeviceNo, stage: Stage) -> Result<bool> {
     let mut notes = rig.notes.subscribe();
     let has_come = |notes: &Notes| notes.stages.get(&device) >= Some(&stage);
-    Ok(has_come(&*notes.wait_for(|notes| has_come(notes) || notes.ended).await?))
+    Ok(has_come(&*notes.wait_for(|notes| has_come(notes) || notes.ended.is_some()).await?))
+}
+
+/// Every object that a store's log can show as served in this run.
+fn taken(report: &Report) -> impl Iterator<Item = Taken> {
+    let served = report.served.iter().map(|served| {
+        let outcome = match (served.opened, served.fresh) {
+            (false, _) => Outcome::Sealed,
+            (true, false) => Outcome::Known,
+            (true, true) => Outcome::New,
+        };
+        (served.name, served.kind, outcome)
+    });
+    let lost = report.unanswered.iter().map(|&(name, kind)| (name, kind, Outcome::Unanswered));
+    served.chain(lost).map(|(name, kind, outcome)| Taken {
+        name: record::id(&name.0),
+        kind,
+        outcome,
+    })
 }

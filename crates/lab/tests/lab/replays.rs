@@ -25,7 +25,7 @@ fn every_operation_replays_and_the_doctored_record_fails() {
     let (held, report) = lab(&dir, &["replay", "trace", "--record", "record.zst"]);
     assert!(held, "{report:?}");
     assert!(report.saved >= 10 && report.sightings > 0 && report.audited > 0, "{report:?}");
-    assert_eq!((report.cracks, report.pending, report.errors), (3, 0, 0));
+    assert_eq!((report.cracks, report.pending, report.errors), (4, 0, 0));
     assert!(report.misses > 0 && report.bytes_moved > 0 && report.requests_per_device_s > 0.0);
 
     let mut entries = record::read(&[dir.path().join("record.zst")]).unwrap();

@@ -180,7 +180,7 @@ async fn expect_nothing(disk: &StolenHome, loot: &mut Vec<Loot>) -> Result<Repor
 async fn crack(disk: &StolenHome, loot: &mut Vec<Loot>) -> Result<Report> {
     let reports = disk.crack(loot, &Connector::direct(), Reach::Everything).await;
     let report = reports.into_iter().next().context("the laptop's disk holds no space")?;
-    ensure!(report.unanswered == 0, "the stores did not answer the cracker");
+    ensure!(report.unanswered.is_empty(), "the stores did not answer the cracker");
     Ok(report)
 }
 
