@@ -21,8 +21,9 @@ cranny-lab trace revoke-under-load --seed 1 --devices N | cranny-lab replay -
 Each figure is one run. The baseline ran on a quiet 8-core machine, and the other two on a 32-core
 machine that was heavily overloaded. There the bell alone fell behind at 100 devices: 529 sightings
 were late, and two devices did not agree with the rest when the run ended. Its run at 20 also
-counted one false `done`. Neither was traced; that commit predates many fixes to the engine and to
-the checker, and the relays' runs beside them were clean.
+counted one false `done`. That trace revokes two devices of one member, so the first one's thief always
+finds the second one's notice, which the checker of that commit did not yet excuse. The two devices
+were probably only behind, but the record was not kept.
 
 The bell alone is the fastest and fixes the idle cost, but a busy space rings all the time, so it
 only polls harder. Relays are flat in the size of the space and pay staleness twice. So the bell

@@ -54,6 +54,12 @@ pub enum Fact {
     Fault { fault: Fault, on: bool },
     /// A store's disk was emptied.
     Wiped { store: StoreNo },
+    /// A store's disk was copied.
+    StoreCopied { store: StoreNo },
+    /// The copy was put back.
+    StoreRestored { store: StoreNo },
+    /// A device finished a `check --repair` that it `began` earlier, with every store answering.
+    Repaired { by: DeviceNo, began: Micros },
     /// A device's disk was copied.
     Copied { device: DeviceNo },
     /// The copy was put back.
@@ -68,6 +74,14 @@ pub enum Fact {
     Missed { device: DeviceNo, path: DocPath },
     /// A user asked for a revocation, and the device took the request.
     Revoking { by: DeviceNo, device: DeviceNo },
+    /// A user was given a link to the document of this version.
+    Shared { by: DeviceNo, link: Id, version: Id },
+    /// A user asked for a link's end, and the device took the request.
+    Unsharing { by: DeviceNo, link: Id },
+    /// That device said that it is done.
+    Unshared { link: Id },
+    /// A holder was served this many copies under a link's names, and opening it gave `content`.
+    Visited { link: Id, began: Micros, objects: u64, content: Option<Id> },
     /// A device opened its database and found these heads.
     Opened { device: DeviceNo, heads: Heads },
     /// A device put versions in its chain. It may say so again after a restart.

@@ -93,6 +93,26 @@ impl<'a> History<'a> {
         Some((&self.chains[author as usize][index], version))
     }
 
+    /// Every version that is joined to this one through parents, which is all of its document's.
+    pub fn family(&self, id: Id) -> HashSet<Id> {
+        let (mut family, mut size) = (HashSet::from([id]), 0);
+        while size < family.len() {
+            size = family.len();
+            for (_, version) in self.versions() {
+                let kin = version.parents.iter().chain([&version.id]);
+                if kin.clone().any(|id| family.contains(id)) {
+                    family.extend(kin);
+                }
+            }
+        }
+        family
+    }
+
+    /// A view that holds every manifest.
+    pub fn whole_view(&self) -> View {
+        View(vec![u32::MAX; self.chains.len()])
+    }
+
     /// Whether a view holds something that supersedes the version.
     pub fn is_superseded(&self, id: Id, view: &View) -> bool {
         let superseders = self.superseders.get(&id).map_or(&[][..], Vec::as_slice);

@@ -5,6 +5,7 @@
 mod chunks;
 mod copies;
 mod history;
+mod links;
 mod report;
 mod revocations;
 mod sightings;
@@ -65,6 +66,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     states::check(entries, &timeline, &history, &mut report);
     chunks::check(entries, &timeline, &history, &mut report);
     revocations::check(entries, &timeline, &mut report);
+    links::check(entries, &timeline, &history, &mut report);
     count_costs(entries, &timeline, &mut report);
     Ok(report)
 }
@@ -99,7 +101,10 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
                 report.errors += 1;
                 report.note(format!("at {:.1} s device {device}: {error}", timeline.seconds(*t)));
             }
-            Fact::Compacted { bytes, .. } => report.bytes_freed += bytes,
+            Fact::Compacted { bytes, .. } => {
+                report.compactions += 1;
+                report.bytes_freed += bytes;
+            }
             _ => {}
         }
     }

@@ -68,6 +68,8 @@ pub struct Report {
     pub cracks: u64,
     pub audited: u64,
     pub unaudited: u64,
+    pub visits: u64,
+    pub compactions: u64,
     pub bytes_freed: u64,
     pub puts_per_device_s: f64,
     pub content_requests_per_device_s: f64,

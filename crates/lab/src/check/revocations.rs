@@ -36,6 +36,7 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
             Fact::Served { store, who, name, content } => {
                 let Some(case) = cases.get_mut(&who.device()) else { continue };
                 if let Some(breach) = case.judge_served(t, who, name)
+                    && !copies.awaits_sweep(store, name, t, timeline)
                     && counted.insert((who, name))
                 {
                     report.breach(breach, || {
@@ -55,10 +56,17 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                 cases.entry(device).and_modify(|case| _ = case.content.insert(name));
             }
             Fact::Cracked(ref haul) => {
-                judge_haul(haul, &cases[&haul.who.device()], timeline, report)
+                judge_haul(t, haul, &cases[&haul.who.device()], timeline, report)
             }
             Fact::Told { device, stage: Stage::Done, .. } if cases[&device].done == Some(t) => {
-                check_deleted(device, &cases[&device], &copies, timeline, report);
+                check_deleted(t, device, &cases[&device], &copies, timeline, report);
+            }
+            Fact::Ended if t == timeline.end => {
+                for (device, case) in
+                    cases.iter().filter(|(_, case)| case.done.is_some_and(|done| done < t))
+                {
+                    check_deleted(t, *device, case, &copies, timeline, report);
+                }
             }
             _ => {}
         }
@@ -68,7 +76,7 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
 }
 
 /// Judges what only the cracker can tell. The stores' logs judge each object.
-fn judge_haul(haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report) {
+fn judge_haul(t: Micros, haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report) {
     let &Haul { who, began, finished, pickup_opened, documents, .. } = haul;
     let run = format!("{}'s run from {:.1} s", who.label(), timeline.seconds(began));
     let Some(breach) = case.bars(began, who) else {
@@ -83,7 +91,8 @@ fn judge_haul(haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report
     }
     let is_gain = |taken: &&Taken| taken.outcome == Outcome::New && !taken.is_harmless();
     let gains = haul.objects.iter().filter(is_gain).count();
-    if pickup_opened || gains > 0 || documents > 0 {
+    // The run cannot tell which objects a backup brought back, so then only the logs judge.
+    if (pickup_opened || gains > 0 || documents > 0) && !timeline.unswept.overlap(began, t) {
         report.breach(breach, || {
             let pickup = if pickup_opened { ", and opened the pickup" } else { "" };
             format!("{run} got {gains} new objects and {documents} documents{pickup}")
@@ -91,8 +100,9 @@ fn judge_haul(haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report
     }
 }
 
-/// At `done`, no store holds a blob that the device has put or been served.
+/// From `done` on, no store holds a blob that the device has put or been served.
 fn check_deleted(
+    t: Micros,
     device: DeviceNo,
     case: &Case,
     copies: &Copies,
@@ -103,11 +113,13 @@ fn check_deleted(
         // A stated limit: the device's own put, already on its way, can land late.
         let left = copies
             .held(name)
+            .filter(|(store, _)| !copies.awaits_sweep(*store, name, t, timeline))
             .find(|(_, copy)| copy.by != Some(device) || Some(copy.at) <= case.cut_off);
         if let Some((store, _)) = left {
             report.breach(Breach::FalseDone, || {
                 let origin = copies.origin(store, name, timeline);
-                format!("store {store} still holds {name:012x}, which {device} knows: {origin}")
+                let at = timeline.seconds(t);
+format!("at {at:.1} s store {store} still holds {name:012x}, which {device} knows: {origin}")
             });
         }
     }

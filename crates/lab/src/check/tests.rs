@@ -321,3 +321,49 @@ fn revocation_may_stay_pending_only_while_a_store_is_out() {
     story.clear(40).shows(&[Breach::Stuck]);
     story.add(12, Fact::Fault { fault: Fault::StoreDown(2), on: true }).shows(&[]);
 }
+
+#[test]
+fn blob_put_back_after_done_is_found_at_the_end() {
+    let late = Fact::Stored { store: 1, by: Some(1), name: BLOB, content: true };
+    honest().add(45, late).shows(&[Breach::FalseDone]);
+}
+
+#[test]
+fn restored_store_is_excused_only_for_what_it_brought_back_and_until_a_repair() {
+    let restored = || {
+        let mut story = honest();
+        story.add(7, Fact::StoreCopied { store: 0 }).add(70, Fact::StoreRestored { store: 0 });
+        story.add(72, served(Who::Keys(3), BLOB));
+        story.add(80, Fact::Repaired { by: 0, began: 75 * SECOND });
+        story
+    };
+    restored().shows(&[Breach::FalseDone]);
+    let swept = || {
+        let mut story = restored();
+        story.add(78, Fact::Deleted { store: 0, name: BLOB });
+        story
+    };
+    swept().shows(&[]);
+    swept().add(72, served(Who::Keys(3), LOG)).shows(&[Breach::FalseDone]);
+    swept().add(81, served(Who::Keys(3), BLOB)).shows(&[Breach::FalseDone]);
+}
+
+#[test]
+fn link_shows_its_document_until_it_ends() {
+    let visited = |second, objects, content| {
+        let mut story = honest();
+        story.add(4, Fact::Shared { by: 1, link: 9, version: 1 });
+        story.add(second + 1, Fact::Visited { link: 9, began: second * SECOND, objects, content });
+        story
+    };
+    visited(25, 2, Some(OLD)).shows(&[]);
+    visited(25, 2, Some(103)).shows(&[Breach::Diverged]);
+    visited(90, 2, Some(NEW)).shows(&[]);
+    visited(90, 2, Some(OLD)).shows(&[Breach::Late]);
+    visited(90, 0, None).shows(&[Breach::Late]);
+    let (asked, ended) = (Fact::Unsharing { by: 1, link: 9 }, Fact::Unshared { link: 9 });
+    visited(90, 0, None).add(70, asked.clone()).shows(&[Breach::Stuck]);
+    for (objects, breaches) in [(0, &[][..]), (1, &[Breach::FalseDone])] {
+        visited(90, objects, None).add(70, asked.clone()).add(80, ended.clone()).shows(breaches);
+    }
+}

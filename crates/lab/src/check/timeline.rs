@@ -23,6 +23,10 @@ pub(super) struct Timeline {
     pub revoked: BTreeMap<DeviceNo, Micros>,
     /// When any store was out.
     pub any_store_out: Spans,
+    /// When a store showed an old disk, and no repair that began later had taken effect.
+    pub unswept: Spans,
+    /// When a store last came back with an old or empty disk.
+    pub disk_lost: Option<Micros>,
     /// When each device was out or revoked.
     out: Vec<Spans>,
     /// The same, together with when a majority of the home stores was out.
@@ -48,11 +52,14 @@ impl Timeline {
             end,
             revoked: BTreeMap::new(),
             any_store_out: Spans::default(),
+            unswept: Spans::default(),
+            disk_lost: None,
             out: devices.clone(),
             excused: devices,
         };
         let mut faults = BTreeSet::new();
         for Entry { t, fact } in entries {
+            timeline.follow_disks(*t, fact);
             match *fact {
                 Fact::Fault { fault, on: true } => _ = faults.insert(fault),
                 Fact::Fault { fault, on: false } => _ = faults.remove(&fault),
@@ -88,6 +95,20 @@ impl Timeline {
     /// A moment in the trace's seconds.
     pub fn seconds(&self, t: Micros) -> f64 {
         (t - self.start) as f64 / SECOND as f64
+    }
+
+    fn follow_disks(&mut self, t: Micros, fact: &Fact) {
+        match *fact {
+            Fact::Wiped { .. } => self.disk_lost = Some(t),
+            Fact::StoreRestored { .. } => {
+                self.disk_lost = Some(t);
+                self.unswept.set(t, true);
+            }
+            Fact::Repaired { began, .. } if self.disk_lost < Some(began) => {
+                self.unswept.set(t + (self.setup.stale_s * SECOND as f64) as Micros, false);
+            }
+            _ => {}
+        }
     }
 
     fn apply(&mut self, t: Micros, faults: &BTreeSet<Fault>) {

@@ -5,6 +5,7 @@ use std::{io, sync::Arc};
 use anyhow::Result;
 use cranny_device::DeviceFile;
 use cranny_engine::{Error, Fetch, Sink, Space, VersionRef};
+use cranny_format::keys::ContentKey;
 use parking_lot::Mutex;
 
 use super::Host;
@@ -23,7 +24,8 @@ const AUDIT_FILES: usize = 20_000;
 const AUDIT_ATTEMPTS: usize = 4;
 
 /// Gathers a file in memory.
-struct Buffer(Mutex<Vec<u8>>);
+#[derive(Default)]
+pub struct Buffer(Mutex<Vec<u8>>);
 
 /// The names of the notices and pickup shares in a device file.
 pub(super) fn pickup_names(file: &DeviceFile) -> Vec<Id> {
@@ -105,7 +107,7 @@ async fn fetch(
     batch: &[(VersionRef, u64)],
     audit: &mut Audit,
 ) -> Result<Vec<(VersionRef, u64)>> {
-    let buffer = |(_, size): &(_, u64)| Arc::new(Buffer(Mutex::new(vec![0; *size as usize])));
+    let buffer = |_| Arc::new(Buffer::default());
     let buffers: Vec<_> = batch.iter().map(buffer).collect();
     let fetches = batch.iter().zip(&buffers);
     let fetches =
@@ -115,7 +117,7 @@ async fn fetch(
     for ((&(version, size), buffer), result) in batch.iter().zip(buffers).zip(results) {
         let id = record::id(&version.id.0);
         match result {
-            Ok(()) => audit.read.push((id, record::id(&key.hash(&buffer.0.lock()).0))),
+            Ok(()) => audit.read.push((id, buffer.id(size, &key))),
             Err(error) if error.is_transient() => again.push((version, size)),
             Err(Error::Missing | Error::Invalid(_)) if space.revision(version)?.is_none() => {}
             Err(Error::Missing) => audit.missing.push(id),
@@ -125,11 +127,22 @@ async fn fetch(
     Ok(again)
 }
 
+impl Buffer {
+    /// What the record calls the file, which is `size` bytes long.
+    pub fn id(&self, size: u64, key: &ContentKey) -> Id {
+        let mut bytes = self.0.lock();
+        bytes.resize(size as usize, 0);
+        record::id(&key.hash(&bytes).0)
+    }
+}
+
 impl Sink for Buffer {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut buffer = self.0.lock();
-        let place = buffer.get_mut(offset as usize..offset as usize + bytes.len());
-        place.ok_or(io::ErrorKind::InvalidData)?.copy_from_slice(bytes);
+        let place = offset as usize..offset as usize + bytes.len();
+        let size = buffer.len().max(place.end);
+        buffer.resize(size, 0);
+        buffer[place].copy_from_slice(bytes);
         Ok(())
     }
 }

@@ -20,6 +20,7 @@ use std::{
 use anyhow::{Context, Result};
 use cranny_engine::Space;
 use cranny_format::DeviceId;
+pub(crate) use inspect::Buffer;
 use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
 

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cranny_format::{DocPath, enrolment::Role};
+use cranny_format::{DocId, DocPath, enrolment::Role};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -69,6 +69,12 @@ pub enum Request {
     Get(DocPath),
     Revoke(DeviceNo),
     Compact,
+    Repair,
+    /// Gives the document, the version that was shared, and the link.
+    Share(DocPath),
+    Unshare(DocId),
+    /// Gives whether every link to a document has ended.
+    IsUnshared(DocId),
     /// Gives whether the device is relaying news.
     IsRelaying,
     /// Gives those of `devices` that have not reached the goal, each with the reason.

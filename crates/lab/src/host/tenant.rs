@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cranny_device::{Device, Options, Session, SystemRuntime};
 use cranny_engine::{InviteTerms, NewSpace};
 use cranny_folder::{Event, Item, Selection};
@@ -154,6 +154,18 @@ impl Tenant {
                 let (versions, bytes) = (done.versions_dropped, done.bytes_freed);
                 host.record.add(Fact::Compacted { by: number, versions, bytes });
             }
+            Request::Repair => {
+                let (began, check) = (record::now(), space.check(true).await?);
+                ensure!(check.unchecked == 0, "a store did not answer");
+                host.record.add(Fact::Repaired { by: number, began });
+            }
+            Request::Share(path) => {
+                let version = space.entry(&path)?.context("there is no such file")?.version;
+                let link = space.share(version.doc).await?;
+                return Ok(json!((version.doc, record::id(&version.id.0), link)));
+            }
+            Request::Unshare(doc) => space.unshare(doc)?,
+            Request::IsUnshared(doc) => return Ok(json!(space.unsharing(doc).is_none())),
             Request::Show => while !block_in_place(|| inspect::show(host, number, space, true))? {},
             Request::List => block_in_place(|| inspect::list(host, number, space))?,
             Request::Audit => inspect::audit(host, number, space).await?,

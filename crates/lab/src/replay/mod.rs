@@ -2,6 +2,7 @@
 
 mod enrol;
 mod hosts;
+mod links;
 mod outages;
 mod play;
 mod process;
@@ -195,7 +196,7 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     rig.record.add(Fact::Ended);
     rig.notes.send_modify(|notes| notes.ended = Some(Instant::now()));
     say("Inspecting devices and stores");
-    tokio::try_join!(inspect(&player), finish(&player.thieves))?;
+    tokio::try_join!(inspect(&player), finish(&player.thieves), player.clone().visit_links(None))?;
     say("Checking the record");
     Ok(())
 }
@@ -215,6 +216,7 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
         key,
         errands: Mutex::default(),
         thieves: Mutex::default(),
+        links: Mutex::default(),
     });
 
     // As in life, the founder's documents are there before anybody joins.

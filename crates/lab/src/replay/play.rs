@@ -7,6 +7,7 @@ use cranny_crack::StolenHome;
 use cranny_format::{DocPath, keys::ContentKey};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::{
     process::Command,
     task::{JoinSet, spawn_blocking},
@@ -14,6 +15,7 @@ use tokio::{
 };
 
 use super::{
+    links::Given,
     process::Process,
     rig::Rig,
     thief,
@@ -22,7 +24,7 @@ use super::{
 use crate::{
     host::protocol::{Disk, Request},
     record::{self, Fact, Fault},
-    trace::{DeviceNo, Event, Op},
+    trace::{DeviceNo, Event, Op, StoreNo},
 };
 
 /// How long a user waits for a file to be fetched before giving up on it.
@@ -39,6 +41,7 @@ pub(super) struct Player {
     pub errands: Mutex<JoinSet<Result<()>>>,
     /// Crackers, which wait for revocations.
     pub thieves: Mutex<JoinSet<Result<()>>>,
+    pub links: Mutex<Vec<Given>>,
 }
 
 impl Player {
@@ -88,6 +91,12 @@ impl Player {
             }
             Op::Revoke { by, device } => self.spawn(self.clone().revoke(by, device)),
             Op::Compact { by } => self.spawn(self.clone().compact(by)),
+            Op::Repair { by } => self.spawn(self.clone().repair(by)),
+            Op::Share { device, ref path } => self.spawn(self.clone().share(device, path.clone())),
+            Op::Unshare { device, ref path } => {
+                self.spawn(self.clone().unshare(device, path.clone()))
+            }
+            Op::Open { ref path } => self.spawn(self.clone().visit_links(Some(path.clone()))),
             Op::StoreDown { store } => {
                 rig.begin(Fault::StoreDown(store));
                 rig.store(store)?.kill().await;
@@ -99,6 +108,13 @@ impl Player {
             Op::StoreWipe { store } => {
                 rig.store(store)?.wipe()?;
                 rig.record.add(Fact::Wiped { store });
+            }
+            Op::StoreSnapshot { store } => self.snapshot_store(store).await?,
+            Op::StoreRestore { store } => {
+                ensure!(rig.has(Fault::StoreDown(store)), "the store must be down first");
+                let dir = rig.store(store)?.dir();
+                copy(&dir.with_extension("copy"), dir).await?;
+                rig.record.add(Fact::StoreRestored { store });
             }
             Op::KillRelays { seconds } => self.spawn(self.clone().kill_relays(seconds)),
             Op::Wait => {}
@@ -191,33 +207,54 @@ impl Player {
         Ok(())
     }
 
+    async fn snapshot_store(&self, number: StoreNo) -> Result<()> {
+        let (rig, store) = (&self.rig, self.rig.store(number)?);
+        let process = store.process().context("the store must be up")?;
+        rig.begin(Fault::StorePaused(number));
+        process.pause().await;
+        copy(store.dir(), &store.dir().with_extension("copy")).await?;
+        rig.record.add(Fact::StoreCopied { store: number });
+        process.resume();
+        rig.end(Fault::StorePaused(number));
+        Ok(())
+    }
+
+    async fn repair(self: Arc<Self>, by: DeviceNo) -> Result<()> {
+        self.insist::<()>(by, || Request::Repair).await;
+        Ok(())
+    }
+
     async fn revoke(self: Arc<Self>, by: DeviceNo, device: DeviceNo) -> Result<()> {
-        if self.insist(by, || Request::Revoke(device)).await {
+        if self.insist::<()>(by, || Request::Revoke(device)).await.is_some() {
             self.rig.revoked.lock().entry(device).or_insert(by);
         }
         Ok(())
     }
 
     async fn compact(self: Arc<Self>, by: DeviceNo) -> Result<()> {
-        if self.insist(by, || Request::Compact).await {
+        if self.insist::<()>(by, || Request::Compact).await.is_some() {
             // Until then, a store may still serve what was deleted.
             sleep(Duration::from_secs_f64(self.rig.trace.setup.stale_s)).await;
-            self.insist(by, || Request::Audit).await;
+            self.insist::<()>(by, || Request::Audit).await;
         }
         Ok(())
     }
 
-    /// Repeats a request until the device carries it out, and says whether it did.
-    async fn insist(&self, device: DeviceNo, request: impl Fn() -> Request) -> bool {
+    /// Repeats a request until the device carries it out, and gives its answer if it did.
+    pub async fn insist<T: DeserializeOwned>(
+        &self,
+        device: DeviceNo,
+        request: impl Fn() -> Request,
+    ) -> Option<T> {
         let deadline = Instant::now() + COMMAND_PATIENCE;
         loop {
-            match self.rig.call::<()>(device, request()).await {
-                Ok(()) => return true,
+            match self.rig.call(device, request()).await {
+                Ok(answer) => return Some(answer),
                 Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(500)).await,
                 Err(error) => {
                     let error = format!("{:?} failed: {error:#}", request());
                     self.rig.record.add(Fact::Failed { device, error });
-                    return false;
+                    return None;
                 }
             }
         }

@@ -71,6 +71,11 @@ impl Store {
         format!("http://{}", self.address.lock())
     }
 
+    /// Where it keeps its objects.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     /// Where it logs each request.
     pub fn log(&self) -> PathBuf {
         self.dir.with_extension("log")

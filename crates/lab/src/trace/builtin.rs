@@ -4,9 +4,9 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 
 use super::{
-    Op, Trace,
+    DeviceNo, Op, Trace,
     load::{Builder, Shape, archived},
-    storm,
+    storm, upkeep,
 };
 
 /// Prints a built-in workload
@@ -37,6 +37,10 @@ pub enum Name {
     CompactAway,
     /// Every kind of fault, drawn at random, under load.
     Faults,
+    /// Compactions and links, while devices and stores fail at random.
+    CompactFaults,
+    /// Each home store comes back with an old or empty disk, and devices die for good.
+    LostDisks,
     /// 2,000 devices, 500 of them writing, and five revocations.
     Storm,
     /// The storm, with a home store killed.
@@ -111,6 +115,12 @@ impl Name {
             Self::StaleHeads => (HUNDREDS, 2, stale_heads),
             Self::CompactAway => (Shape { seconds: 120.0, ..SMALL }, 6, compact_away),
             Self::Faults => (Shape { seconds: 180.0, rate: 10.0, ..SMALL }, 8, faults),
+            Self::CompactFaults => {
+                (Shape { seconds: 180.0, rate: 10.0, ..SMALL }, 12, upkeep::compact_faults)
+            }
+            Self::LostDisks => {
+                (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, upkeep::lost_disks)
+            }
             Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),
             Self::StormRelays => (storm::SHAPE, 14, storm::relays_killed),
@@ -213,7 +223,13 @@ fn faults(b: &mut Builder) {
     b.at(b.part(0.5), Op::Kill { device: restored });
     b.at(b.part(0.5), Op::RestoreDisk { device: restored });
     b.at(b.part(0.52), Op::Restart { device: restored });
-    for device in (0..b.shape.devices).filter(|device| *device != restored) {
+    device_faults(b, &[restored]);
+    store_faults(b);
+}
+
+/// Kills, cuts off and freezes every device but the `spared`, again and again.
+pub(super) fn device_faults(b: &mut Builder, spared: &[DeviceNo]) {
+    for device in (0..b.shape.devices).filter(|device| !spared.contains(device)) {
         let mut t = b.rng.random_range(0.0..b.part(0.5));
         while t < b.part(0.9) {
             let seconds = (b.rng.random_range(b.part(0.005)..b.part(0.1)) * 10.0).round() / 10.0;
@@ -227,11 +243,10 @@ fn faults(b: &mut Builder) {
             t += seconds + b.rng.random_range(b.part(0.1)..b.part(0.6));
         }
     }
-    store_faults(b);
 }
 
 /// One store at a time is killed or frozen, one home is wiped, and once most homes are out.
-fn store_faults(b: &mut Builder) {
+pub(super) fn store_faults(b: &mut Builder) {
     for slot in 0..9 {
         let (t, seconds) = (b.part(0.05 + 0.1 * f64::from(slot)), b.part(0.05));
         let among = if slot % 2 == 0 { b.shape.stores.min(3) } else { b.shape.stores };

@@ -3,6 +3,7 @@
 mod builtin;
 mod load;
 mod storm;
+mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -125,12 +126,24 @@ pub enum Op {
     Revoke { by: DeviceNo, device: DeviceNo },
     /// Has `by` compact the space.
     Compact { by: DeviceNo },
+    /// Has `by` run `check --repair`.
+    Repair { by: DeviceNo },
+    /// Makes a link to a file.
+    Share { device: DeviceNo, path: DocPath },
+    /// Ends the links that were made at a path.
+    Unshare { device: DeviceNo, path: DocPath },
+    /// Has an outsider open the links that were made at a path.
+    Open { path: DocPath },
     /// Sends SIGKILL to a store.
     StoreDown { store: StoreNo },
     /// Starts a store again.
     StoreUp { store: StoreNo },
     /// Empties a store that is down.
     StoreWipe { store: StoreNo },
+    /// Copies a store's disk.
+    StoreSnapshot { store: StoreNo },
+    /// Puts the copy back while the store is down.
+    StoreRestore { store: StoreNo },
     /// Kills for a time every device that is relaying news just then. One that shares its process
     /// is cut off from the stores instead, which no other device can tell apart.
     KillRelays { seconds: f64 },
@@ -305,6 +318,9 @@ impl Op {
             | Self::Restart { device }
             | Self::SnapshotDisk { device }
             | Self::RestoreDisk { device }
+            | Self::Share { device, .. }
+            | Self::Unshare { device, .. }
+            | Self::Repair { by: device }
             | Self::Revoke { by: device, .. }
             | Self::Compact { by: device } => Some(device),
             Self::Pause { device, .. } => device,
@@ -315,9 +331,11 @@ impl Op {
     /// The store to which this happens.
     pub fn store(&self) -> Option<StoreNo> {
         match *self {
-            Self::StoreDown { store } | Self::StoreUp { store } | Self::StoreWipe { store } => {
-                Some(store)
-            }
+            Self::StoreDown { store }
+            | Self::StoreUp { store }
+            | Self::StoreWipe { store }
+            | Self::StoreSnapshot { store }
+            | Self::StoreRestore { store } => Some(store),
             Self::Pause { store, .. } => store,
             _ => None,
         }

@@ -26,6 +26,7 @@ fn every_operation_replays_and_the_doctored_record_fails() {
     assert!(held, "{report:?}");
     assert!(report.saved >= 10 && report.sightings > 0 && report.audited > 0, "{report:?}");
     assert_eq!((report.cracks, report.pending, report.errors), (4, 0, 0));
+    assert!(report.visits >= 2 && report.compactions == 1, "{report:?}");
     assert!(report.misses > 0 && report.bytes_moved > 0 && report.requests_per_device_s > 0.0);
 
     let mut entries = record::read(&[dir.path().join("record.zst")]).unwrap();
