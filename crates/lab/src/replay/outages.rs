@@ -3,7 +3,11 @@
 //! A store counts as out only while its machine refuses or ignores a new TCP connection. The
 //! kernel answers those, so a store that is merely overloaded excuses nothing.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
@@ -86,8 +90,17 @@ fn address(url: &str) -> Result<String> {
     Ok(authority.with_context(|| format!("give the port of {url} to watch it"))?.to_string())
 }
 
+/// Trouble on this machine counts as an answer: a lack of ports or descriptors, or a timer so late
+/// that the process must have been starved.
 async fn answers(address: &str) -> bool {
-    matches!(timeout(DIAL_EVERY, TcpStream::connect(address)).await, Ok(Ok(_)))
+    let began = Instant::now();
+    match timeout(DIAL_EVERY, TcpStream::connect(address)).await {
+        Ok(Ok(_)) => true,
+        Ok(Err(error)) => {
+            !matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
+        }
+        Err(_) => began.elapsed() > DIAL_EVERY * 3 / 2,
+    }
 }
 
 #[cfg(test)]
