@@ -86,13 +86,8 @@ impl Space {
         if stratum.id == mine.manifest.epoch {
             self.reach.rare("an erased manifest was put again");
             let place = stratum.key.log(self.me, mine.manifest.position);
-            let put = self.reach.put_quorum(
-                &stratum.homes,
-                place.name,
-                place.seal(&mine.entry, &mut self.rng()),
-            );
+            let put = self.put_leased(&lease, place.name, place.seal(&mine.entry, &mut self.rng()));
             self.announced(&lease, &mine.manifest, put).await?;
-            self.sweep_if_late(&lease, place.name, stratum.homes.clone()).await?;
         }
         Ok(())
     }

@@ -127,10 +127,10 @@ impl Space {
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
-            let put = self.reach.put_quorum(&stratum.homes, place.name, bytes);
+            let put = self.put_leased(&lease, place.name, bytes);
             match self.announced(&lease, &manifest, put).await {
                 Err(_) if self.top().id() != stratum.id => continue,
-                result => drop(result?),
+                result => result?,
             }
             if self.landed_in_time(&lease).await? {
                 self.update(|state, update| {

@@ -295,11 +295,12 @@ impl Space {
             self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?;
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
-        if !found.values.is_empty()
-            && self.keeps(Safeguard::WriteBack)
-            && self.hold_epoch().await?.epoch.id() == epoch
-        {
-            self.reach.write_back(&stratum.homes, place.name, &found).await?;
+        if !found.values.is_empty() && self.keeps(Safeguard::WriteBack) {
+            let lease = self.hold_epoch().await?;
+            if lease.epoch.id() == epoch {
+                let put = self.reach.write_back(&stratum.homes, place.name, &found).await;
+                self.sweep_rest_if_late(&lease, place.name, put).await?;
+            }
         }
         Ok(found.values)
     }

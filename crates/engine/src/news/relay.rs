@@ -181,13 +181,11 @@ impl Space {
             let rings = busy && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
             let (slot_put, board_put, _) = tokio::join!(
                 biased;
-                self.reach.put_quorum(&stratum.homes, slot.name, sealed),
-                self.reach.put_quorum(&stratum.homes, place.name, place.seal(&board, &mut self.rng())),
+                self.put_leased(&lease, slot.name, sealed),
+                self.put_leased(&lease, place.name, place.seal(&board, &mut self.rng())),
                 async { if rings { self.ring(&lease).await } else { Ok(()) } },
             );
-            for name in [slot.name, place.name] {
-                self.sweep_if_late(&lease, name, stratum.homes.clone()).await?;
-            }
+
             slot_put.and(board_put)?;
             if board.finished.is_some() {
                 return Ok(());

@@ -255,14 +255,14 @@ impl Reach {
         homes: &[StoreId],
         name: Name,
         found: &Found<T>,
-    ) -> Result<()> {
+    ) -> Result<Option<Rest>> {
         let missing = read_quorum(homes.len()).saturating_sub(found.holders.len());
         let others: Vec<_> =
             homes.iter().filter(|id| !found.holders.contains(id)).copied().collect();
-        if missing > 0 && !self.existing(&others).is_empty() {
-            self.put_until(&others, name, found.bytes.clone(), missing).await?;
+        if missing == 0 || self.existing(&others).is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        self.put_until(&others, name, found.bytes.clone(), missing).await.map(Some)
     }
 
     /// Deletes a name from every one of `stores` that is not destroyed.

@@ -118,8 +118,8 @@ impl Space {
         if lease.epoch.id() != epoch.id() {
             return Ok(false);
         }
-        self.reach.put_until(homes, place.name, bytes, homes.len()).await?;
-        self.sweep_if_late(&lease, place.name, homes.clone()).await?;
+        let put = self.reach.put_until(homes, place.name, bytes, homes.len()).await;
+        self.sweep_if_late(&lease, place.name, homes.clone()).await.and(put)?;
         if epoch.issuer == self.me && self.with(|state| state.local.grants_incomplete) {
             self.complete_grants().await?;
         }

@@ -118,11 +118,12 @@ impl Space {
         let draft = |state: &State| {
             let revocations: Revocations =
                 intents.iter().map(|(id, intent)| (*id, state.spared(*id, intent))).collect();
-            let mut all = state.standing.revocations.clone();
+            // Another device's request is void once that device is revoked, so it is no substitute.
+            let mut settled = state.roster.requests.get(&self.me).cloned().unwrap_or_default();
+            accumulate(&mut settled, &state.standing.top.revocations);
+            let mut all = settled.clone();
             accumulate(&mut all, &revocations);
-            Ok(Draft::from(Vec::from_iter(
-                (all != state.standing.revocations).then_some(Fact::Revoke(revocations)),
-            )))
+            Ok(Draft::from(Vec::from_iter((all != settled).then_some(Fact::Revoke(revocations)))))
         };
         let mark = |state: &mut State, update: &mut Update| {
             state.edit_local(update, |local| {

@@ -1,5 +1,6 @@
 //! Objects that this device put and that nobody else knows to delete.
 
+use bytes::Bytes;
 use cranny_format::{Name, StoreId, epoch::EpochId};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +8,7 @@ use super::Next;
 use crate::{
     Result, Space, Traffic,
     logs::EpochLease,
+    reach::Rest,
     state::Update,
     tables::{self, Table},
     tasks::concurrently,
@@ -68,6 +70,39 @@ impl Space {
             Litter { name, stores, when: When::Emptied(lease.epoch.id()) }.record(update);
             Ok(())
         })
+    }
+
+    /// Puts an object of the leased epoch on its home stores, and returns once a quorum has it.
+    pub(crate) async fn put_leased(
+        &self,
+        lease: &EpochLease,
+        name: Name,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let put = self.reach.put_quorum(&lease.epoch.stratum.homes, name, bytes).await;
+        self.sweep_rest_if_late(lease, name, put.map(Some)).await
+    }
+
+    /// [`Self::sweep_if_late`] for a put on the home stores, when its last copy has landed or failed.
+    pub(crate) async fn sweep_rest_if_late(
+        &self,
+        lease: &EpochLease,
+        name: Name,
+        put: Result<Option<Rest>>,
+    ) -> Result<()> {
+        let homes = lease.epoch.stratum.homes.clone();
+        let rest = match put {
+            Ok(None) => return Ok(()),
+            Ok(Some(rest)) => rest,
+            Err(error) => return self.sweep_if_late(lease, name, homes).await.and(Err(error)),
+        };
+        let (space, lease) = (self.clone(), lease.clone());
+        self.reach.trail(1, async move {
+            rest.landed().await;
+            // A failing disk is reported by the next write that has a caller.
+            let _ = space.sweep_if_late(&lease, name, homes).await;
+        });
+        Ok(())
     }
 
     /// Deletes what is due. A store that is out keeps its objects on the list.

@@ -3,7 +3,7 @@
 use cranny_crack::{Loot, Vandalism};
 use cranny_engine::{Error, Safeguard, Stage, StoreErrorKind::*};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Promise, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Promise, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -314,5 +314,63 @@ fn r12_a_second_target_holds_the_key_that_data_is_moving_to() {
         assert_eq!(haul(cluster, second.steal_keys().unwrap()).await.documents.len(), 1);
         admin.reach(&second, Stage::Done).await;
         assert_eq!(haul(cluster, second.steal_keys().unwrap()).await.documents, []);
+    });
+}
+
+#[test]
+fn a_third_copy_that_lands_after_the_move_is_deleted_by_its_writer() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
+        writer.write("first", "").await.unwrap();
+        cluster.settle().await;
+        let (name, store) = (log_of(&writer)[log_end(cluster, &writer)], 2);
+        let is_third = move |it: &Request| (it.name, it.store) == (name, store);
+        let third = on(cluster, Action::Hold, (&writer, Verb::Put), is_third);
+        writer.write("second", "").await.unwrap();
+        admin.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(15)).await;
+        writer.crash();
+        admin.reach(&laptop, Stage::Done).await;
+        third.release();
+        until(cluster, "the copy lands", || is_stored(cluster, name)).await;
+        writer.start();
+        until(cluster, "the copy is deleted", || !is_stored(cluster, name)).await;
+    });
+}
+
+#[test]
+fn a_revocation_stands_when_the_admin_that_asked_for_it_first_is_revoked() {
+    play(setup(), async |cluster| {
+        let (admin, [first, laptop]) = team(cluster, [Admin, Writer]).await;
+        // Neither admin can rotate yet, so the first one's request is only in its log.
+        let drafts: Vec<_> = [&admin, &first]
+            .into_iter()
+            .flat_map(|node| {
+                let keys = node.steal_keys().unwrap().device_keys().unwrap();
+                (1..5).map(move |number| keys.draft(number).name)
+            })
+            .collect();
+        let is_draft = named(drafts);
+        let stuck = cluster
+            .world()
+            .rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && is_draft(it));
+        let request = on(cluster, Action::Hold, (&first, Verb::Put), named(log_of(&first)));
+        first.revoke(&laptop).await.unwrap();
+        caught(cluster, &request, 3).await;
+        first.go_away();
+        // The rotation that voids the request is drafted before the request lands.
+        admin.revoke(&first).await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        request.release();
+        cluster.world().sleep(STALENESS + secs(1)).await;
+        admin.sync().await.ok();
+        assert!(admin.stage(&laptop).is_some(), "the request is read");
+        admin.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(5)).await;
+        stuck.release();
+        until(cluster, "both are done", || {
+            [&laptop, &first].iter().all(|it| admin.stage(it) == Some(Stage::Done))
+        })
+        .await;
     });
 }
