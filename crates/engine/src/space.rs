@@ -80,7 +80,9 @@ pub(crate) struct Session {
     pub covered: Option<Duration>,
     /// When the latest successful look for new grants was sent.
     pub epoch_checked: Option<Duration>,
-    /// Whether that look found a rotation of this device's that was never committed.
+    /// Since when this run's slow flag has been up in each epoch.
+    pub slow_flags: BTreeMap<EpochId, Duration>,
+    /// Whether the latest look for grants found a rotation of this device's that was never committed.
     pub own_rotation_unfinished: bool,
     /// The rotation that this run began.
     pub draft: Option<Epoch>,
@@ -315,7 +317,7 @@ impl Space {
     }
 
     pub(crate) fn staleness(&self) -> Duration {
-        self.state.lock().standing.staleness
+        self.state.lock().standing.staleness.max(self.reach.staleness_seen())
     }
 
     /// Whether this device stays online, and so should take on optional work.

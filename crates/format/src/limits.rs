@@ -36,6 +36,10 @@ pub const HOMES_MAX: usize = 3;
 /// limit a thief could put it off for ever.
 pub const LEASE_MAX: Duration = Duration::from_secs(120);
 
+/// The read lease of a device that has raised its slow flag. A request that takes much longer fails
+/// anyway.
+pub const SLOW_LEASE: Duration = Duration::from_secs(16);
+
 /// The longest staleness bound or epoch lease. It keeps sums of waits from overflowing.
 pub const WAIT_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 

@@ -31,6 +31,11 @@ impl EpochKey {
         Place::derive(&self.0, "bell", &())
     }
 
+    /// Present if a device on a slow link holds long leases on this epoch.
+    pub fn slow_flag(&self) -> Place {
+        Place::derive(&self.0, "slow flag", &())
+    }
+
     /// The object that says who relays in a lane, and how far they are.
     pub fn board(&self, lane: u8) -> Place {
         Place::derive(&self.0, "board", &lane)
@@ -98,6 +103,11 @@ impl Ticket {
     /// Where an admin that the device does not know yet leaves proof of its appointment.
     pub fn introduction(&self) -> Name {
         Name::from_digest(&self.seed.digest("introduction", &()))
+    }
+
+    /// Present if the device has taken the long read lease with this pickup.
+    pub fn slow_flag(&self) -> Place {
+        Place::derive(&self.seed, "slow flag", &())
     }
 
     /// The notice that tells the device that it is revoked.

@@ -10,7 +10,7 @@ use cranny_format::{
     enrolment::Role,
     epoch::StoreSpec,
     keys::Secret,
-    limits::{LEASE_MAX, SMALL_RECORD_BYTES_MAX},
+    limits::{LEASE_MAX, SLOW_LEASE, SMALL_RECORD_BYTES_MAX},
     manifest::Fact,
     pickup::{Anchor, SealedTicket, Share, Ticket, write_quorum},
 };
@@ -160,8 +160,8 @@ impl Space {
         Ok(!tickets.is_empty())
     }
 
-    /// Moves this device's pickup if a share is lost, the home stores have changed, or a revoked
-    /// device knows its names.
+    /// Moves this device's pickup if a share is lost, the home stores have changed, its link is
+    /// quick again, or a revoked device knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
         self.reach.restate_anchor()?;
         let Some(anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
@@ -172,9 +172,11 @@ impl Space {
             (state.standing.is_settled(), confidants, exposed, state.roster.devices.len() as u32)
         });
         let rehoused = anchor.ticket.homes != top.stratum.homes;
-        let spread = match (rehoused || !self.reach.discounted().is_empty(), exposed) {
+        let is_due = rehoused || self.has_outgrown_slow_lease();
+        let spread = match (is_due || !self.reach.discounted().is_empty(), exposed) {
             (true, _) => SPREAD_AFTER_LOSS,
             (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
+            _ if self.has_slow_lease() => return Ok(Next::After(anchor.ticket.lease)),
             _ => return Ok(Next::Idle),
         };
         // While an older epoch is open, a revoker may not hold the key to this one, and would miss
@@ -186,20 +188,39 @@ impl Space {
         if let Some(wait) = self.wait_left(turn, "pickup", top.id()) {
             return Ok(Next::After(wait));
         }
-        if rehoused || exposed || self.lacks_a_share(&anchor).await? {
+        if is_due || exposed || self.lacks_a_share(&anchor).await? {
             self.move_pickup(anchor, confidants).await?;
         }
         self.with_session(|session| session.noticed.remove(&("pickup", top.id())));
         Ok(Next::Idle)
     }
 
-    /// Whether the pickup is on stores that are no longer the homes, and can be moved now.
+    /// The part of this device's read lease that its log has announced.
+    pub(crate) fn announced_lease(&self) -> Duration {
+        let length = self.reach.lease_length();
+        self.with(|state| {
+            state.roster.devices.get(&self.me).map_or(length, |me| me.lease.min(length))
+        })
+    }
+
+    fn has_slow_lease(&self) -> bool {
+        self.reach.lease_length() > self.announced_lease()
+    }
+
+    /// Whether the link is quick again. Only a new pickup takes the slow flag down safely, and with
+    /// it the delay to this device's cut-off.
+    fn has_outgrown_slow_lease(&self) -> bool {
+        self.has_slow_lease()
+            && self.reach.round_trip() * ROUND_TRIPS_PER_LEASE <= self.announced_lease()
+    }
+
+    /// Whether the pickup is on stores that are no longer the homes, or has a slow flag that it no
+    /// longer needs, and can be moved now.
     pub(crate) fn owes_pickup_move(&self) -> bool {
         let homes = self.reach.anchor().map(|anchor| anchor.ticket.homes);
-        self.with(|state| {
-            state.standing.is_settled()
-                && homes.is_some_and(|homes| homes != state.standing.top.stratum.homes)
-        })
+        let is_due = homes.is_some_and(|homes| homes != self.top().stratum.homes)
+            || self.has_outgrown_slow_lease();
+        is_due && self.with(|state| state.standing.is_settled())
     }
 
     async fn lacks_a_share(&self, anchor: &Anchor) -> Result<bool> {
@@ -252,6 +273,10 @@ impl Space {
                     when: When::Saved(0),
                 }
                 .record(update);
+            }
+            if old.ticket.lease == SLOW_LEASE {
+                let (name, stores) = (old.ticket.slow_flag().name, old.ticket.homes.clone());
+                Litter { name, stores, when: When::Saved(0) }.record(update);
             }
             Ok(())
         })

@@ -16,6 +16,7 @@ use cranny_format::{
 };
 use futures::FutureExt;
 
+use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::{Found, Need, Reach},
@@ -26,6 +27,9 @@ use crate::{
 /// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
 const LEADS_MAX: usize = 20_000;
 const LEADS_AT_ONCE: usize = 32;
+
+/// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
+const LOOKS_BEFORE_SLOW: u32 = 3;
 
 /// A place where a grant may be.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,12 +201,15 @@ impl Space {
 
     /// Returns a valid lease, looking for grants if it has less than `margin` left.
     pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<EpochLease> {
-        for attempt in 0..4 {
+        for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
             let margin = if attempt == 0 { margin } else { Duration::ZERO };
             if let Some(lease) =
                 self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
             {
                 return Ok(lease);
+            }
+            if attempt == LOOKS_BEFORE_SLOW {
+                self.raise_slow_flag().await?;
             }
             self.look_for_grants().await?;
         }
@@ -248,11 +255,15 @@ impl Space {
     pub(crate) fn epoch_lease(&self) -> Option<EpochLease> {
         // Read in this order, the epoch is at least as new as the look.
         let checked = self.with_session(|session| session.epoch_checked)?;
-        Some(EpochLease { until: checked + self.epoch_lease_length(), epoch: self.top() })
+        let (epoch, mut length) = (self.top(), self.epoch_lease_length());
+        if self.had_slow_flag(epoch.id(), checked) {
+            length = length.max(SLOW_EPOCH_LEASE);
+        }
+        Some(EpochLease { until: checked + length, epoch })
     }
 
     fn epoch_lease_length(&self) -> Duration {
-        self.with(|state| state.standing.epoch_lease).max(2 * self.reach.lease_length())
+        self.with(|state| state.standing.epoch_lease).max(2 * self.announced_lease())
     }
 
     async fn look_for_grants(&self) -> Result<()> {

@@ -7,6 +7,7 @@ mod introduction;
 mod publish;
 mod pull;
 mod rollback;
+mod slow;
 
 pub(crate) use self::{
     forward::Sent,

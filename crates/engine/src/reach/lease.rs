@@ -1,20 +1,30 @@
 //! The read lease: a device touches a space only soon after it has seen its own pickup.
 
-use std::{collections::BTreeSet, future::poll_fn, pin::pin, task::Poll, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    future::poll_fn,
+    pin::pin,
+    task::Poll,
+    time::Duration,
+};
 
 use cranny_format::{
     StoreId,
+    envelope::Place,
     keys::Secret,
-    limits::SMALL_RECORD_BYTES_MAX,
-    pickup::{Anchor, Notice, Share, read_quorum, write_quorum},
+    limits::{SLOW_LEASE, SMALL_RECORD_BYTES_MAX},
+    pickup::{Anchor, Notice, Share, Ticket, read_quorum, write_quorum},
 };
 use futures::FutureExt;
 
 use super::{Need, Reach};
-use crate::{Error, Result, Runtime, Safeguard, Traffic};
+use crate::{Error, Result, Runtime, Safeguard, Traffic, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
 const NOMINAL_LEASE: Duration = Duration::from_secs(2);
+
+/// How many renewals in a row show what the link is like. One slow answer is not a slow link.
+const RENEWALS_JUDGED: usize = 3;
 
 pub(super) struct Lease {
     anchor: Option<Anchor>,
@@ -26,18 +36,23 @@ pub(super) struct Lease {
     turn: usize,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
     discounted: BTreeSet<StoreId>,
+    /// How long the latest renewals took.
+    round_trips: VecDeque<Duration>,
 }
 
 impl Lease {
     pub fn new(anchor: Option<Anchor>, runtime: &dyn Runtime) -> Self {
         let turn = runtime.seed()[0].into();
-        let doubt = |anchor: &Anchor| {
-            anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default()
-                + anchor.ticket.lease
-        };
+        let doubt = |anchor: &Anchor| staleness(anchor) + anchor.ticket.lease;
         let doubt_until = runtime.now() + anchor.as_ref().map(doubt).unwrap_or_default();
-        Self { anchor, doubt_until, until: Duration::ZERO, turn, discounted: BTreeSet::new() }
+        let (discounted, round_trips) = Default::default();
+        Self { anchor, doubt_until, until: Duration::ZERO, turn, discounted, round_trips }
     }
+}
+
+/// The longest staleness bound of an anchor's home stores.
+fn staleness(anchor: &Anchor) -> Duration {
+    anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default()
 }
 
 impl Reach {
@@ -50,10 +65,12 @@ impl Reach {
         self.check_running()?;
         self.env.disk.save_anchor(&anchor)?;
         let mut lease = self.lease.lock();
-        if lease.anchor.as_ref().is_some_and(|old| old.ticket != anchor.ticket) {
+        let new = anchor.ticket.clone();
+        if let Some(old) = lease.anchor.replace(anchor).filter(|old| old.ticket.seed != new.seed) {
             lease.discounted.clear();
+            // The old pickup's slow flag is about to go.
+            lease.until = lease.until.saturating_sub(old.ticket.lease.saturating_sub(new.lease));
         }
-        lease.anchor = Some(anchor);
         Ok(())
     }
 
@@ -122,17 +139,68 @@ impl Reach {
     }
 
     async fn renew(&self) -> Result<()> {
-        // One slow answer is not a slow link.
-        for _ in 0..3 {
+        for _ in 0..=RENEWALS_JUDGED {
+            if self.is_link_too_slow() {
+                self.take_slow_lease().await?;
+            }
             self.fetch_pickup().await?;
             if self.now() < self.lease.lock().until {
                 return Ok(());
             }
         }
-        self.rare("the link was too slow for the read lease");
-        Err(Error::Waiting(
-            "the home stores answer too slowly for this device's read lease; if its link stays this slow, forget the space and join it again, which picks a longer lease",
-        ))
+        Err(Error::Waiting("the home stores answer too slowly to be used"))
+    }
+
+    /// Whether renewals leave too little of each lease to work in, and a longer one can be had.
+    fn is_link_too_slow(&self) -> bool {
+        let length = self.lease_length();
+        let trips = &self.lease.lock().round_trips;
+        length < SLOW_LEASE
+            && trips.len() == RENEWALS_JUDGED
+            && trips.iter().all(|trip| *trip > length * 3 / 4)
+    }
+
+    /// The longest of the latest renewals.
+    pub fn round_trip(&self) -> Duration {
+        self.lease.lock().round_trips.iter().copied().max().unwrap_or_default()
+    }
+
+    /// Lengthens the lease with no help from the space, which cannot be touched without one.
+    ///
+    /// The device puts its flag, waits S, and only then renews. A revoker deletes the shares, waits
+    /// S, and only then looks for the flag. So the renewal fails, or the revoker waits it out.
+    async fn take_slow_lease(&self) -> Result<()> {
+        let anchor = self.anchor().ok_or(Error::PickupLost)?;
+        let (ticket, place) = (&anchor.ticket, anchor.ticket.slow_flag());
+        let flag = place.seal(&(), &mut self.runtime().rng());
+        let puts = ticket
+            .homes
+            .iter()
+            .map(|home| self.put(*home, place.name, flag.clone(), Traffic::Lease));
+        let outcomes = concurrently(ticket.homes.len(), puts).await;
+        if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
+            return outcomes.into_iter().collect();
+        }
+        self.runtime().sleep_until(self.now() + staleness(&anchor)).await;
+        let Some(mut anchor) = self.anchor().filter(|now| now.ticket == *ticket) else {
+            return Ok(());
+        };
+        self.rare("a slow link took the long read lease");
+        anchor.ticket.lease = SLOW_LEASE;
+        self.set_anchor(anchor)
+    }
+
+    /// The lease that a pickup gives, whether or not its device could announce it. A revoker asks
+    /// once the deletion of its shares must have shown.
+    pub async fn lease_of(&self, ticket: &Ticket) -> Result<Duration> {
+        let is_slow = self.has_flag(&ticket.homes, &ticket.slow_flag()).await?;
+        Ok(if is_slow { ticket.lease.max(SLOW_LEASE) } else { ticket.lease })
+    }
+
+    /// Whether a quorum read finds anything at a place.
+    pub async fn has_flag(&self, homes: &[StoreId], place: &Place) -> Result<bool> {
+        let found = self.find(homes, place.name, Need::Quorum, Traffic::Control, |_| Some(()));
+        Ok(!found.await?.values.is_empty())
     }
 
     /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
@@ -164,6 +232,7 @@ impl Reach {
         };
         let survey = self.survey(&ticket.homes, Need::Present, share).await;
         let opens = survey.found.len() >= read_quorum(ticket.homes.len());
+        let length = ticket.lease.min(self.lease_length());
         let newly_lost = {
             let mut lease = self.lease.lock();
             let current = lease.anchor.as_ref().is_some_and(|now| now.ticket == *ticket);
@@ -173,7 +242,11 @@ impl Reach {
                 lease.discounted.extend(&survey.lacking);
             }
             if opens {
-                lease.until = lease.until.max(sent + ticket.lease);
+                lease.until = lease.until.max(sent + length);
+                if lease.round_trips.len() == RENEWALS_JUDGED {
+                    lease.round_trips.pop_front();
+                }
+                lease.round_trips.push_back(self.now() - sent);
             }
             lease.discounted.len() > before
         };

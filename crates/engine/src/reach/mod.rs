@@ -42,6 +42,8 @@ pub(crate) struct Reach(Arc<Shared>);
 pub(crate) struct Shared {
     pub env: Env,
     stores: Mutex<BTreeMap<StoreId, Known>>,
+    /// The bounds of stores that this run has found staler than the space says.
+    staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
     lease: Mutex<lease::Lease>,
     renewal: SingleFlight,
     large_reads: Semaphore,
@@ -78,6 +80,7 @@ impl Reach {
             lease: Mutex::new(lease::Lease::new(anchor, &*env.runtime)),
             env,
             stores: Mutex::default(),
+            staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
@@ -122,7 +125,19 @@ impl Reach {
     }
 
     pub fn spec(&self, store: StoreId) -> Option<StoreSpec> {
-        self.stores.lock().get(&store).map(|known| known.spec.clone())
+        let spec = self.stores.lock().get(&store)?.spec.clone();
+        let seen = self.staleness_seen.lock().get(&store).copied().unwrap_or_default();
+        Some(StoreSpec { staleness: spec.staleness.max(seen), ..spec })
+    }
+
+    /// Allows for older answers from a store, for the rest of this run.
+    pub fn raise_staleness(&self, store: StoreId, staleness: Duration) {
+        self.staleness_seen.lock().insert(store, staleness);
+    }
+
+    /// The longest bound that this run has had to raise a store to.
+    pub fn staleness_seen(&self) -> Duration {
+        self.staleness_seen.lock().values().copied().max().unwrap_or_default()
     }
 
     /// Those of `stores` that have not been declared destroyed.

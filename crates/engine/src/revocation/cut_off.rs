@@ -123,13 +123,13 @@ impl Space {
             self.scan(self.with(logs), Need::Quorum).await?;
             self.read_closings().await
         };
-        let (announcements, gone) =
-            tokio::join!(biased; announcements, self.confirm_gone(deleted, Traffic::Control));
-        announcements.and(gone)?;
-        let leases = tickets.iter().map(|ticket| ticket.lease);
-        if !everywhere {
-            self.clock().sleep_until(unseen + leases.max().unwrap_or_default()).await;
-        }
+        // The first pass has waited out the leases.
+        let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
+        let leases = try_concurrently(REQUESTS_AT_ONCE, leases);
+        let gone = self.confirm_gone(deleted, Traffic::Control);
+        let (announcements, gone, leases) = tokio::join!(biased; announcements, gone, leases);
+        let lease = announcements.and(gone).and(leases)?.into_iter().max();
+        self.clock().sleep_until(unseen + lease.unwrap_or_default()).await;
         if self.with(|state| state.roster.devices[&device].pickups) > count {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }

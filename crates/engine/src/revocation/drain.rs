@@ -64,7 +64,11 @@ impl Space {
 
         self.settle().await?;
         let waited = self.waited("drain", epoch.id());
-        self.recheck_epoch().await?;
+        let slow = self.slow_drain_left(epoch.id(), waited);
+        let (current, slow) = tokio::join!(biased; self.recheck_epoch(), slow);
+        if let Some(left) = current.and(slow)? {
+            return Ok(Next::After(left));
+        }
         self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch.id()));
         let old_logs = |state: &State| {

@@ -1,54 +1,118 @@
 //! Reading deletions back.
 //!
-//! An object that is served after its deletion means a store that does not delete, or a thief who
-//! puts it back. The first must hold a revocation up. The second must not, or a thief could do so
-//! for ever; and what a thief puts, they already have.
+//! An object that is served after its deletion means a store that is staler than its bound, a store
+//! that does not delete, or a thief who puts it back. The first two must hold a revocation up. The
+//! last must not, or a thief could do so for ever; and what a thief puts, they already have.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId};
+use cranny_format::{Name, StoreId, epoch::StoreSpec};
 
-use crate::{Error, Result, Safeguard, Space, Traffic, tasks::try_concurrently};
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    tasks::{concurrently, try_concurrently},
+};
 
 const REQUESTS_AT_ONCE: usize = 128;
+
+/// A store may be stale for only some of its answers, so a few objects are asked for this often.
+const ANSWERS_MIN: usize = 16;
+
+/// The first age at which a store that broke a bound of zero is asked again.
+const AGE_MIN: Duration = Duration::from_millis(500);
+
+/// A store that still gives an old answer after this long does not count as merely stale.
+const AGE_MAX: Duration = Duration::from_secs(60);
 
 type Copies = Vec<(StoreId, Name)>;
 
 impl Space {
     /// Succeeds if these deletions took effect. The caller has waited out staleness.
+    ///
+    /// If a store proves staler than its bound, this raises the bound and fails, so that the caller
+    /// starts again with the longer wait.
     pub(crate) async fn confirm_gone(&self, deleted: Copies, traffic: Traffic) -> Result<()> {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(());
         }
-        let present = self.still_served(deleted, traffic).await?;
+        // A move has answers enough, over all its pieces.
+        let wanted = if traffic == Traffic::Move { 0 } else { ANSWERS_MIN };
+        // Asking again is only a precaution, so a request that fails there holds nothing up.
+        let repeats = deleted.iter().cycle().take(wanted.saturating_sub(deleted.len()));
+        let repeats = repeats.map(|copy| self.still_served(vec![*copy], traffic));
+        let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
+        let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
+        let present: BTreeSet<_> =
+            repeats.into_iter().flatten().chain([present?]).flatten().collect();
         if present.is_empty() {
             return Ok(());
         }
-        // A name that no thief knows goes through a second deletion beside them.
         self.reach.rare("a deleted object was served again");
         let stores: BTreeSet<_> = present.iter().map(|(store, _)| *store).collect();
-        let name = Name::random(&mut self.rng());
-        let canaries: Copies = stores.into_iter().map(|store| (store, name)).collect();
+        let trials = stores.into_iter().filter_map(|store| self.reach.spec(store)).map(|spec| {
+            let again = present.iter().filter(|(store, _)| *store == spec.id).copied().collect();
+            self.try_deleting(spec, again, traffic)
+        });
+        try_concurrently(REQUESTS_AT_ONCE, trials).await.map(drop)
+    }
+
+    /// Deletes objects a second time, beside fresh names that no thief knows.
+    async fn try_deleting(&self, store: StoreSpec, again: Copies, traffic: Traffic) -> Result<()> {
+        let mut rng = self.rng();
+        let canaries: Copies =
+            (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng))).collect();
         let puts = canaries
             .iter()
             .map(|(store, name)| self.reach.put(*store, *name, Bytes::from_static(&[0]), traffic));
         try_concurrently(REQUESTS_AT_ONCE, puts).await?;
-        self.outwait(&canaries).await;
-        // Reading it also puts it in any cache that stands before the store.
-        let seen = self.still_served(canaries.clone(), traffic).await?;
-        let deletions = present
+        // Reading them also puts them in any cache that stands before the store.
+        let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;
+        let deletions = again
             .iter()
             .chain(&canaries)
             .map(|(store, name)| self.reach.delete(*store, *name, traffic));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
-        self.outwait(&canaries).await;
-        match seen.len() == canaries.len() && self.still_served(canaries, traffic).await?.is_empty()
-        {
-            true => Ok(()),
-            false => {
-                Err(Error::Waiting("a store still serves an object that it confirmed deleting"))
+        let staleness = shown?.max(self.time_until_served(&store, &canaries, 0, traffic).await?);
+        if staleness == store.staleness {
+            return Ok(());
+        }
+        self.raise_staleness(StoreSpec { staleness, ..store })?;
+        Err(Error::Waiting("a store is staler than its bound, which has been raised"))
+    }
+
+    /// How long after a change to these copies the store serves `expected` of them: its bound, or
+    /// else twice the age of the oldest wrong answer.
+    async fn time_until_served(
+        &self,
+        store: &StoreSpec,
+        copies: &Copies,
+        expected: usize,
+        traffic: Traffic,
+    ) -> Result<Duration> {
+        let (changed, mut age) = (self.now(), store.staleness);
+        loop {
+            self.clock().sleep_until(changed + age).await;
+            if self.still_served(copies.clone(), traffic).await?.len() == expected {
+                return Ok(age);
             }
+            if age >= AGE_MAX {
+                return Err(Error::Waiting(
+                    "a store still serves an object that it confirmed deleting",
+                ));
+            }
+            age = 2 * age.max(AGE_MIN);
+        }
+    }
+
+    /// Goes by a longer bound from now on. An admin also gives it to everyone, with a rotation.
+    fn raise_staleness(&self, store: StoreSpec) -> Result<()> {
+        self.reach.rare("a store's staleness bound was raised");
+        self.reach.raise_staleness(store.id, store.staleness);
+        match self.set_store(store) {
+            // An admin reads the same deletions back before `done`, and finds the same.
+            Err(Error::Forbidden(_)) => Ok(()),
+            set => set,
         }
     }
 
@@ -57,14 +121,5 @@ impl Space {
             Ok(self.reach.holds(store, name, traffic).await?.then_some((store, name)))
         });
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.into_iter().flatten().collect())
-    }
-
-    /// Waits for the stalest of these copies' stores.
-    async fn outwait(&self, copies: &Copies) {
-        let bounds = copies
-            .iter()
-            .filter_map(|(store, _)| self.reach.spec(*store))
-            .map(|spec| spec.staleness);
-        self.clock().sleep_until(self.now() + bounds.max().unwrap_or_default()).await;
     }
 }

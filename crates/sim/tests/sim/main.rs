@@ -3,6 +3,7 @@
 mod back_doors;
 mod bulk;
 mod credentials;
+mod drift;
 mod hostile;
 mod links;
 mod merge;

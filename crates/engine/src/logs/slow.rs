@@ -1,0 +1,63 @@
+//! The long epoch lease, for a device whose link has become too slow for the lease that it announced.
+//!
+//! It cannot announce a longer one, since writing its log takes an epoch lease. So it puts the epoch's
+//! slow flag, and then looks for grants. If that look misses a commit, the flag was there within S of
+//! the commit, and shows by the time that a drain looks for it. The next epoch starts with no flag.
+
+use std::time::Duration;
+
+use cranny_format::{epoch::EpochId, limits::SLOW_LEASE};
+
+use crate::{
+    Result, Safeguard, Space,
+    tasks::try_concurrently,
+    upkeep::litter::{Litter, When},
+};
+
+/// Like any epoch lease, it is twice the read lease.
+pub(super) const SLOW_EPOCH_LEASE: Duration = SLOW_LEASE.saturating_mul(2);
+
+const FLAGS_AT_ONCE: usize = 8;
+
+impl Space {
+    /// Makes looks for grants that are sent from now on give the long lease on the newest epoch.
+    pub(super) async fn raise_slow_flag(&self) -> Result<()> {
+        let epoch = self.top();
+        let (place, homes) = (epoch.stratum.key.slow_flag(), &epoch.stratum.homes);
+        // With no lease, the put may land after the epoch has been cleared.
+        self.update(|_, update| {
+            let when = When::Emptied(epoch.id());
+            Litter { name: place.name, stores: homes.clone(), when }.record(update);
+            Ok(())
+        })?;
+        self.reach.put_quorum(homes, place.name, place.seal(&(), &mut self.rng())).await?;
+        self.reach.rare("a slow link took the long epoch lease");
+        let now = self.now();
+        self.with_session(|session| _ = session.slow_flags.entry(epoch.id()).or_insert(now));
+        Ok(())
+    }
+
+    /// Whether this device's flag was up in an epoch by a given moment.
+    pub(super) fn had_slow_flag(&self, epoch: EpochId, at: Duration) -> bool {
+        self.with_session(|session| {
+            session.slow_flags.get(&epoch).is_some_and(|since| *since <= at)
+        })
+    }
+
+    /// How much longer a drain that has `waited` must go on, if an epoch below `epoch` has the flag.
+    pub(crate) async fn slow_drain_left(
+        &self,
+        epoch: EpochId,
+        waited: Duration,
+    ) -> Result<Option<Duration>> {
+        let left = (2 * self.staleness() + SLOW_EPOCH_LEASE).saturating_sub(waited);
+        if left.is_zero() || !self.keeps(Safeguard::Drain) {
+            return Ok(None);
+        }
+        let below = self.with(|state| &state.epochs.ancestors(epoch) & &state.standing.open);
+        let looks = below.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
+            self.reach.has_flag(&stratum.homes, &stratum.key.slow_flag()).await
+        });
+        Ok(try_concurrently(FLAGS_AT_ONCE, looks).await?.contains(&true).then_some(left))
+    }
+}

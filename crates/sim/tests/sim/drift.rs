@@ -1,0 +1,80 @@
+//! Links and stores that stop being what they were when the space was made.
+
+use std::time::Duration;
+
+use cranny_engine::Stage;
+use cranny_format::{enrolment::Role::Writer, limits::SLOW_LEASE};
+use cranny_sim::{Cluster, Node, simulate};
+
+use crate::script::{STALENESS, anchor, is_stored, play, secs, sees, setup, team, took, until};
+
+/// Longer than both the read lease and the epoch lease of a small space.
+const SLOW: Duration = secs(6);
+
+/// Has a device save a file over a slow link, while the admin is away.
+async fn save_slowly(cluster: &Cluster, admin: &Node, laptop: &Node) {
+    let set_latency = |latency, tail| {
+        for store in cluster.world().stores() {
+            store.tune(|profile| (profile.latency, profile.latency_tail) = (latency, tail));
+        }
+    };
+    let usual = cluster.store(0).profile();
+    admin.machine().set_online(false);
+    set_latency(SLOW, SLOW);
+    laptop.write("dispatch", "sent by satellite").await.unwrap();
+    laptop.machine().set_online(false);
+    set_latency(usual.latency, usual.latency_tail);
+    cluster.world().sleep(SLOW).await;
+    admin.machine().set_online(true);
+}
+
+#[test]
+fn a_device_works_on_a_link_slower_than_its_leases_and_shortens_them_afterwards() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let before = anchor(&laptop).ticket;
+        save_slowly(cluster, &admin, &laptop).await;
+        assert!(took(cluster, "a slow link took the long epoch lease"));
+        assert_eq!(anchor(&laptop).ticket.lease, SLOW_LEASE);
+        sees(cluster, &admin, "dispatch").await;
+
+        laptop.machine().set_online(true);
+        until(cluster, "the flag is down", || !is_stored(cluster, before.slow_flag().name)).await;
+        assert_eq!(anchor(&laptop).ticket.lease, before.lease);
+    });
+}
+
+#[test]
+fn a_revocation_waits_out_the_leases_of_a_slow_link() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        save_slowly(cluster, &admin, &laptop).await;
+        let asked = cluster.world().now();
+        admin.revoke(&laptop).await.unwrap();
+        admin.reach(&laptop, Stage::CutOff).await;
+        assert!(cluster.world().now() - asked >= STALENESS + SLOW_LEASE);
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(cluster.world().now() - asked >= 2 * (STALENESS + SLOW_LEASE));
+    });
+}
+
+#[test]
+fn stores_that_have_grown_staler_raise_the_bound_before_a_cut_off_is_claimed() {
+    const ACTUAL: Duration = secs(10);
+    for (seed, stale_chance) in [(0, 1.0), (1, 0.5), (2, 0.3)] {
+        simulate(seed, async |world| {
+            let cluster = Cluster::create(&world, setup()).await;
+            let (admin, [laptop]) = team(&cluster, [Writer]).await;
+            for store in world.stores() {
+                store.tune(|it| (it.staleness, it.stale_chance) = (ACTUAL, stale_chance));
+            }
+            let (asked, lease) = (world.now(), anchor(&laptop).ticket.lease);
+            admin.revoke(&laptop).await.unwrap();
+            admin.reach(&laptop, Stage::CutOff).await;
+            assert!(world.now() - asked >= ACTUAL + lease);
+            admin.reach(&laptop, Stage::Done).await;
+            let stores = admin.space().stores();
+            assert!(stores.iter().any(|store| store.staleness >= ACTUAL), "{stores:?}");
+        });
+    }
+}
