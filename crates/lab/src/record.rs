@@ -258,6 +258,10 @@ pub struct Requests {
     pub moves: u64,
     /// The bytes that those put, counting every copy.
     pub bytes_moved: u64,
+    /// The requests of the measured devices, without content and moves.
+    pub measured: u64,
+    /// The bytes that those carried.
+    pub measured_bytes: u64,
 }
 
 /// The present wall time.
@@ -278,6 +282,8 @@ impl Requests {
         self.content += more.content;
         self.moves += more.moves;
         self.bytes_moved += more.bytes_moved;
+        self.measured += more.measured;
+        self.measured_bytes += more.measured_bytes;
     }
 }
 

@@ -101,9 +101,10 @@ pub enum Verb {
 
 /// Reduces logs that were written on this machine for a replay on others.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let targets = Targets::from([(0, Trace::open(&args.trace)?.targets())]);
+    let trace = Trace::open(&args.trace)?;
+    let (targets, measured) = (Targets::from([(0, trace.targets())]), &trace.setup.measure);
     let meeting = Meeting::new(args.share, args.meet.as_deref())?;
-    let served = Runtime::new()?.block_on(reduce_with(&meeting, &args.logs, &targets))?;
+    let served = Runtime::new()?.block_on(reduce_with(&meeting, &args.logs, &targets, measured))?;
     record::write(&args.record, &served.into_entries())?;
     Ok(ExitCode::SUCCESS)
 }
@@ -113,10 +114,10 @@ pub(crate) fn url_for(store: &str, space: SpaceNo) -> String {
     format!("{store}/{SPACE_PREFIX}{space}")
 }
 
-/// Reduces all the logs of a replay that revoked `targets`.
-pub fn reduce(logs: &[PathBuf], targets: &BTreeSet<DeviceNo>) -> Result<Vec<Entry>> {
-    let targets = Targets::from([(0, targets.clone())]);
-    Ok(select(logs, &targets, &known(logs, &targets)?)?.into_entries())
+/// Reduces all the logs of a replay.
+pub fn reduce(logs: &[PathBuf], trace: &Trace) -> Result<Vec<Entry>> {
+    let targets = Targets::from([(0, trace.targets())]);
+    Ok(select(logs, &targets, &trace.setup.measure, &known(logs, &targets)?)?.into_entries())
 }
 
 /// Reduces one machine's logs. A device that touched one copy of a blob knows the name of every
@@ -125,9 +126,10 @@ pub(crate) async fn reduce_with(
     meeting: &Meeting,
     logs: &[PathBuf],
     targets: &Targets,
+    measured: &[DeviceNo],
 ) -> Result<Served> {
     let known = meeting.exchange("known", known(logs, targets)?).await?;
-    select(logs, targets, &known.into_iter().flatten().collect())
+    select(logs, targets, measured, &known.into_iter().flatten().collect())
 }
 
 /// The blobs that revoked devices put or were served.
@@ -150,13 +152,19 @@ fn known(logs: &[PathBuf], targets: &Targets) -> Result<HashSet<Id>> {
     Ok(known.into_iter().flatten().collect())
 }
 
-fn select(logs: &[PathBuf], targets: &Targets, known: &HashSet<Id>) -> Result<Served> {
+fn select(
+    logs: &[PathBuf],
+    targets: &Targets,
+    measured: &[DeviceNo],
+    known: &HashSet<Id>,
+) -> Result<Served> {
     let keeps = |request: &Request| match request.verb {
         Verb::Get => request.is_by(targets),
         Verb::Put => request.is_by(targets) || known.contains(&request.name),
         Verb::Delete => known.contains(&request.name),
     };
-    let parts: Vec<_> = logs.par_iter().map(|log| reduce_one(log, keeps)).collect::<Result<_>>()?;
+    let parts: Vec<_> =
+        logs.par_iter().map(|log| reduce_one(log, measured, keeps)).collect::<Result<_>>()?;
     let mut all = Served::default();
     for part in parts {
         all.requests.extend(part.requests);
@@ -179,15 +187,20 @@ pub fn read(log: &Path, mut each: impl FnMut(Request)) -> Result<()> {
     Ok(())
 }
 
-fn reduce_one(log: &Path, keeps: impl Fn(&Request) -> bool) -> Result<Served> {
+fn reduce_one(
+    log: &Path,
+    measured: &[DeviceNo],
+    keeps: impl Fn(&Request) -> bool,
+) -> Result<Served> {
     let store = log.file_stem().and_then(|stem| stem.to_str()?.parse::<StoreNo>().ok());
     let store = store.with_context(|| format!("{} is not named like 7.log", log.display()))?;
     let (mut facts, mut seconds) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Requests>::new());
     read(log, |request| {
         let Request { t, who, name, verb, .. } = request;
         let by = who.and_then(|who| matches!(who, Who::Device(_)).then(|| who.device()));
-        if by.is_some() {
-            request.count(seconds.entry(t / SECOND * SECOND).or_default());
+        if let Some(device) = by {
+            request
+                .count(seconds.entry(t / SECOND * SECOND).or_default(), measured.contains(&device));
         }
         if request.succeeded && keeps(&request) {
             let content = request.purpose != Purpose::Control;
@@ -242,13 +255,17 @@ impl Request {
         self.who.zip(targets.get(&self.space)).is_some_and(|(who, all)| all.contains(&who.device()))
     }
 
-    fn count(&self, requests: &mut Requests) {
+    fn count(&self, requests: &mut Requests, is_measured: bool) {
         *match (self.purpose, self.verb) {
             (Purpose::Control, Verb::Get) => &mut requests.control_gets,
             (Purpose::Control, _) => &mut requests.control_writes,
             (Purpose::Content, _) => &mut requests.content,
             (Purpose::Move, _) => &mut requests.moves,
         } += 1;
+        if is_measured && self.purpose == Purpose::Control {
+            requests.measured += 1;
+            requests.measured_bytes += self.bytes;
+        }
         if (self.purpose, self.verb) == (Purpose::Move, Verb::Put) && self.succeeded {
             requests.bytes_moved += self.bytes;
         }

@@ -114,6 +114,9 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
     report.puts_per_device_s = rate(sum.control_writes);
     report.content_requests_per_device_s = rate(sum.content);
     report.move_requests_per_device_s = rate(sum.moves);
+    let measured_s = (timeline.setup.measure.len() as Micros * (to - from) / SECOND).max(1) as f64;
+    report.measured_requests_s = sum.measured as f64 / measured_s;
+    report.measured_bytes_s = sum.measured_bytes as f64 / measured_s;
     report.memory_mb_per_device = memory_mb / f64::max(hosted, 1.0);
     report.cores_per_device = cpu_s / seconds / f64::max(hosted, 1.0);
 }

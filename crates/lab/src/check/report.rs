@@ -78,6 +78,8 @@ pub struct Report {
     pub cores_per_device: f64,
     pub measured_memory_mb: f64,
     pub measured_cores: f64,
+    pub measured_requests_s: f64,
+    pub measured_bytes_s: f64,
     /// Each revocation, as the trace's seconds of the request, `cut off` and `done`.
     #[serde(skip)]
     pub revocations: Vec<(f64, Option<f64>, Option<f64>)>,

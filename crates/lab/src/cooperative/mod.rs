@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let targets: Targets =
         runtime.block_on(meeting.exchange("targets", targets))?.into_iter().flatten().collect();
     let logs: Vec<_> = stores.iter().map(Store::log).collect();
-    let served = runtime.block_on(served::reduce_with(&meeting, &logs, &targets))?;
+    let served = runtime.block_on(served::reduce_with(&meeting, &logs, &targets, &[]))?;
     let facts = served.facts.into_iter().map(|facts| (facts.0 as usize, facts));
     let facts = runtime.block_on(meeting.deliver("served", facts))?;
 

@@ -2,6 +2,7 @@
 //!
 //! The replay that starts it sends requests to its standard input. It ends when that closes.
 
+mod absent;
 mod inspect;
 mod link;
 mod observer;
@@ -82,6 +83,9 @@ impl Host {
             let tenant = Tenant::start(self, device, online)?;
             self.tenants.lock().insert(device, tenant);
             return Ok(Value::Null);
+        }
+        if let Request::JoinAbsent { invite } = request {
+            return absent::join(self, invite.parse()?).await.map(|()| Value::Null);
         }
         let tenant = |device| self.tenants.lock().get(&device).cloned();
         if let Request::Unsettled { devices, goal } = request {

@@ -59,6 +59,10 @@ pub enum Request {
         owner: DeviceNo,
         follow: Option<Vec<DocPath>>,
     },
+    /// Has one more device join, which never runs.
+    JoinAbsent {
+        invite: String,
+    },
     /// Runs a device that has joined, and answers once it has caught up.
     CatchUp,
     /// Gives the key under which the space hashes content.

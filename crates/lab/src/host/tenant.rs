@@ -195,7 +195,7 @@ impl Tenant {
 }
 
 /// Repeats what fails for a passing reason, as the command line does.
-async fn retry<T, F: Future<Output = cranny_device::Result<T>>>(
+pub(super) async fn retry<T, F: Future<Output = cranny_device::Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {
     for _ in 0..RETRIES_MAX {

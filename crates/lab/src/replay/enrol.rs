@@ -30,6 +30,7 @@ impl Rig {
     pub(super) async fn enrol(&self) -> Result<()> {
         let (setup, mut invites) = (&self.trace.setup, BTreeMap::new());
         if self.options.share.is_first() {
+            self.enrol_absent().await?;
             for devices in &setup.owners()[1..] {
                 invites.insert(devices[0], self.invite(setup.founder(), devices[0], false).await?);
             }
@@ -55,6 +56,17 @@ impl Rig {
             try_join_all(devices[1..].iter().map(other)).await.map(drop)
         };
         stream::iter(&self.owners).map(member).buffer_unordered(JOINING_MAX).try_collect().await
+    }
+
+    async fn enrol_absent(&self) -> Result<()> {
+        let founder = self.trace.setup.founder();
+        let join = async |_| {
+            let invite =
+                self.call(founder, Request::Invite { role: Role::Writer, mine: false }).await?;
+            self.call::<()>(founder, Request::JoinAbsent { invite }).await
+        };
+        let joins = stream::iter(0..self.trace.setup.absent).map(join);
+        joins.buffer_unordered(JOINING_MAX).try_collect().await
     }
 
     async fn invite(&self, sponsor: DeviceNo, device: DeviceNo, mine: bool) -> Result<String> {

@@ -152,7 +152,7 @@ pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entr
     parts.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
     let logs: Vec<_> = rig.stores.iter().map(|store| store.log()).collect();
     let mut entries = record::read(&parts)?;
-    entries.extend(served::reduce(&logs, &rig.trace.targets())?);
+    entries.extend(served::reduce(&logs, &rig.trace)?);
     entries.sort_by_key(|entry| entry.t);
     Ok(entries)
 }

@@ -61,6 +61,9 @@ pub struct Scale {
     /// The number of devices. Writers and saves shrink with it, and do not grow.
     #[arg(long)]
     pub devices: Option<u32>,
+    /// How many more devices are enrolled and never run.
+    #[arg(long, default_value_t = 0)]
+    pub absent: u32,
     /// The number of stores.
     #[arg(long)]
     pub stores: Option<u32>,
@@ -134,6 +137,7 @@ impl Name {
         ensure!((1.0..=86_400.0).contains(&shape.seconds), "a trace lasts from a second to a day");
         ensure!((0.0..=RATE_MAX).contains(&shape.rate), "the rate must be from 0 to {RATE_MAX}");
         let mut builder = Builder::new(shape, seed);
+        builder.setup.absent = scale.absent;
         builder.add_saves();
         add_faults(&mut builder);
         builder.finish()

@@ -47,6 +47,8 @@ pub struct Setup {
     pub stores: u32,
     /// The number of devices.
     pub devices: u32,
+    /// How many more are enrolled and never run. They have no numbers.
+    pub absent: u32,
     /// Devices that share an owner. Any other device has an owner to itself.
     pub members: Vec<Vec<DeviceNo>>,
     /// The admins. The first makes the space; without any, device 0 does.
