@@ -12,8 +12,9 @@ use std::{
 };
 
 use anyhow::Result;
-use cranny_device::{Device, Error, Session, Slot, platform::Swap};
+use cranny_device::{Device, Error, Session, Slot};
 use cranny_format::{DocPath, FormatError};
+use cranny_platform::memory::Swap;
 use serde_json::Value;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},

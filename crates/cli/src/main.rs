@@ -7,7 +7,6 @@ mod codes;
 mod commands;
 mod context;
 mod failure;
-mod platform;
 #[cfg(test)]
 mod reference;
 mod relay;
@@ -19,6 +18,7 @@ mod words;
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::Parser;
+use cranny_platform::{files, memory};
 
 use crate::{commands::Command, failure::Failure};
 
@@ -53,19 +53,18 @@ struct Globals {
 
 impl Globals {
     fn home(&self) -> Result<PathBuf, Failure> {
-        let home = self.home.clone().or_else(cranny_device::platform::default_home);
+        let home = self.home.clone().or_else(files::default_home);
         home.ok_or_else(|| {
             Failure::error("this user has no home directory").hint("Give --home DIR.")
         })
     }
 }
 
-#[cfg(target_os = "linux")]
 #[global_allocator]
-static ALLOCATOR: cranny_device::memory::Allocator = cranny_device::memory::Allocator;
+static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 fn main() -> ExitCode {
-    cranny_device::memory::share_pools();
+    memory::share_pools();
     let Cli { command, globals } = Cli::parse();
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),

@@ -15,12 +15,12 @@ use std::{
 
 use cranny_engine::{Db, Disk, DiskError};
 use cranny_format::{DeviceTag, enrolment::Profile, keys::Secret, pickup::Anchor};
+use cranny_platform::files;
 use parking_lot::Mutex;
 
 use crate::{
     Database, DeviceFile, Error, Result, Slot, SlotId, SlotState,
     device_file::{PassphraseKey, Stored},
-    platform,
 };
 
 /// Where a space's database lies.
@@ -46,10 +46,10 @@ impl Home {
     /// Takes hold of a home directory, creating it if need be. It starts locked if its device file
     /// has a passphrase.
     pub fn open(dir: &Path) -> Result<Self> {
-        platform::create_private_dir(dir).map_err(Error::at(dir))?;
+        files::create_private_dir(dir).map_err(Error::at(dir))?;
         let dir = dir.canonicalize().map_err(Error::at(dir))?;
         let path = dir.join("lock");
-        let lock = platform::private_file().open(&path).map_err(Error::at(&path))?;
+        let lock = files::private_file().open(&path).map_err(Error::at(&path))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Busy,
             TryLockError::Error(cause) => Error::Io { path, cause },
@@ -170,11 +170,11 @@ impl Home {
 
     fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let draft = path.with_extension("new");
-        let mut file = platform::private_file().truncate(true).open(&draft)?;
+        let mut file = files::private_file().truncate(true).open(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        platform::sync_dir(&self.dir)
+        files::sync_dir(&self.dir)
     }
 }
 

@@ -10,11 +10,8 @@ mod entry;
 mod error;
 mod exit;
 mod home;
-#[cfg(target_os = "linux")]
-pub mod memory;
 pub mod pairing;
 mod paths;
-pub mod platform;
 mod revoke;
 mod run;
 mod runtime;

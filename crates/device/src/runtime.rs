@@ -3,10 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use cranny_engine::Runtime;
+use cranny_platform::clock::time_since_boot;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
-
-use crate::platform::time_since_boot;
 
 /// Tokio's timers stand still during suspend, so a long sleep looks at the real clock this often.
 const SLEEP_SLICE_MAX: Duration = Duration::from_secs(5);

@@ -202,7 +202,7 @@ impl Session {
             self.remember_files(files.files)?;
         }
         self.folder.note_finished_revocations()?;
-        crate::platform::release_freed_memory();
+        cranny_platform::memory::release_freed();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
 

@@ -38,7 +38,7 @@ enum Work {
 
 /// Prints a JSON line for each kind of request.
 pub fn run(args: Args) -> Result<ExitCode> {
-    cranny_store::raise_file_limit();
+    cranny_platform::process::raise_file_limit();
     let (program, dir) = (std::env::current_exe()?, tempfile::tempdir()?);
     let server =
         StoreProcess::start(&program, "127.0.0.1:0".parse()?, dir.path(), None, &args.faults)?;

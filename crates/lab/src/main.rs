@@ -34,13 +34,11 @@ enum Command {
     Up(Box<cranny_lab::up::Args>),
 }
 
-#[cfg(target_os = "linux")]
 #[global_allocator]
-static ALLOCATOR: cranny_device::memory::Allocator = cranny_device::memory::Allocator;
+static ALLOCATOR: cranny_platform::memory::Allocator = cranny_platform::memory::Allocator;
 
 fn main() -> ExitCode {
-    #[cfg(target_os = "linux")]
-    cranny_device::memory::share_pools();
+    cranny_platform::memory::share_pools();
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
         Command::Catalogue(args) => cranny_lab::catalogue::run(args),

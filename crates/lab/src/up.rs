@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use cranny_store::server::{Faults, stop_request};
+use cranny_platform::process::stop_requested;
+use cranny_store::server::Faults;
 
 use crate::store::StoreProcess;
 
@@ -35,9 +36,9 @@ pub struct Args {
 
 /// Runs the stores until told to stop.
 pub fn run(args: Args) -> Result<ExitCode> {
-    cranny_store::raise_file_limit();
+    cranny_platform::process::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let told_to_stop = runtime.block_on(async { stop_request(false) })?;
+    let told_to_stop = runtime.block_on(async { stop_requested() })?;
     let scratch = tempfile::tempdir()?;
     let (program, dir) = (std::env::current_exe()?, args.dir.unwrap_or(scratch.path().into()));
     let mut stores = Vec::new();

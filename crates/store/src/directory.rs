@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -178,7 +177,7 @@ impl Object {
             Self::Small(bytes) => Ok(bytes.clone()),
             Self::Large(file, len) => {
                 let mut bytes = vec![0; *len as usize];
-                file.read_exact_at(&mut bytes, 0)?;
+                cranny_platform::files::read_at(file, 0, &mut bytes)?;
                 Ok(bytes.into())
             }
         }

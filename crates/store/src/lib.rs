@@ -38,11 +38,3 @@ mod witness;
 
 pub use address::{AddressError, directory_of, id_of, spec, spec_from_env, spec_from_vars};
 pub use connector::Connector;
-
-/// Lets this process open as many files and sockets as the system allows.
-pub fn raise_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // Where this fails, the usual limit still serves small spaces.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}

@@ -1,7 +1,6 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileExt,
     path::{self, PathBuf},
     sync::Arc,
     time::Duration,
@@ -11,7 +10,8 @@ use anyhow::{Context, Result};
 use cranny_device::SystemRuntime;
 use cranny_engine::{Error, Sink, open_link};
 use cranny_format::link::Link;
-use cranny_store::{Connector, server::stop_request};
+use cranny_platform::{files, process::stop_requested};
+use cranny_store::Connector;
 use serde_json::json;
 
 use crate::{
@@ -34,7 +34,7 @@ struct Output<'a>(&'a File);
 
 impl Sink for Output<'_> {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        files::write_at(self.0, offset, bytes)
     }
 }
 
@@ -60,7 +60,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
         let (connector, output) = (Connector::new(), Output(partial.as_file()));
         let opened = open_link(Arc::new(SystemRuntime::new()), &connector, &link, &output);
         tokio::select! {
-            () = stop_request(false)? => Err(Failure::unfinished("interrupted").into()),
+            () = stop_requested()? => Err(Failure::unfinished("interrupted").into()),
             opened = tokio::time::timeout(globals.timeout.unwrap_or(Duration::MAX), opened) => {
                 explain(opened.map_err(|_| timed_out())?)
             }

@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::{context::Context, failure::Failure, platform, words};
+use crate::{context::Context, failure::Failure, relay, words};
 
 /// Watch and sync every space until stopped
 ///
@@ -23,7 +23,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
     let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
-    if cx.is_locked() && can_ask && cx.env(platform::START_LOCKED).is_none() {
+    if cx.is_locked() && can_ask && cx.env(relay::START_LOCKED).is_none() {
         cx.unlock().await?;
     }
     match cx.device().profile() {

@@ -3,7 +3,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use clap::Parser;
-use cranny_device::{Device, platform::Swap};
+use cranny_device::Device;
+use cranny_platform::{memory::Swap, socket};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
     sync::{Notify, mpsc, watch},
@@ -16,7 +17,7 @@ use crate::{
     commands::{Command, Hosted},
     context::Context,
     failure::{Failure, Kind},
-    platform, terminal,
+    terminal,
 };
 
 /// The size of the pipe to the host's own client.
@@ -50,7 +51,7 @@ impl Host {
     pub fn start(device: Device, swap: Swap, restart: Option<Arc<Notify>>) -> Self {
         let shared = Arc::new(Shared { device, swap, daemon: Default::default(), restart });
         let leaving = watch::Sender::new(false);
-        let listener = platform::listen(shared.device.home().dir());
+        let listener = socket::listen(shared.device.home().dir());
         let guests = tokio::spawn(welcome(listener, shared.clone(), leaving.subscribe()));
         Self { shared, leaving, own: JoinSet::new(), guests }
     }
@@ -64,7 +65,7 @@ impl Host {
 
     /// Sends long commands on to the next host, finishes short ones, and closes every space.
     pub async fn stop(mut self) {
-        platform::stop_listening(self.shared.device.home().dir());
+        socket::stop_listening(self.shared.device.home().dir());
         self.leaving.send_replace(true);
         self.own.shutdown().await;
         let _ = self.guests.await;
@@ -73,7 +74,7 @@ impl Host {
 }
 
 async fn welcome(
-    listener: io::Result<platform::Listener>,
+    listener: io::Result<socket::Listener>,
     shared: Arc<Shared>,
     mut leaving: watch::Receiver<bool>,
 ) {
@@ -89,7 +90,7 @@ async fn welcome(
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok((stream, _)) if !platform::is_trusted(&stream) => {}
+                Ok((stream, _)) if !socket::is_trusted(&stream) => {}
                 Ok((stream, _)) => drop(guests.spawn(serve(stream, shared.clone(), notice.clone()))),
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             },

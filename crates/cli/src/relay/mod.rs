@@ -12,15 +12,18 @@ mod protocol;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use cranny_device::{Device, Error, Options, SystemRuntime};
-
-use self::{client::Client, host::Host};
+use cranny_platform::{memory, process, socket};
 use tokio::sync::Notify;
 
+use self::{client::Client, host::Host};
 pub use self::{
     host::Shared,
     protocol::{Answer, Frame, Invocation, Question},
 };
-use crate::{Globals, commands::Manner, failure::Failure, platform};
+use crate::{Globals, commands::Manner, failure::Failure};
+
+/// The variable that tells a new process to start locked.
+pub const START_LOCKED: &str = "CRANNY_START_LOCKED";
 
 /// The wait while a host is starting or leaving.
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -32,8 +35,8 @@ const WORKER_THREADS_MAX: usize = 8;
 /// Sees this process's command through to its end.
 pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
     let home = globals.home()?;
-    let swap = cranny_device::platform::guard_memory().map_err(Failure::error)?;
-    cranny_store::raise_file_limit();
+    let swap = memory::guard().map_err(Failure::error)?;
+    process::raise_file_limit();
     let threads = std::thread::available_parallelism().map_or(2, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, WORKER_THREADS_MAX))
@@ -41,7 +44,7 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         .build()
         .map_err(Failure::error)?;
     let outcome = runtime.block_on(async {
-        let stop = platform::stop_requested().map_err(Failure::error)?;
+        let stop = process::stop_requested().map_err(Failure::error)?;
         let mut client = Client::new(globals, manner);
         let (limit, mut host) = (client.time_limit(), None);
         let restart = Arc::new(Notify::new());
@@ -49,7 +52,7 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, start) => outcome,
             () = restart.notified() => {
-                let error = platform::restart_locked();
+                let error = process::restart(|next| next.env(START_LOCKED, "1").env_remove("CRANNY_PASSPHRASE"));
                 Err(Failure::error(format!("cannot start afresh after locking: {error}")))
             }
             () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
@@ -65,7 +68,7 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
             tokio::select! {
                 () = host.stop() => {}
                 () = limit => {}
-                () = platform::stop_requested().map_err(Failure::error)? => {}
+                () = process::stop_requested().map_err(Failure::error)? => {}
             }
         }
         outcome
@@ -87,7 +90,7 @@ async fn converse(
     loop {
         match Device::open(home, options.clone()) {
             Ok(device) => {
-                if std::env::var_os(platform::START_LOCKED).is_some() {
+                if std::env::var_os(START_LOCKED).is_some() {
                     device.home().lock();
                 }
                 let host = own_host.insert(start(device));
@@ -96,7 +99,7 @@ async fn converse(
                 return client.converse(host.connect()).await.unwrap_or_else(crashed);
             }
             Err(Error::Busy) => {
-                match platform::connect(home).await {
+                match socket::connect(home).await {
                     Ok(stream) => {
                         if let Some(outcome) = client.converse(stream).await {
                             return outcome;

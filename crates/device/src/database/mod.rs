@@ -152,7 +152,7 @@ impl Open {
         if self.overlay.bytes > bytes {
             self.tables.fold(&self.overlay.rows)?;
             if std::mem::take(&mut self.overlay).bytes > OVERLAY_BYTES_MAX / 4 {
-                crate::platform::release_freed_memory();
+                cranny_platform::memory::release_freed();
             }
         }
         Ok(())

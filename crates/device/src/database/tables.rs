@@ -5,12 +5,12 @@ use std::path::Path;
 use bytes::Bytes;
 use cranny_engine::{Batch, DiskError, Row};
 use cranny_format::{decode, encode, keys::Secret};
+use cranny_platform::files;
 use data_encoding::HEXLOWER;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use zeroize::Zeroizing;
 
 use super::filter::Filter;
-use crate::platform;
 
 /// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
 /// its key, so one manifest in the tree would slow every lookup that passes it.
@@ -60,7 +60,7 @@ impl Tables {
         let is_new = !path.exists();
         if is_new {
             std::fs::create_dir_all(dir).map_err(failed)?;
-            platform::private_file().open(path).map_err(failed)?;
+            files::private_file().open(path).map_err(failed)?;
         }
         let connection = Connection::open(path).map_err(explain)?;
         // A raw key skips the 130 ms that SQLCipher would spend stretching a passphrase.
@@ -69,7 +69,7 @@ impl Tables {
         connection.execute_batch(&pragma).map_err(|_| DiskError("SQLCipher is missing".into()))?;
         connection.execute_batch(SETUP).map_err(explain)?;
         if is_new {
-            platform::sync_dir(dir).map_err(failed)?;
+            files::sync_dir(dir).map_err(failed)?;
         }
         let read = |row: &rusqlite::Row| {
             Ok(Filter { keys: row.get::<_, u32>(0)? as usize, bits: row.get(1)? })

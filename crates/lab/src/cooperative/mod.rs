@@ -75,7 +75,7 @@ pub struct Args {
 
 /// Prints a report for each of this machine's spaces, and then one for the whole cooperative.
 pub fn run(args: Args) -> Result<ExitCode> {
-    cranny_store::raise_file_limit();
+    cranny_platform::process::raise_file_limit();
     let runtime = tokio::runtime::Runtime::new()?;
     let program = env::current_exe()?;
     let root = tempfile::tempdir_in(args.dir.clone().unwrap_or_else(env::temp_dir))?;

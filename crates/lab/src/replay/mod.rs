@@ -115,7 +115,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Replays a trace and gives its record. `program` is `cranny-lab`, which the processes run.
 pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entry>> {
-    cranny_store::raise_file_limit();
+    cranny_platform::process::raise_file_limit();
     let given = options.stores.len();
     ensure!(
         given == 0 || given == trace.setup.stores as usize,

@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::Path,
     time::SystemTime,
 };
@@ -64,7 +63,7 @@ impl LogLine {
 
 impl Log {
     pub fn open(path: &Path) -> io::Result<Self> {
-        File::options().create(true).append(true).mode(0o600).open(path).map(Self)
+        cranny_platform::files::private_file().append(true).open(path).map(Self)
     }
 
     /// Appends a line in one unbuffered write, so that killing the server loses none.

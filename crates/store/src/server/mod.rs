@@ -15,14 +15,13 @@ use std::{
     time::Duration,
 };
 
+use cranny_platform::process;
 use futures::TryFutureExt;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
-    signal::unix::{SignalKind, signal},
     sync::oneshot,
     task::{JoinHandle, JoinSet},
 };
@@ -162,7 +161,7 @@ impl Server {
 
 /// Runs a server as a process's only job: prints its URL, then serves until told to stop.
 pub fn run(options: Options, faults: Faults) -> io::Result<()> {
-    crate::raise_file_limit();
+    process::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.threads.into())
         .max_blocking_threads(DISK_THREADS_MAX)
@@ -179,9 +178,8 @@ pub fn run(options: Options, faults: Faults) -> io::Result<()> {
 }
 
 /// Finishes on SIGINT or SIGTERM and, if asked, when standard input closes.
-pub fn stop_request(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+fn stop_request(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
+    let signalled = process::stop_requested()?;
     let (closed, on_close) = oneshot::channel();
     if with_stdin {
         std::thread::spawn(move || {
@@ -191,8 +189,7 @@ pub fn stop_request(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
     }
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            () = signalled => {}
             Ok(()) = on_close => {}
         }
     })
@@ -230,7 +227,7 @@ async fn accept(
     http.half_close(true).auto_date_header(false);
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
     // Some descriptors must be left for the objects' files.
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let files = process::file_limit();
     let room = usize::try_from(files - files / 8).unwrap_or(usize::MAX);
     let open = Arc::new(());
     loop {

@@ -9,8 +9,8 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
+use cranny_platform::process;
 use cranny_store::server::{self, Faults, Options};
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::{stage::Stage, story::Narrator};
 use crate::Globals;
@@ -44,7 +44,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         // Signals are caught before there is anything to clean up.
-        let (stop, mut hangup) = (server::stop_request(false)?, signal(SignalKind::hangup())?);
+        let (stop, hangup) = (process::stop_requested()?, process::terminal_closed()?);
         let mut stage = Stage::new()?;
         tokio::select! {
             played = story::play(&mut stage, &narrator) => played,
@@ -52,7 +52,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
                 Err(crate::failure::Failure::unfinished("the demo ran out of time").into())
             }
             () = stop => Err(anyhow!("the demo was interrupted")),
-            _ = hangup.recv() => Err(anyhow!("the demo's terminal closed")),
+            () = hangup => Err(anyhow!("the demo's terminal closed")),
         }
     })?;
     narrator.say("Every check passed. The stores, devices and files are removed.");

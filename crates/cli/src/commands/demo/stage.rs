@@ -3,7 +3,6 @@
 use std::{
     env, fs,
     io::{BufRead, BufReader},
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::Duration,
@@ -136,6 +135,6 @@ fn cranny() -> Result<Command> {
             command.env_remove(name);
         }
     }
-    command.stdin(Stdio::null()).process_group(0);
+    cranny_platform::process::shield(&mut command).stdin(Stdio::null());
     Ok(command)
 }

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
-use crate::platform::time_since_boot;
+use crate::clock::time_since_boot;
 
 /// The smallest chunk of a large file. Smaller blocks are reused well by the system's allocator.
 const LARGE_BYTES_MIN: usize = 512 << 10;
@@ -46,7 +46,7 @@ pub(crate) fn trim() {
 
 /// Limits the pools that glibc keeps for small blocks. By default each thread has its own, and a
 /// bulk load leaves freed memory stranded in all of them.
-pub fn share_pools() {
+pub(crate) fn share_pools() {
     #[cfg(target_env = "gnu")]
     {
         const POOLS_MAX: libc::c_int = 4;

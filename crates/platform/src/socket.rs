@@ -1,16 +1,12 @@
-//! What the program needs from one particular operating system, beyond [`cranny_device::platform`].
+//! The private socket over which commands reach the process that holds a home directory.
 
 use std::{
-    env,
     fs::{self, File},
     io,
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::Command,
 };
 
 pub use tokio::net::{UnixListener as Listener, UnixStream as Stream};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// The socket's name in the home directory.
 const SOCKET: &str = "socket";
@@ -52,29 +48,4 @@ fn socket_path(home: &Path) -> io::Result<(PathBuf, File)> {
     }
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(&dir);
     Ok((format!("/proc/self/fd/{descriptor}/{SOCKET}").into(), dir))
-}
-
-/// Finishes when the user or the system asks the program to stop.
-pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
-/// The variable that tells a new process to start locked.
-pub const START_LOCKED: &str = "CRANNY_START_LOCKED";
-
-/// Replaces this process with a new run of the same command that has never held a key. It returns
-/// only if that fails.
-pub fn restart_locked() -> io::Error {
-    let mut args = env::args_os();
-    // After an upgrade, the running program's file is gone and the new one is the one to start.
-    let name = args.next().map(PathBuf::from);
-    let program = env::current_exe().ok().filter(|path| path.exists()).or(name).unwrap_or_default();
-    Command::new(program).args(args).env(START_LOCKED, "1").env_remove("CRANNY_PASSPHRASE").exec()
 }

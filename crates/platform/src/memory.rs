@@ -1,66 +1,26 @@
-//! Everything that a device needs from one particular operating system.
-//!
-//! Linux is the only system tested. A port supplies these functions, and nothing else in this
-//! crate changes.
+//! Keeping a process's memory small, and off the disk.
 
-use std::{
-    env,
-    fs::{self, DirBuilder, File, OpenOptions},
-    io,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
-    path::{Path, PathBuf},
-    time::Duration,
-};
+#[cfg(not(target_os = "linux"))]
+pub use std::alloc::System as Allocator;
+#[cfg(target_os = "linux")]
+use std::fs;
+use std::io;
 
-use rustix::{
-    process::{Resource, Rlimit, setrlimit},
-    time::{ClockId, clock_gettime},
-};
+use rustix::process::{Resource, Rlimit, setrlimit};
 
-/// Time since boot, counting suspend. A lease must lapse while the lid is closed.
-pub fn time_since_boot() -> Duration {
+#[cfg(target_os = "linux")]
+pub use crate::allocator::Allocator;
+
+/// Tunes the system's allocator. A program that uses [`Allocator`] calls this first.
+pub fn share_pools() {
     #[cfg(target_os = "linux")]
-    const CLOCK: ClockId = ClockId::Boottime;
-    // On macOS and OpenBSD the monotonic clock keeps counting during sleep.
-    #[cfg(not(target_os = "linux"))]
-    const CLOCK: ClockId = ClockId::Monotonic;
-    clock_gettime(CLOCK).try_into().expect("time since boot is not negative")
-}
-
-/// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
-///
-/// It is state, not data: a copy restored from a backup is a clone of the device.
-pub fn default_home() -> Option<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|dir| dir.is_absolute());
-    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("cranny"))
-}
-
-/// Creates a directory, if need be, that only this user can enter.
-pub fn create_private_dir(dir: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-    // One that holds other things may be meant for other people too.
-    if fs::metadata(dir)?.permissions().mode() & 0o077 != 0 && dir.read_dir()?.next().is_none() {
-        fs::set_permissions(dir, PermissionsExt::from_mode(0o700))?;
-    }
-    Ok(())
-}
-
-/// Options that create a file that only this user can read.
-pub fn private_file() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.write(true).create(true).mode(0o600);
-    options
-}
-
-/// Makes a directory's creations, renames and removals survive a power loss.
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    crate::allocator::share_pools();
 }
 
 /// Gives freed memory back to the system. Bursts of work would otherwise set a process's size.
-pub fn release_freed_memory() {
+pub fn release_freed() {
     #[cfg(target_os = "linux")]
-    crate::memory::trim();
+    crate::allocator::trim();
 }
 
 /// Whether this process's memory can end up on the disk in the clear.
@@ -73,7 +33,7 @@ pub enum Swap {
 }
 
 /// Keeps this process's memory off the disk: no core dumps, and no swap where the system allows.
-pub fn guard_memory() -> io::Result<Swap> {
+pub fn guard() -> io::Result<Swap> {
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     #[cfg(target_os = "linux")]
     {

@@ -1,0 +1,49 @@
+//! Private files and directories, and reading and writing at an offset.
+
+use std::{
+    env,
+    fs::{self, DirBuilder, File, OpenOptions},
+    io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+/// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
+///
+/// It is state, not data: a copy restored from a backup is a clone of the device.
+pub fn default_home() -> Option<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|dir| dir.is_absolute());
+    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("cranny"))
+}
+
+/// Creates a directory, if need be, that only this user can enter.
+pub fn create_private_dir(dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    // One that holds other things may be meant for other people too.
+    if fs::metadata(dir)?.permissions().mode() & 0o077 != 0 && dir.read_dir()?.next().is_none() {
+        fs::set_permissions(dir, PermissionsExt::from_mode(0o700))?;
+    }
+    Ok(())
+}
+
+/// Options that create a file that only this user can read.
+pub fn private_file() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).mode(0o600);
+    options
+}
+
+/// Makes a directory's creations, renames and removals survive a power loss.
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Fills `bytes` from an offset, whatever other threads do with the file.
+pub fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    file.read_exact_at(bytes, offset)
+}
+
+/// Writes all of `bytes` at an offset, whatever other threads do with the file.
+pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, offset)
+}

@@ -1,0 +1,51 @@
+//! Signals, limits, and starting this program again.
+
+use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process::Command};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Finishes when the user or the system asks the program to stop.
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Finishes when the program's terminal closes. From this call on, that no longer kills it.
+pub fn terminal_closed() -> io::Result<impl Future<Output = ()>> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move { _ = hangup.recv().await })
+}
+
+/// Keeps a child from getting the Ctrl-C that is typed at this program.
+pub fn shield(command: &mut Command) -> &mut Command {
+    command.process_group(0)
+}
+
+/// Replaces this process with a new run of the same command line, as `adjust` leaves it. Nothing of
+/// this one's memory survives. It returns only if that fails.
+pub fn restart(adjust: impl FnOnce(&mut Command) -> &mut Command) -> io::Error {
+    let mut args = env::args_os();
+    // After an upgrade, the running program's file is gone and the new one is the one to start.
+    let name = args.next().map(PathBuf::from);
+    let program = env::current_exe().ok().filter(|path| path.exists()).or(name).unwrap_or_default();
+    adjust(Command::new(program).args(args)).exec()
+}
+
+/// Lets this process open as many files and sockets as the system allows.
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Where this fails, the usual limit still serves small spaces.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// How many files and sockets this process may have open.
+pub fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
