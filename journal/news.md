@@ -53,10 +53,37 @@ two for each admin at each epoch lease.
   since a full list of logs came every eighth digest. With stores always as stale as allowed, a
   device that woke late waited for that list and saw a write after 36 s. Random staleness had never
   shown it. Every digest now lists the logs, up to 1,024 of them, and the same run gives 21.7 s.
-- **A collapse.** On one machine short of CPU, boards came late, more than 64 of 1,060 devices took
-  over at once, and their sweeps kept the boards late. The takeover's timing assumed that a silent
-  relay is a dead one. A device whose own polls run late now waits longer, and a newcomer looks for
-  rivals twice a second.
 - **Slow links.** With a 1.5 s round trip a large space misses the promise even at S = 0, because a
   write crosses slow links many times on its way through a relay. Pacing by the read lease
   brought a small space inside it, and not a large one.
+
+## The collapse
+
+On one machine short of CPU, boards came late, dozens of devices took over, and their sweeps kept
+the boards late. A first fix made a device whose own polls run late wait longer. It was not enough:
+at 1,000 devices the storm still saturated, and 995 were behind 70 s after the last save. I had
+suspected the kernel's search for free ports, which led one profile. That was a symptom.
+
+Real processes on a shared machine gave no clean reproduction, so the simulator got a bottleneck that
+every request queues for (`cranny_sim::overload`). Devices need about 6 requests a second each. The
+capacity drops for a while, and then comes back to more than that.
+
+| devices; capacity usually, and when scarce | before: most relays, failed saves afterwards | before: recovery | 5432bb7: most relays | 5432bb7: longest wait after the shortage |
+|---|---|---|---|---|
+| 40; 16, and 2 for 60 s | 28, 20 | never | 6 | 25 s |
+| 60; 14, and 3 for 60 s | 42, 496 | never | 3 | 33 s |
+| 100; 12, and 4 for 60 s | 76, 1,047 | never | 4 | 32 s |
+| 100; 12, and 2 for 60 s | 54, 830 | never | 7 | 52 s |
+| 100; 8, and 3 for 40 s | 66, 1,063 | never | 3 | 70 s |
+
+"Never" is not within the 150 s that the run goes on. The count of relays only ever rose, which gave
+the cause away. A relay looked for rivals in the pause between two digests, and a slow one has no
+pause. When it did look, it took any board older than 7 s for a dead relay's. Two things made it
+worse. Every device's wait for a vacant lane ran on through a stall, so all stepped in when it ended.
+And a reader dropped the digests of a poll that failed, and every entry behind a gap, and then
+fetched them from the logs at several requests each.
+
+All were fixed at once, so the table does not say how much each is worth. On real processes, 150
+devices squeezed onto a share of one core for a minute came back both before and after the change,
+and the longest wait was 50 s before and 57 s after, on a busy machine. So a mild shortage was never
+the problem, and the fix does not shorten it.
