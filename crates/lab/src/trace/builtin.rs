@@ -193,7 +193,9 @@ fn stale_heads(b: &mut Builder) {
 /// The device that is away edits and renames versions that the others replaced long before.
 fn compact_away(b: &mut Builder) {
     let device = b.shape.devices - 1;
-    b.at(b.part(0.1), Op::Offline { device });
+    upkeep::publish_views(b, 0.06, device..device + 1);
+    b.at(b.part(0.13), Op::Offline { device });
+    upkeep::publish_views(b, 0.38, 0..device);
     for number in 0..10 {
         for moment in [0.15, 0.25] {
             b.write(b.part(moment), 0, b.desk_document(device, number));

@@ -1,9 +1,11 @@
 //! Traces in which compaction, repair and links have to work while nodes fail.
 
+use std::ops::Range;
+
 use rand::RngExt;
 
 use super::{
-    HOMES, Op,
+    DeviceNo, HOMES, Op,
     builtin::{device_faults, store_faults},
     load::{Builder, archived},
 };
@@ -12,7 +14,7 @@ use super::{
 pub(super) fn compact_faults(b: &mut Builder) {
     b.setup.late_put_chance = 0.01;
     b.setup.throttle_chance = 0.005;
-    for round in 0..8 {
+    for round in 0..9 {
         let by = b.rng.random_range(0..b.shape.admins);
         b.at(b.part(0.1 + 0.08 * f64::from(round)), Op::Compact { by });
         b.at(
@@ -20,14 +22,10 @@ pub(super) fn compact_faults(b: &mut Builder) {
             Op::Delete { device: 0, path: archived(10 + round) },
         );
     }
-    let stolen = b.writer(0);
-    // A view is what lets a version go, and a compaction publishes its device's.
-    for by in (0..b.shape.devices).filter(|device| *device != stolen) {
-        for moment in [0.3, 0.6] {
-            let t = b.part(moment) + b.rng.random_range(0.0..b.part(0.05));
-            b.at(t, Op::Compact { by });
-        }
+    for moment in [0.15, 0.35, 0.55] {
+        publish_views(b, moment, 0..b.shape.devices);
     }
+    let stolen = b.writer(0);
     b.steal_and_revoke(b.part(0.85), 0, stolen);
     links(b, 0.3);
     device_faults(b, &[stolen]);
@@ -65,6 +63,15 @@ pub(super) fn lost_disks(b: &mut Builder) {
     b.at(b.part(0.45), Op::Restart { device: restored });
     b.at(b.part(0.9), Op::Compact { by: 0 });
     links(b, 0.8);
+}
+
+/// Has each device say what it has seen, which a compaction does first. Nothing is garbage until
+/// every device has, and a running one does so by itself only hourly.
+pub(super) fn publish_views(b: &mut Builder, moment: f64, devices: Range<DeviceNo>) {
+    for by in devices {
+        let t = b.part(moment) + b.rng.random_range(0.0..b.part(0.05));
+        b.at(t, Op::Compact { by });
+    }
 }
 
 /// Three links: one is ended by its sharer, one by the busiest writer's revocation, and one stays,
