@@ -26,6 +26,7 @@ use crate::{
     codes,
     commands::{Hosted, Manner},
     failure::{Failure, Kind},
+    latch::Latch,
     relay::{Answer, Frame, Invocation, Question, Shared},
     words,
 };
@@ -339,15 +340,16 @@ impl Context {
 
     /// Unlocks the device, asking for its passphrase if it has one.
     pub async fn unlock(&self) -> Result<()> {
-        if !self.device().home().has_passphrase()? {
-            return Ok(self.device().unlock(None)?);
+        let (home, mut passphrase) = (self.device().home(), None);
+        if home.has_passphrase()? && self.is_locked() {
+            let given = self.secret("CRANNY_PASSPHRASE", "Passphrase for this device:").await?;
+            passphrase = Some(given.ok_or_else(|| {
+                Failure::error("this device needs its passphrase")
+                    .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
+            })?);
         }
-        let passphrase = self.secret("CRANNY_PASSPHRASE", "Passphrase for this device:").await?;
-        let passphrase = passphrase.ok_or_else(|| {
-            Failure::error("this device needs its passphrase")
-                .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
-        })?;
-        Ok(self.device().unlock(Some(&passphrase))?)
+        self.device().unlock(passphrase.as_deref().map(String::as_str))?;
+        Ok(Latch::clear_all(home.dir())?)
     }
 
     async fn ask(&self, question: Question) -> Result<Zeroizing<Vec<u8>>> {

@@ -7,6 +7,7 @@ mod codes;
 mod commands;
 mod context;
 mod failure;
+mod latch;
 #[cfg(test)]
 mod reference;
 mod relay;

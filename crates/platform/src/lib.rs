@@ -9,4 +9,6 @@ pub mod clock;
 pub mod files;
 pub mod memory;
 pub mod process;
+#[cfg(feature = "sleep")]
+pub mod sleep;
 pub mod socket;

@@ -5,12 +5,18 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::{context::Context, failure::Failure, relay, words};
+use crate::{
+    context::Context,
+    failure::Failure,
+    latch::{self, Latch},
+    words,
+};
 
 /// Watch and sync every space until stopped
 ///
 /// Other commands work beside it. It prints a line for each event. Unless they go to a terminal,
-/// the lines name no file and no folder, so that they are safe to keep in a log.
+/// the lines name no file and no folder, so that they are safe to keep in a log. In a login session it
+/// drops its keys before the computer sleeps, as `cranny lock` does.
 #[derive(clap::Args)]
 pub struct Args {
     /// Name files and folders even when not printing to a terminal
@@ -23,7 +29,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
     let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
-    if cx.is_locked() && can_ask && cx.env(relay::START_LOCKED).is_none() {
+    if Latch::any_is_set(cx.device().home().dir()) {
+        cx.device().lock().await;
+    } else if cx.is_locked() && can_ask {
         cx.unlock().await?;
     }
     match cx.device().profile() {
@@ -58,9 +66,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             }
         }
     };
-    match cx.within(futures::future::join(running, logging)).await {
-        Some((error, ())) => Err(error.into()),
-        None => Ok(()),
+    tokio::select! {
+        ended = cx.within(futures::future::join(running, logging)) => {
+            ended.map_or(Ok(()), |(error, ())| Err(error.into()))
+        }
+        never = latch::lock_for_each_sleep(cx) => match never {},
     }
 }
 

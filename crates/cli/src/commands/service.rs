@@ -8,18 +8,10 @@ use crate::Globals;
 ///
 /// Save it as ~/.config/systemd/user/cranny.service, then run `systemctl --user enable --now cranny`.
 #[derive(clap::Args)]
-pub struct Args {
-    /// Print instead a system unit that locks Cranny before this computer sleeps. Save it as
-    /// /etc/systemd/system/cranny-sleep@.service, then run `systemctl enable cranny-sleep@$USER`
-    #[arg(long)]
-    sleep: bool,
-}
+pub struct Args {}
 
-pub fn run(args: Args, globals: &Globals) -> Result<()> {
-    let template = match args.sleep {
-        false => include_str!("../../systemd/cranny.service"),
-        true => include_str!("../../systemd/cranny-sleep@.service"),
-    };
+pub fn run(_: Args, globals: &Globals) -> Result<()> {
+    let template = include_str!("../../systemd/cranny.service");
     let program = std::env::current_exe().context("cannot find this program's path")?;
     let home = std::path::absolute(globals.home()?)?;
     let [program, home] = [program, home].map(|path| quote(&path.to_string_lossy()));

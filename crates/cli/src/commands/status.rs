@@ -52,6 +52,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",
         );
     }
+    if let Some(trouble) = cx.shared().sleep_trouble.get() {
+        cx.explain(trouble);
+    }
     if cx.may_swap() {
         cx.explain("Keys in memory may be swapped to this computer's disk. Encrypt its swap.");
     }

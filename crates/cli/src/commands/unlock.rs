@@ -8,9 +8,7 @@ use crate::context::Context;
 pub struct Args {}
 
 pub async fn run(_: Args, cx: &Context) -> Result<()> {
-    if cx.is_locked() {
-        cx.unlock().await?;
-    }
+    cx.unlock().await?;
     let text = match cx.is_running() {
         true => "Unlocked.",
         false => "`cranny run` is not running, so there is nothing to keep unlocked.",

@@ -54,6 +54,11 @@ impl Client {
         }
     }
 
+    /// Whether the command is `cranny run`.
+    pub fn is_daemon(&self) -> bool {
+        self.manner == Manner::Daemon
+    }
+
     /// Finishes when it is no use waiting for a host any longer.
     pub fn time_limit(&self) -> impl Future<Output = ()> + use<> {
         let deadline = self.deadline;

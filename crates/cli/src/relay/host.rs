@@ -1,6 +1,10 @@
 //! The process that holds the home directory, and runs every command on it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use clap::Parser;
 use cranny_device::Device;
@@ -36,6 +40,8 @@ pub struct Shared {
     pub daemon: tokio::sync::Mutex<()>,
     /// If this process is `cranny run`, makes it start afresh, locked.
     pub restart: Option<Arc<Notify>>,
+    /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
+    pub sleep_trouble: OnceLock<String>,
 }
 
 /// Serves commands until it is stopped.
@@ -49,7 +55,8 @@ pub struct Host {
 impl Host {
     /// Starts listening for other processes' commands.
     pub fn start(device: Device, swap: Swap, restart: Option<Arc<Notify>>) -> Self {
-        let shared = Arc::new(Shared { device, swap, daemon: Default::default(), restart });
+        let (daemon, sleep_trouble) = Default::default();
+        let shared = Arc::new(Shared { device, swap, daemon, restart, sleep_trouble });
         let leaving = watch::Sender::new(false);
         let listener = socket::listen(shared.device.home().dir());
         let guests = tokio::spawn(welcome(listener, shared.clone(), leaving.subscribe()));

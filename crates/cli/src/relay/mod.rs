@@ -20,10 +20,7 @@ pub use self::{
     host::Shared,
     protocol::{Answer, Frame, Invocation, Question},
 };
-use crate::{Globals, commands::Manner, failure::Failure};
-
-/// The variable that tells a new process to start locked.
-pub const START_LOCKED: &str = "CRANNY_START_LOCKED";
+use crate::{Globals, commands::Manner, failure::Failure, latch::Latch};
 
 /// The wait while a host is starting or leaving.
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -52,7 +49,7 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, start) => outcome,
             () = restart.notified() => {
-                let error = process::restart(|next| next.env(START_LOCKED, "1").env_remove("CRANNY_PASSPHRASE"));
+                let error = process::restart(|next| next.env_remove("CRANNY_PASSPHRASE"));
                 Err(Failure::error(format!("cannot start afresh after locking: {error}")))
             }
             () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
@@ -90,7 +87,8 @@ async fn converse(
     loop {
         match Device::open(home, options.clone()) {
             Ok(device) => {
-                if std::env::var_os(START_LOCKED).is_some() {
+                // Before any other command can be served.
+                if client.is_daemon() && Latch::any_is_set(home) {
                     device.home().lock();
                 }
                 let host = own_host.insert(start(device));

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// How long a test waits for something that should happen, before it calls that a hang.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Three stores, and room for devices.
 pub struct World {
@@ -65,6 +65,10 @@ impl World {
     pub fn store(&self, name: &str, faults: Faults) -> (Server, PathBuf) {
         let dir = self.dir.path().join(name);
         (self.runtime.block_on(Server::start(Options::local(&dir), faults)).unwrap(), dir)
+    }
+
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.block_on(work)
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -214,6 +218,10 @@ impl Running {
         };
         until(key, || find().is_some());
         find().unwrap()
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
     }
 
     pub fn has_ended(&mut self) -> bool {

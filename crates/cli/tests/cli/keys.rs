@@ -84,3 +84,17 @@ fn a_home_restored_from_a_backup_loses_nothing() {
     desk.ok("sync");
     assert_eq!(field(&desk.json("ls news"), "path"), ["after.txt", "before.txt", "draft.txt"]);
 }
+
+#[test]
+fn a_lock_outlasts_a_crash_of_the_daemon() {
+    let world = World::new();
+    let desk = world.founder();
+    let daemon = desk.daemon();
+    desk.ok("lock");
+    drop(daemon);
+    let daemon = desk.daemon();
+    assert_eq!(daemon.wait_for("event"), "locked");
+    desk.ok("unlock");
+    drop(daemon);
+    assert_eq!(desk.daemon().wait_for("event"), "started");
+}

@@ -11,4 +11,5 @@ mod past;
 mod real_stores;
 mod relay;
 mod revoking;
+mod sleep;
 mod stores;
