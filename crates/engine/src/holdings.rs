@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The most paths stated in one manifest, which keeps an ordinary save small.
-const STATED_PATHS_MAX: usize = 1000;
+pub(crate) const STATED_PATHS_MAX: usize = 1000;
 
 impl Space {
     /// Notes that this device keeps copies of these files or folders. `None` is the whole space.

@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     Db, LinkStage, Result,
+    holdings::STATED_PATHS_MAX,
     tables::{self, Table},
 };
 
@@ -73,6 +74,10 @@ impl State {
             {
                 small.push(by(*device, sequence, vec![Fact::View { base, beyond }]));
             }
+            let held: Vec<_> =
+                tables::values(db, Table::Holding.key(*device)).collect::<Result<_>>()?;
+            let statements = held.chunks(STATED_PATHS_MAX).map(|paths| Fact::Holds(paths.to_vec()));
+            small.extend(statements.map(|fact| by(*device, 0, vec![fact])));
         }
         for (&(below, moves), job) in &self.jobs.all {
             small.extend(

@@ -263,3 +263,18 @@ fn a_cut_off_finds_a_moved_pickup_in_the_closing_of_an_admin_that_it_revokes_too
         ana.reach(&laptop, Stage::Done).await;
     });
 }
+
+#[test]
+fn a_rewritten_archive_says_what_each_device_held() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, other]) = team(cluster, [Writer, Writer]).await;
+        let held = vec![Some("sources".parse().unwrap())];
+        laptop.space().note_holding(held.clone()).unwrap();
+        laptop.sync().await.unwrap();
+        revoke(&admin, &other).await;
+        laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
+        revoke(&admin, &laptop).await;
+        assert!(took(cluster, "the archive was rewritten"));
+        assert_eq!(cluster.join(&admin, Admin).await.space().held_by(laptop.id()).unwrap(), held);
+    });
+}
