@@ -94,16 +94,6 @@ impl Session {
         self.space.devices().into_iter().find(|device| device.id == self.space.device())
     }
 
-    /// Whether any of these devices still has keys. One that went travelling stays in the roster.
-    pub async fn any_has_keys(&self, devices: impl IntoIterator<Item = DeviceId>) -> Result<bool> {
-        for device in devices {
-            if device == self.space.device() || !self.space.has_left(device).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Whether these enrolments include every admin that could still act.
     pub async fn are_last_admins(&self, leaving: &[DeviceInfo]) -> Result<bool> {
         let mut admins = self.space.devices();
@@ -114,7 +104,7 @@ impl Session {
             .partition(|id| leaving.iter().any(|it| it.id == *id));
         // This device needs no look at the stores.
         staying.sort_by_key(|id| *id != self.space.device());
-        Ok(!out.is_empty() && !self.any_has_keys(staying).await?)
+        Ok(!out.is_empty() && !self.space.any_has_keys(staying).await?)
     }
 
     /// Whether a device has been in this space, and has no way left into it.

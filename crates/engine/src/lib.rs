@@ -11,7 +11,7 @@
 //! | `logs` | following epochs, and reading and writing logs and their archives |
 //! | `news` | deciding which logs to read, and when |
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
-//! | `entry` | creating, joining and recovering a space |
+//! | `entry` | creating, joining, recovering and leaving a space |
 //! | `revocation` | cut off, rotate, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `links` | read-only links to one document |
@@ -41,6 +41,7 @@ mod upkeep;
 
 pub use api::*;
 pub use credentials::{Outstanding, Remedy};
+pub use entry::Hindrance;
 pub use env::*;
 pub use error::{Error, Result};
 pub use links::open_link;

@@ -48,7 +48,7 @@ mod workers;
 pub use api::*;
 pub use error::{Error, Result};
 pub use folder::Folder;
-pub use past::{Exposure, Fate, Restored, Rewind, Suspects, Tampered};
+pub use past::{Exposure, Fate, Restored, Rewind, Rewrite, Suspects, Tampered, history_at};
 pub use selection::Selection;
 pub use tally::count_unsaved;
 pub use travel::Cleared;

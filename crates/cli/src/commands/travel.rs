@@ -2,9 +2,8 @@ use std::{fs, path::PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Session, Slot};
-use cranny_engine::Stage;
+use cranny_engine::Hindrance;
 use cranny_folder::Cleared;
-use cranny_format::enrolment::Role;
 use serde_json::json;
 
 use crate::{context::Context, failure::Failure, report::Report, words};
@@ -96,14 +95,8 @@ pub async fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> 
     let folder = words::path(session.root());
     let remembered =
         cx.device().requests()?.iter().any(|request| request.slots.contains(&session.slot));
-    if remembered
-        || session
-            .space
-            .status()
-            .revocations
-            .iter()
-            .any(|revocation| revocation.stage < Stage::Done)
-    {
+    let hindrance = session.space.hindrance_to_leaving().await?;
+    if remembered || hindrance == Some(Hindrance::Revocation) {
         let failure = Failure::unfinished(format!(
             "a revocation in {folder} is not done, and may need this device"
         ));
@@ -111,17 +104,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> 
             .hint("Nothing was removed. `cranny status` says what it waits for.")
             .into());
     }
-    let me = session.me();
-    let ways_back = session.space.devices().into_iter().filter(|other| {
-        me.as_ref().is_some_and(|me| {
-            let may_invite = other.role == Role::Admin || other.member == me.member;
-            may_invite
-                && other.role >= me.role
-                && !other.revoked
-                && other.profile.tag != me.profile.tag
-        })
-    });
-    if has_kit || session.any_has_keys(Vec::from_iter(ways_back.map(|other| other.id))).await? {
+    if has_kit || hindrance.is_none() {
         return Ok(());
     }
     let failure = Failure::error(format!(

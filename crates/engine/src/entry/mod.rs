@@ -1,7 +1,11 @@
-//! How a device comes to be in a space: by creating it, joining it, or recovering it.
+//! How a device comes to be in a space: by creating it, joining it, or recovering it. And how
+//! it leaves one.
 
 mod create;
 mod join;
+mod leave;
 mod pickup;
 mod recover;
 mod sponsor;
+
+pub use leave::Hindrance;

@@ -85,7 +85,8 @@ pub(super) async fn make_pickup(
         });
         let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
         let Some((_, error)) = failed.first() else {
-            return Ok(Anchor { space, unwrap_key, ticket, homes: homes.to_vec(), joining: None });
+            let homes = homes.to_vec();
+            return Ok(Anchor { space, unwrap_key, ticket, homes, joining: None });
         };
         // A failed put may land after a deletion, so this ticket must never reach the disk.
         usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));
@@ -124,40 +125,6 @@ impl Space {
     /// the stores by itself asks first, so that a cut-off stops it too.
     pub async fn hold_lease(&self) -> Result<()> {
         self.reach.hold_lease().await
-    }
-
-    /// Destroys a pickup, so that no remnant of the disk that held `anchor` opens anything. The
-    /// space must not be open on this device.
-    pub async fn destroy_pickup(env: &crate::Env, anchor: &Anchor) -> Result<()> {
-        let reach = Reach::new(env.clone(), &anchor.homes, None);
-        let ticket = &anchor.ticket;
-        let shares = ticket.homes.iter().enumerate();
-        let deletions =
-            shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
-        let outcomes = concurrently(ticket.homes.len(), deletions).await;
-        if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
-            return outcomes.into_iter().collect();
-        }
-        let staleness = anchor.homes.iter().map(|home| home.staleness).max();
-        env.runtime.sleep(staleness.unwrap_or_default()).await;
-        Ok(())
-    }
-
-    /// Whether a device that is still in the roster has no pickup left, as after a journey. Only
-    /// admins and its owner can tell: to anyone else it seems to be there.
-    pub async fn has_left(&self, device: DeviceId) -> Result<bool> {
-        let (_, tickets) = self.tickets(device)?;
-        for ticket in tickets.iter().rev() {
-            let mut missing = 0;
-            for (index, home) in ticket.homes.iter().enumerate() {
-                let held = self.reach.holds(*home, ticket.share_name(index), Traffic::Control);
-                missing += usize::from(held.await == Ok(false));
-            }
-            if missing < write_quorum(ticket.homes.len()) {
-                return Ok(false);
-            }
-        }
-        Ok(!tickets.is_empty())
     }
 
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is

@@ -88,7 +88,8 @@ impl Folder {
 }
 
 impl Suspects {
-    fn assess(&self, space: &Space) -> Result<(Exposure, Vec<Rewrite>)> {
+    /// The exposure, and what [`Folder::undo`] would save. This reads only the catalogue.
+    pub fn assess(&self, space: &Space) -> Result<(Exposure, Vec<Rewrite>)> {
         let enrolled = self.enrolled(space);
         let is_theirs =
             |one: &Revision| one.author == self.device || enrolled.contains(&one.author);

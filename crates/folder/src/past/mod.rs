@@ -10,5 +10,5 @@ mod restore;
 mod rewrite;
 
 pub use exposure::{Exposure, Fate, Suspects, Tampered};
-pub use restore::Rewind;
-pub use rewrite::Restored;
+pub use restore::{Rewind, history_at};
+pub use rewrite::{Restored, Rewrite};

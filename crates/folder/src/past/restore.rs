@@ -29,27 +29,7 @@ impl Folder {
     /// the path. Finding those reads the whole catalogue.
     pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
         let (space, path) = (self.0.space.clone(), path.clone());
-        offload(&*self.0.runtime, move || {
-            let present = space.entry(&path)?.map(|entry| entry.version.doc);
-            let mut docs = Vec::new();
-            if present.is_none() || every_document {
-                each_history(&space, |history| {
-                    let doc = history[0].version.doc;
-                    if Some(doc) != present
-                        && history.iter().any(|one| one.path.as_ref() == Some(&path))
-                    {
-                        docs.push((Reverse(history.iter().map(made_at).max()), doc));
-                    }
-                })?;
-            }
-            docs.sort();
-            let mut all = Vec::new();
-            for doc in present.into_iter().chain(docs.into_iter().map(|(_, doc)| doc)) {
-                all.extend(space.history(doc)?);
-            }
-            if all.is_empty() { Err(Error::NotFound(path)) } else { Ok(all) }
-        })
-        .await
+        offload(&*self.0.runtime, move || history_at(&space, &path, every_document)).await
     }
 
     /// Makes an earlier version the present one at a path, and fetches it.
@@ -59,26 +39,10 @@ impl Folder {
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
         let _driver = self.0.driver();
         self.sync().await?;
-        let present = self.0.space.entry(path)?;
-        if version.is_none() && present.is_some() {
-            return Err(Error::Invalid(format!("{path} is not deleted; name a version or a time")));
-        }
-        let mut like = choose(self.history(path, false).await?, version);
-        if like.is_err() && present.is_some() {
-            like = choose(self.history(path, true).await?, version);
-        }
-        let like = like?;
-        let base = match &present {
-            Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
-            // If the document lives on under another name, this becomes a new one.
-            None => {
-                let live =
-                    self.0.space.history(like.version.doc)?.into_iter().filter(|one| one.live);
-                let deletions = live.map(|one| one.path.is_none().then_some(one.version));
-                deletions.collect::<Option<_>>().unwrap_or_default()
-            }
-        };
-        let rewrite = Rewrite { base, path: path.clone(), like: Some(like) };
+        let (space, target) = (self.0.space.clone(), path.clone());
+        let version = version.map(str::to_owned);
+        let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
+        let rewrite = offload(&*self.0.runtime, plan).await?;
         let done = self.rewrite(vec![rewrite], Restored::default()).await?;
         if done.failed.is_empty() {
             self.get(path).await?;
@@ -97,8 +61,55 @@ impl Folder {
     }
 }
 
+/// What [`Folder::history`] lists. This reads only the catalogue.
+pub fn history_at(space: &Space, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
+    let present = space.entry(path)?.map(|entry| entry.version.doc);
+    let mut docs = Vec::new();
+    if present.is_none() || every_document {
+        each_history(space, |history| {
+            let doc = history[0].version.doc;
+            if Some(doc) != present && history.iter().any(|one| one.path.as_ref() == Some(path)) {
+                docs.push((Reverse(history.iter().map(made_at).max()), doc));
+            }
+        })?;
+    }
+    docs.sort();
+    let mut all = Vec::new();
+    for doc in present.into_iter().chain(docs.into_iter().map(|(_, doc)| doc)) {
+        all.extend(space.history(doc)?);
+    }
+    if all.is_empty() { Err(Error::NotFound(path.clone())) } else { Ok(all) }
+}
+
+impl Rewrite {
+    /// What [`Folder::restore`] would save. This reads only the catalogue.
+    pub fn restoring(space: &Space, path: &DocPath, version: Option<&str>) -> Result<Self> {
+        let present = space.entry(path)?;
+        if version.is_none() && present.is_some() {
+            return Err(Error::Invalid(format!("{path} is not deleted; name a version or a time")));
+        }
+        let mut like = choose(history_at(space, path, false)?, version);
+        if like.is_err() && present.is_some() {
+            like = choose(history_at(space, path, true)?, version);
+        }
+        let like = like?;
+        let base = match &present {
+            Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
+            // If the document lives on under another name, this becomes a new one.
+            None => {
+                let live = space.history(like.version.doc)?.into_iter().filter(|one| one.live);
+                let deletions = live.map(|one| one.path.is_none().then_some(one.version));
+                deletions.collect::<Option<_>>().unwrap_or_default()
+            }
+        };
+        Ok(Self { base, path: path.clone(), like: Some(like) })
+    }
+}
+
 impl Rewind {
-    fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
+    /// What [`Folder::rewind`] would save, and what it cannot bring back. This reads only the
+    /// catalogue.
+    pub fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
         let is_inside = |one: &Revision| {
             let path = one.path.as_ref();
             path.is_some_and(|path| self.scope.as_ref().is_none_or(|scope| path.is_within(scope)))

@@ -9,7 +9,7 @@ use std::{
 use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
-    DeviceId, DocId,
+    DeviceId, DocId, DocPath,
     link::{Link, LinkId},
     pickup::Anchor,
 };
@@ -49,11 +49,15 @@ pub(crate) struct History {
 /// One change that entered a device's chain.
 pub(crate) struct Write {
     pub author: DeviceId,
+    /// The file's path, or `None` for a deletion.
+    pub path: Option<DocPath>,
     /// The file's bytes, or `None` for a deletion.
     pub bytes: Option<Arc<Vec<u8>>>,
     /// The changes that were based on this one.
     pub children: Vec<VersionRef>,
     pub written_at: Duration,
+    /// The same instant by a true wall clock, in seconds.
+    pub wall: u64,
     pub saved_at: Option<Duration>,
 }
 
@@ -66,6 +70,8 @@ pub(crate) struct Case {
     pub askers: BTreeSet<MachineId>,
     /// If a thief uses it: the machines that it had enrolled before. All others must go with it.
     pub stolen: Option<BTreeSet<MachineId>>,
+    /// Since when, by a true wall clock, in seconds.
+    pub stolen_at: u64,
     pub cut_off_at: Option<Duration>,
     pub done_at: Option<Duration>,
     /// What a thief with its live keys knows.
@@ -108,6 +114,23 @@ impl History {
             .flat_map(|(parent, _)| self.lineage(*parent))
             .chain([&self.writes[&version]])
             .collect()
+    }
+
+    /// The changes that were based on a write, directly or not.
+    pub fn descendants(&self, version: VersionRef) -> BTreeSet<VersionRef> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![version]);
+        while let Some(version) = next.pop() {
+            next.extend(self.writes[&version].children.iter().filter(|it| found.insert(**it)));
+        }
+        found
+    }
+
+    /// Whether `device` is `ancestor`, or came in through it, directly or not.
+    pub fn descends_from(&self, device: DeviceId, ancestor: DeviceId) -> bool {
+        device == ancestor
+            || self
+                .enrolments()
+                .any(|(sponsor, joiner)| joiner == device && self.descends_from(sponsor, ancestor))
     }
 
     /// Whether a thief enrolled this device, directly or not.

@@ -3,13 +3,16 @@
 pub(crate) mod history;
 mod links;
 mod node;
+mod past;
 pub(crate) mod thief;
+mod travel;
 mod user;
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use cranny_engine::{Env, InviteTerms, NewSpace, Result, Space};
 use cranny_format::{
+    DeviceTag,
     code::{Invite, Kit},
     enrolment::Role,
 };
@@ -19,6 +22,9 @@ use parking_lot::{Mutex, MutexGuard};
 pub use user::NOW;
 
 use crate::{DiskImage, SimStore, StoreProfile, World, promises};
+
+/// Longer than any run's faults last.
+const INVITES_VALID_FOR: Duration = Duration::from_secs(3600);
 
 /// Changes what an engine is handed, as when a test takes a safeguard out.
 pub type Adapt = Arc<dyn Fn(&mut Env) + Send + Sync>;
@@ -136,13 +142,19 @@ impl Cluster {
 
     /// Has `sponsor` make an invite, and starts a device that uses it.
     pub async fn begin_join(&self, sponsor: &Node, role: Role, mine: bool) -> Result<Node> {
-        let terms = InviteTerms { role, mine, valid_for: Duration::from_secs(3600) };
+        let terms = InviteTerms { role, mine, valid_for: INVITES_VALID_FOR };
         Ok(self.accept(sponsor.call(async |space| space.invite(terms)).await?))
     }
 
     /// Starts a device that uses an invite.
     pub fn accept(&self, invite: Invite) -> Node {
+        self.accept_as(invite, None)
+    }
+
+    /// As [`Self::accept`], under the tag of an earlier device if one is given.
+    fn accept_as(&self, invite: Invite, tag: Option<DeviceTag>) -> Node {
         let joiner = self.add_node();
+        joiner.state().tag = tag;
         self.history().sponsors.insert(joiner.machine().id(), invite.sponsor);
         joiner.launch(true, move |node, env| {
             let invite = invite.clone();

@@ -10,7 +10,7 @@ use super::{Setup, history::History};
 use crate::{DiskImage, Machine, Process, World, promises};
 
 /// How long a device waits before it tries an operation again.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// One device. Clones are handles on the same one.
 #[derive(Clone)]
@@ -35,6 +35,8 @@ pub(crate) struct State {
     /// Whether its disk was ever replaced by an older or another machine's image.
     pub restored: bool,
     pub view: View,
+    /// The tag of the device that it was before a journey.
+    pub tag: Option<DeviceTag>,
     /// Whether it is off for good.
     pub away: bool,
     /// Whether it was an admin when last seen.
@@ -338,9 +340,9 @@ impl Node {
         }
     }
 
-    pub(super) fn profile(&self) -> Profile {
+    pub(crate) fn profile(&self) -> Profile {
         let number = self.0.machine.id();
-        let tag = DeviceTag((number as u64).to_be_bytes());
+        let tag = self.state().tag.unwrap_or(DeviceTag((number as u64).to_be_bytes()));
         Profile { device: self.to_string(), member: format!("member {number}"), tag }
     }
 

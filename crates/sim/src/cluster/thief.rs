@@ -29,7 +29,10 @@ impl Node {
     pub fn mark_stolen(&self) {
         let (device, mut history) = (self.id(), self.history());
         let honest = history.sponsors.keys().copied().collect();
-        history.cases.entry(device).or_default().stolen.get_or_insert(honest);
+        let case = history.cases.entry(device).or_default();
+        if case.stolen.is_none() {
+            (case.stolen, case.stolen_at) = (Some(honest), self.world().wall());
+        }
     }
 
     /// Spoils what the device's live keys can name, from a machine of the thief's own.

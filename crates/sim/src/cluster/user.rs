@@ -14,6 +14,14 @@ pub const NOW: Option<u64> = Some(u64::MAX);
 /// How long [`Node::reach`] waits: far longer than any revocation in a healthy world.
 const STAGE_WAIT_MAX: Duration = Duration::from_secs(600);
 
+/// One change, as a user makes it.
+pub(super) struct Edit {
+    /// The versions that it replaces.
+    pub base: Vec<VersionRef>,
+    /// The new file, or `None` to delete.
+    pub file: Option<(DocPath, Arc<Vec<u8>>)>,
+}
+
 impl Node {
     /// What the device shows at a path.
     pub fn entry(&self, path: &str) -> Option<Entry> {
@@ -50,24 +58,34 @@ impl Node {
         file: Option<(&str, Arc<Vec<u8>>)>,
     ) -> Result<VersionRef> {
         let base = base.into_iter().flat_map(|entry| [&[entry.version], &entry.twins[..]].concat());
-        let base: Vec<_> = base.collect();
-        let target = file.clone().map_or(Target::Deleted, |(path, source)| Target::File {
-            path: doc_path(path),
-            attributes: Attributes::default(),
-            source,
+        let file = file.map(|(path, bytes)| (doc_path(path), bytes));
+        Ok(self.save(vec![Edit { base: base.collect(), file }]).await?[0])
+    }
+
+    /// Saves several changes in one manifest.
+    pub(super) async fn save(&self, edits: Vec<Edit>) -> Result<Vec<VersionRef>> {
+        let changes = edits.iter().map(|Edit { base, file }| Change {
+            base: base.clone(),
+            target: file.clone().map_or(Target::Deleted, |(path, source)| Target::File {
+                path,
+                attributes: Attributes::default(),
+                source,
+            }),
         });
-        let change = Change { base: base.clone(), target };
+        let changes = changes.collect();
         let remember = |outcomes: &[Outcome]| {
-            if let Ok(written) = outcomes[0] {
-                self.note_write(written.version, &base, file.map(|(_, bytes)| bytes));
+            for (edit, outcome) in edits.into_iter().zip(outcomes) {
+                if let Ok(written) = outcome {
+                    self.note_write(written.version, edit);
+                }
             }
             Default::default()
         };
-        let mut outcomes =
-            self.call(async |space| space.save(vec![change], remember).await).await?;
-        let version = outcomes.remove(0)?.version;
-        self.history().mark_saved(version, self.world().now());
-        Ok(version)
+        let outcomes = self.call(async |space| space.save(changes, remember).await).await?;
+        for written in outcomes.iter().flatten() {
+            self.history().mark_saved(written.version, self.world().now());
+        }
+        outcomes.into_iter().map(|outcome| Ok(outcome?.version)).collect()
     }
 
     /// Reads what the device shows at `path` from the stores.
@@ -148,14 +166,15 @@ impl Node {
         self.history().writes.get(&version)?.bytes.clone()
     }
 
-    fn note_write(&self, version: VersionRef, base: &[VersionRef], bytes: Option<Arc<Vec<u8>>>) {
-        let (author, written_at) = (self.id(), self.world().now());
+    fn note_write(&self, version: VersionRef, Edit { base, file }: Edit) {
+        let (author, written_at, wall) = (self.id(), self.world().now(), self.world().wall());
+        let ((path, bytes), children) = (file.unzip(), Vec::new());
         self.state().queued.push(version);
         let writes = &mut self.history().writes;
-        writes
-            .insert(version, Write { author, bytes, children: vec![], written_at, saved_at: None });
+        let write = Write { author, path, bytes, children, written_at, wall, saved_at: None };
+        writes.insert(version, write);
         for parent in base {
-            writes.entry(*parent).and_modify(|parent| parent.children.push(version));
+            writes.entry(parent).and_modify(|parent| parent.children.push(version));
         }
     }
 }

@@ -4,6 +4,7 @@
 pub(crate) mod delivery;
 mod limits;
 pub(crate) mod links;
+pub(crate) mod past;
 pub(crate) mod retention;
 pub(crate) mod revocation;
 mod settle;

@@ -66,6 +66,14 @@ pub(super) enum Excuse {
     None,
 }
 
+/// Checks that no remnant of the disk of a device that has left opens anything. A copy of the device
+/// may have made a pickup that this one never knew.
+pub(crate) fn check_left(node: &Node) {
+    if !node.history().copied.contains(&node.id()) {
+        check_disk_opens_nothing(node, node.id(), Excuse::UntilSweep);
+    }
+}
+
 /// Checks that no copy of the device's disk can gather its pickup.
 pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, excuse: Excuse) {
     let anchors = node.history().anchors.get(&device).cloned().unwrap_or_default();

@@ -123,5 +123,5 @@ impl Run {
 }
 
 fn is_member(node: &Node) -> bool {
-    node.device().is_some() && node.fate().is_none()
+    node.device().is_some() && node.fate().is_none() && !node.state().away
 }

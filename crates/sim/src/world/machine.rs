@@ -70,6 +70,11 @@ pub struct Process {
 }
 
 impl World {
+    /// What a true wall clock shows, in seconds from 1970.
+    pub fn wall(&self) -> u64 {
+        (WALL_AT_START + self.now()).as_secs()
+    }
+
     /// Adds a machine with an empty disk.
     pub fn add_machine(&self) -> Machine {
         let mut count = self.0.machines.lock();

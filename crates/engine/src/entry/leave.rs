@@ -1,0 +1,83 @@
+//! Leaving a space without being revoked, as before a journey.
+
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    pickup::{Anchor, write_quorum},
+};
+
+use crate::{DeviceInfo, Env, Result, Space, Stage, Traffic, reach::Reach, tasks::concurrently};
+
+/// A reason for a device to stay in a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// A revocation is not done, and may need this device.
+    Revocation,
+    /// Only the recovery kit could let this device back in with its present role.
+    NoWayBack,
+}
+
+impl Space {
+    /// Why this device should not leave, if anything stands in the way.
+    pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
+        if self.status().revocations.iter().any(|revocation| revocation.stage < Stage::Done) {
+            return Ok(Some(Hindrance::Revocation));
+        }
+        let devices = self.devices();
+        let me = devices.iter().find(|device| device.id == self.me);
+        let sponsors = devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me)));
+        let has_way_back = self.any_has_keys(sponsors.map(|other| other.id).collect()).await?;
+        Ok((!has_way_back).then_some(Hindrance::NoWayBack))
+    }
+
+    /// Whether any of these devices still has keys. One that went travelling stays in the roster.
+    pub async fn any_has_keys(&self, devices: Vec<DeviceId>) -> Result<bool> {
+        for device in devices {
+            if device == self.me || !self.has_left(device).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Destroys a pickup, so that no remnant of the disk that held `anchor` opens anything. The
+    /// space must not be open on this device.
+    pub async fn destroy_pickup(env: &Env, anchor: &Anchor) -> Result<()> {
+        let reach = Reach::new(env.clone(), &anchor.homes, None);
+        let ticket = &anchor.ticket;
+        let shares = ticket.homes.iter().enumerate();
+        let deletions =
+            shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
+        let outcomes = concurrently(ticket.homes.len(), deletions).await;
+        if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
+            return outcomes.into_iter().collect();
+        }
+        let staleness = anchor.homes.iter().map(|home| home.staleness).max();
+        env.runtime.sleep(staleness.unwrap_or_default()).await;
+        Ok(())
+    }
+
+    /// Whether a device that is still in the roster has no pickup left, as after a journey. Only
+    /// admins and its owner can tell: to anyone else it seems to be there.
+    async fn has_left(&self, device: DeviceId) -> Result<bool> {
+        let (_, tickets) = self.tickets(device)?;
+        for ticket in tickets.iter().rev() {
+            let mut missing = 0;
+            for (index, home) in ticket.homes.iter().enumerate() {
+                let held = self.reach.holds(*home, ticket.share_name(index), Traffic::Control);
+                missing += usize::from(held.await == Ok(false));
+            }
+            if missing < write_quorum(ticket.homes.len()) {
+                return Ok(false);
+            }
+        }
+        Ok(!tickets.is_empty())
+    }
+}
+
+fn may_readmit(sponsor: &DeviceInfo, device: &DeviceInfo) -> bool {
+    (sponsor.role == Role::Admin || sponsor.member == device.member)
+        && sponsor.role >= device.role
+        && !sponsor.revoked
+        && sponsor.profile.tag != device.profile.tag
+}

@@ -1,0 +1,67 @@
+//! Leaving a space before a journey, and being let back in.
+
+use cranny_engine::{Error, InviteTerms, Result, Space};
+use cranny_format::enrolment::Role;
+
+use super::{Cluster, INVITES_VALID_FOR, Node};
+use crate::{DiskImage, promises};
+
+impl Node {
+    /// Saves what is queued, and then destroys the device's keys and database, as `cranny travel`
+    /// does. Once it has begun to destroy them, it tries until it is through.
+    pub async fn travel(&self) -> Result<()> {
+        self.call(async |space| {
+            space.refresh().await?;
+            space.tend().await?;
+            space.admit_waiting().await?;
+            space.publish_view().await?;
+            let (hindrance, status) = (space.hindrance_to_leaving().await?, space.status());
+            match hindrance {
+                Some(hindrance) => Err(Error::Invalid(format!("{hindrance:?}"))),
+                None if status.saved < status.written => Err(Error::Waiting("work is queued")),
+                None => Ok(()),
+            }
+        })
+        .await?;
+        // A later revocation must still shut out a thief who took the keys before the journey.
+        self.steal_keys();
+        self.go_away();
+        self.note_anchor();
+        let anchor = self.machine().with_disk(|disk| disk.anchor.clone()).ok_or(Error::Revoked)?;
+        self.state().is_admin = false;
+        loop {
+            let process = self.machine().boot();
+            if process.run(Space::destroy_pickup(&process.env(), &anchor)).await == Some(Ok(())) {
+                break;
+            }
+            self.world().sleep(super::node::RETRY_DELAY).await;
+        }
+        self.machine().restore(DiskImage::default());
+        self.tell(format_args!("has left"));
+        self.history().count("a device left for a journey");
+        promises::revocation::check_left(self);
+        Ok(())
+    }
+
+    /// Whether it has left for a journey.
+    pub fn has_left(&self) -> bool {
+        self.state().away && self.machine().with_disk(|disk| disk.anchor.is_none())
+    }
+}
+
+impl Cluster {
+    /// Has `sponsor` invite one device by its tag, as pairing does, and starts that device afresh.
+    pub async fn readmit(&self, sponsor: &Node, device: &Node, role: Role) -> Result<Node> {
+        let (tag, valid_for) = (device.profile().tag, INVITES_VALID_FOR);
+        let invite = sponsor.call(async |space| {
+            let roster = space.devices();
+            let owner =
+                |node: &Node| roster.iter().find(|it| it.id == node.id()).map(|it| it.member);
+            let mine = owner(sponsor) == owner(device);
+            space.invite_device(InviteTerms { role, mine, valid_for }, tag)
+        });
+        let joiner = self.accept_as(invite.await?, Some(tag));
+        self.history().count("a device was let back in");
+        Ok(joiner)
+    }
+}

@@ -1,0 +1,134 @@
+//! `history`, `restore` and `undo` give back what users wrote, and take away nobody else's work.
+//!
+//! Each plan is judged at the instant that it is made, against the record of what users did.
+
+use std::collections::BTreeSet;
+
+use cranny_engine::{Space, VersionRef};
+use cranny_folder::{Rewind, Rewrite, Suspects, history_at};
+use cranny_format::{DeviceId, DocPath};
+
+use super::demand;
+use crate::{
+    Node,
+    cluster::history::{History, Write},
+};
+
+/// A file as a user knows it: its path and its bytes.
+type File<'a> = (&'a DocPath, &'a [u8]);
+
+/// Checks that a path's history lists every kept write to it, each before those that it replaced.
+pub(crate) fn check_history(node: &Node, space: &Space, path: &DocPath) {
+    let listed = history_at(space, path, true).unwrap_or_default();
+    let position = |version: &VersionRef| listed.iter().position(|it| it.version == *version);
+    let history = node.history();
+    for (version, write) in kept(&history, space).filter(|(_, it)| it.path.as_ref() == Some(path)) {
+        let mut later = write.children.iter().filter(|child| child.doc == version.doc);
+        let is_in_order = |at| later.all(|child| position(child).is_none_or(|child| child < at));
+        demand!(
+            Retention,
+            position(&version).is_some_and(is_in_order),
+            "{node} omits or misplaces {version:?} in the history of {path}"
+        );
+    }
+}
+
+/// Checks that a kept version is restored when it is named.
+pub(crate) fn check_restore(
+    node: &Node,
+    version: VersionRef,
+    planned: &cranny_folder::Result<Rewrite>,
+) {
+    let like = planned.as_ref().map(|rewrite| rewrite.like.as_ref().map(|like| like.version));
+    demand!(
+        Retention,
+        matches!(like, Ok(Some(like)) if like == version),
+        "{node} was asked to restore {version:?}, and chose {like:?}"
+    );
+}
+
+/// Checks that a rewind leaves every kept file of its moment, and removes the rest only if asked to.
+pub(crate) fn check_rewind(node: &Node, space: &Space, rewind: &Rewind, rewrites: &[Rewrite]) {
+    let history = node.history();
+    if !can_judge(&history, space) {
+        return;
+    }
+    let was_there = |version: &VersionRef| {
+        history.writes[version].wall <= rewind.moment && history.is_seen(space, *version)
+    };
+    let then = kept(&history, space)
+        .filter(|(version, write)| was_there(version) && !write.children.iter().any(was_there));
+    let then: BTreeSet<_> = then.filter_map(|(_, write)| file_of(write)).collect();
+    let after = outcome(&history, space, rewrites);
+    let paths = |files: BTreeSet<File>| Vec::from_iter(files.iter().map(|file| file.0.clone()));
+    let (lacking, newer) = (paths(&then - &after), paths(&after - &then));
+    demand!(Retention, lacking.is_empty(), "{node}'s rewind does not bring back {lacking:?}");
+    demand!(
+        Retention,
+        newer.is_empty() || !rewind.remove_newer || has_dropped(&history, space),
+        "{node}'s rewind leaves {newer:?}"
+    );
+}
+
+/// Checks that an undo supersedes only what a thief may have written, leaves none of the thief's
+/// files, and brings back each file that only the thief has changed.
+pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrites: &[Rewrite]) {
+    let history = node.history();
+    let is_theirs = |author: DeviceId| history.descends_from(author, suspects.device);
+    let bases: BTreeSet<_> = rewrites.iter().flat_map(|rewrite| &rewrite.base).collect();
+    for base in &bases {
+        let author = space.revision(**base).ok().flatten().map(|revision| revision.author);
+        demand!(Views, author.is_some_and(is_theirs), "{node}'s undo takes back {base:?} too");
+    }
+    if !can_judge(&history, space) || has_dropped(&history, space) {
+        return;
+    }
+    let by_thief = |write: &Write| write.author == suspects.device && write.wall >= suspects.since;
+    let after = outcome(&history, space, rewrites);
+    for (version, write) in kept(&history, space) {
+        let Some(file) = file_of(write) else { continue };
+        let changes = history.descendants(version).into_iter();
+        let changes: Vec<_> = changes.filter(|it| history.is_seen(space, *it)).collect();
+        if by_thief(write) && changes.is_empty() {
+            demand!(Views, bases.contains(&version), "{node}'s undo leaves {version:?} standing");
+        } else if !is_theirs(write.author) && changes.iter().all(|it| by_thief(&history.writes[it]))
+        {
+            demand!(Retention, after.contains(&file), "{node}'s undo does not restore {version:?}");
+        }
+    }
+}
+
+/// Whether the record settles what was there at a given time: no clock has jumped, and the device
+/// keeps no file that the engine wrote in place of one that was destroyed.
+fn can_judge(history: &History, space: &Space) -> bool {
+    let mut files = space.revisions().flatten().filter(|revision| revision.file.is_some());
+    history.skew.is_zero() && files.all(|file| history.writes.contains_key(&file.version))
+}
+
+/// Whether compaction has taken any version that the device had.
+fn has_dropped(history: &History, space: &Space) -> bool {
+    let seen = history.writes.keys().filter(|version| history.is_seen(space, **version));
+    seen.count() > kept(history, space).count()
+}
+
+/// The writes that the device keeps.
+fn kept<'a>(history: &'a History, space: &Space) -> impl Iterator<Item = (VersionRef, &'a Write)> {
+    let versions = space.revisions().flatten().map(|revision| revision.version);
+    versions.filter_map(|version| Some((version, history.writes.get(&version)?)))
+}
+
+/// The files that are live once the rewrites are saved.
+fn outcome<'a>(history: &'a History, space: &Space, rewrites: &'a [Rewrite]) -> BTreeSet<File<'a>> {
+    let stays = |version: &VersionRef| rewrites.iter().all(|it| !it.base.contains(version));
+    let live = space.revisions().flatten().filter(|it| it.live).map(|it| it.version);
+    let stay = live.filter(stays).filter_map(|version| file_of(history.writes.get(&version)?));
+    let new = rewrites.iter().filter_map(|rewrite| {
+        let (_, bytes) = file_of(history.writes.get(&rewrite.like.as_ref()?.version)?)?;
+        Some((&rewrite.path, bytes))
+    });
+    stay.chain(new).collect()
+}
+
+fn file_of(write: &Write) -> Option<File<'_>> {
+    Some((write.path.as_ref()?, write.bytes.as_ref()?))
+}
