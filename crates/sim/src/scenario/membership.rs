@@ -10,9 +10,6 @@ use rand::{RngExt, seq::IndexedRandom};
 use super::{Run, is_ready, plan::one_of};
 use crate::{NOW, Node};
 
-/// The most machines in a run. Each one costs every other requests.
-const NODES_MAX: usize = 9;
-
 const ROLES: [Role; 3] = [Role::ReadOnly, Role::Writer, Role::Admin];
 
 #[derive(Clone, Copy, Debug)]
@@ -93,7 +90,7 @@ impl Run {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.cluster.nodes().len() < NODES_MAX
+        self.cluster.nodes().len() < self.plan.machines_max
     }
 
     fn revoke(&mut self, role: Role, count: usize) -> Option<String> {

@@ -54,9 +54,20 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Work(Work::Link), 0.2, 8),
 ];
 
+/// The share of seeds with enough devices for relays. Such a run costs as much as ten others.
+const CROWDED_SHARE: f64 = 0.015;
+
+/// The share of seeds with enough stores, and files large enough, for shards.
+const SHARDED_SHARE: f64 = 0.02;
+
+/// The weight of [`Work::WriteHuge`] in those.
+const HUGE_WEIGHT: u32 = 4;
+
 pub(super) struct Plan {
     pub setup: Setup,
     pub devices: usize,
+    /// The most machines in the run. Each one costs every other requests.
+    pub machines_max: usize,
     pub steps: usize,
     /// The number of paths that users write to. Few of them make conflicts likely.
     pub paths: usize,
@@ -71,7 +82,12 @@ impl Plan {
     pub fn draw(rng: &mut SimRng) -> Self {
         let millis = Duration::from_millis;
         let latency = millis(one_of(rng, &[2, 20, 40, 120]));
-        let stores = one_of(rng, &[1, 2, 3, 3, 3, 3, 4, 5, 7]);
+        let (crowded, sharded) = (rng.random_bool(CROWDED_SHARE), rng.random_bool(SHARDED_SHARE));
+        let stores =
+            one_of(rng, if sharded { &[8, 8, 9, 12] } else { &[1, 2, 3, 3, 3, 3, 4, 5, 7] });
+        // With the second devices that some members bring, a crowd starts near the 17 that need
+        // relays, so that joins and revocations cross that line.
+        let (devices, machines_max) = if crowded { (14..=17, 26) } else { (2..=5, 9) };
         let profile = StoreProfile {
             latency,
             latency_tail: latency * one_of(rng, &[2, 4, 8]),
@@ -82,10 +98,12 @@ impl Plan {
         };
         let history = Duration::from_secs(one_of(rng, &[0, 0, 20, 86_400]));
         let menu = MENU.iter().filter(|(_, share, _)| rng.random_bool(*share));
+        let huge = sharded.then_some((Step::Work(Work::WriteHuge), HUGE_WEIGHT));
         Self {
-            menu: menu.map(|(step, _, weight)| (*step, *weight)).collect(),
+            menu: menu.map(|(step, _, weight)| (*step, *weight)).chain(huge).collect(),
             setup: Setup { stores, profile, history, ..Setup::default() },
-            devices: rng.random_range(2..=5),
+            devices: rng.random_range(devices),
+            machines_max,
             steps: rng.random_range(20..80),
             paths: one_of(rng, &[2, 5, 12]),
             failure_chance: one_of(rng, &[0.0, 0.0, 0.01, 0.02, 0.1]),

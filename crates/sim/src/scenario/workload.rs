@@ -10,10 +10,14 @@ use super::Run;
 /// A file of this size spans two blobs.
 const LARGE_BYTES: usize = 1_200_000;
 
+/// From this size a file has large blobs, which are cut into shards if there are enough stores.
+const HUGE_BYTES: usize = 16 << 20;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Work {
     Write,
     WriteLarge,
+    WriteHuge,
     /// Edits or renames what the user opened earlier, whatever has happened to it since.
     EditOld,
     Rename,
@@ -38,6 +42,12 @@ impl Run {
         match work {
             Work::Write | Work::WriteLarge => {
                 let bytes = self.draw_bytes(matches!(work, Work::WriteLarge));
+                self.attempt(async move { node.write(&path, bytes).await });
+            }
+            Work::WriteHuge => {
+                // The zeros compress away, which keeps the run cheap.
+                let mut bytes = self.draw_bytes(false);
+                bytes.resize(HUGE_BYTES, 0);
                 self.attempt(async move { node.write(&path, bytes).await });
             }
             Work::EditOld => {
