@@ -12,6 +12,7 @@ requests makes a seed draw another run.
 | A device that a rotation missed heard only the admins of its own epoch. If that rotation named a new admin and its issuer left, the device saved into a dead epoch for ever. | delivery | The new admin leaves an *introduction*: the appointments that lead to its own. |
 | A thief could delete the archive before it moved. No device could join again, and the kit recovered nothing. | delivery | An admin reads the archive before a move counts as finished, and restates its own database if any is gone. |
 | A thief who kept putting objects at old names failed every read-back, and held `done` up for ever. | progress | An object served again is deleted beside a fresh name that no thief knows. If that one goes, the store does delete. |
+| A grant reached two stores, and one of them lost its disk. The kit asked that one and the third, and recovered an old state. | delivery | The kit asks every store before it concludes that something is absent. |
 | The kit never looked for its own grants, so it worked once. | progress | Every walk of grants includes the kit. |
 | An interrupted admin committed a draft whose grant a revoked device held, after that device's `done`. | revocation | An overtaken draft is abandoned, and its number skipped. |
 | A writer paused between its ring and its put went on to put under the old key. So did a late marker or ring. | revocation | The epoch is checked again just before each. |
@@ -34,6 +35,20 @@ requests makes a seed draw another run.
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 
 ## Choices
+
+**Forks.** Three drawn runs in 6,000 diverged after a clone, and 19 in 6,000 failed when every run had
+clones. The guess had been an overwritten closing. The traces showed one assumption behind most: that
+"I have read up to sequence n" names a set of manifests. It let a reader skip a page that held the
+other side, forget a manifest that only an unknown device had carried, and jump over a fork into a
+rewritten archive. A digest of each chain would show a difference but not what to send, and a reader
+that skips pages cannot compute it. Keeping every manifest's hash for ever grows with each daily view.
+So closings name the forks, and a reader looks for one witness of each chain (`state/forks.rs`).
+
+The rest needed no clone. The kit can appoint an admin while another rotation runs, and if that
+issuer is then lost, no admin ever holds both epochs. Grants to "any admin" would reach revoked ones
+through the warden key. A pointer in the parent epoch would let a stolen admin hold every closing up.
+The devices that hold both epochs hand the keys over instead (`logs/rivals.rs`), and the new admin may
+merge even when the other branch is the one written in. `tests/sim/forks.rs` forces each order.
 
 **Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
 `done` while they are away, and for good after a recovery. Making each issuer wait S and rescan
@@ -59,11 +74,6 @@ bear on membership. Trimming now takes the same path, so ordinary runs exercise 
 **A wrong guess.** A joiner that never caught up looked like one that always asked the same two
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
 ranked the third store last on purpose, for lacking its share.
-
-## Open
-
-- With clones, most of all of an admin, the other devices sometimes fail to converge. One likely cause
-  is a closing that its twin overwrote: a device that read it keeps no signed manifest to carry.
 
 ## Left as limits
 

@@ -11,7 +11,7 @@ use cranny_format::{
     document::Content,
     encode,
     enrolment::{Answer, Request, Welcome},
-    epoch::{Appointment, Epoch, Grant},
+    epoch::{Appointment, Epoch, Grant, Rival},
     limits::CHUNK_BYTES_MAX,
     link::Edition,
     manifest::{Fact, LogEntry, Manifest},
@@ -46,6 +46,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         14 => parse::<Digest>(bytes, drop),
         15 => parse::<Edition>(bytes, drop),
         16 => parse::<Appointment>(bytes, drop),
+        17 => parse::<Vec<Rival>>(bytes, drop),
         _ => {}
     }
 });

@@ -273,7 +273,7 @@ impl Loot {
         rotations.iter().for_each(|(issuer, number)| self.learn_rotation(*issuer, *number));
     }
 
-    fn learn_key(&mut self, key: &EpochKey) {
+    pub(crate) fn learn_key(&mut self, key: &EpochKey) {
         self.keys.insert(key.commit().name, key.clone());
     }
 }

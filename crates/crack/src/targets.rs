@@ -35,6 +35,7 @@ pub(crate) enum Target {
     Commit(Place),
     Log(Place),
     Bell(Place),
+    Rivals(Place),
     Board(Place),
     Introduction(Name),
     Digest(Place),
@@ -56,6 +57,7 @@ impl Target {
             | Self::Commit(place)
             | Self::Log(place)
             | Self::Bell(place)
+            | Self::Rivals(place)
             | Self::Board(place)
             | Self::Digest(place)
             | Self::Marker(place)
@@ -73,7 +75,7 @@ impl Target {
             Self::Draft(_) => Kind::Draft,
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
-            Self::Bell(_) | Self::Board(_) | Self::Digest(_) => Kind::News,
+            Self::Bell(_) | Self::Rivals(_) | Self::Board(_) | Self::Digest(_) => Kind::News,
             Self::Link(_) => Kind::Link,
             Self::Marker(_) => Kind::Marker,
             Self::Blob(..) => Kind::Blob,
@@ -116,6 +118,7 @@ impl Loot {
             targets.push(Target::Commit(key.commit()));
             targets.push(Target::Marker(key.marker()));
             targets.push(Target::Bell(key.bell()));
+            targets.push(Target::Rivals(key.rivals()));
             for lane in 0..LANES {
                 targets.push(Target::Board(key.board(lane)));
                 targets

@@ -8,12 +8,12 @@ use std::{
 use bytes::Bytes;
 use cranny_engine::{Connector, Disk, Store, Traffic};
 use cranny_format::{
-    FormatError, Hash, Name, Signed,
+    DeviceId, FormatError, Hash, Name, Signed,
     checkpoint::Record,
     decode,
     enrolment::{Answer, Request, Welcome},
     envelope::{Place, unwrap},
-    epoch::{Appointment, Epoch, Grant},
+    epoch::{Appointment, Epoch, Grant, Rival},
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
@@ -178,6 +178,14 @@ impl Walk {
                     let Appointment { admins, rotations, .. } = signed.unverified()?;
                     loot.learn_admins(&admins, &rotations);
                 }
+            }
+            Target::Rivals(place) => {
+                let notes: Vec<(DeviceId, Bytes)> = place.open(bytes)?;
+                let open = |(_, note): &(_, Bytes)| {
+                    unwrap::<Vec<Rival>>(&keys(loot).ok()?, place.name, note).ok()
+                };
+                let rivals: Vec<_> = notes.iter().filter_map(open).flatten().collect();
+                rivals.iter().for_each(|rival| loot.learn_key(&rival.key));
             }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }

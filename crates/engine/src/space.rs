@@ -107,6 +107,8 @@ pub(crate) struct Session {
     pub reported_at: Duration,
     /// When each link was first seen to need renewing or ending.
     pub links_noticed: BTreeMap<LinkId, Duration>,
+    /// When the admins of an epoch are next to be told of a rival one.
+    pub rivals_due: BTreeMap<(EpochId, EpochId), Duration>,
     pub tidings: Tidings,
     /// When the stores last had this device's log with no gap at its end.
     pub log_whole_at: Option<Duration>,

@@ -30,6 +30,9 @@ pub struct Closing {
     pub below: EpochId,
     /// The chains that the layers hold.
     pub heads: BTreeMap<DeviceId, Head>,
+    /// For each chain that the closer knows to have forked, the highest sequence at which it did.
+    /// Up to there the layers may hold only some of the manifests that others have read.
+    pub forked: Vector,
     /// The archive, oldest first. A closing adds one layer to those of the closings before it.
     pub layers: Vec<Layer>,
     /// The length of each closed log that may still be stored.

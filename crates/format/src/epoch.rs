@@ -191,6 +191,22 @@ pub struct Offer {
     pub warden: Option<Secret>,
 }
 
+/// A concurrent epoch that an admin may not have heard of. Its commit says the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rival {
+    /// The epoch key.
+    pub key: EpochKey,
+    /// Where its commit is.
+    pub homes: Vec<StoreId>,
+}
+
+impl Rival {
+    /// What leads to an epoch's commit.
+    pub fn of(epoch: &Epoch) -> Self {
+        Self { key: epoch.stratum.key.clone(), homes: epoch.stratum.homes.clone() }
+    }
+}
+
 impl EpochId {
     /// The id of the epoch with this key and these parents.
     pub fn new(key: &EpochKey, parents: &[EpochId]) -> Self {

@@ -36,6 +36,11 @@ impl EpochKey {
         Place::derive(&self.0, "slow flag", &())
     }
 
+    /// The object in which devices tell this epoch's admins of concurrent ones.
+    pub fn rivals(&self) -> Place {
+        Place::derive(&self.0, "rivals", &())
+    }
+
     /// The object that says who relays in a lane, and how far they are.
     pub fn board(&self, lane: u8) -> Place {
         Place::derive(&self.0, "board", &lane)

@@ -18,8 +18,11 @@ use crate::{
     Env, Error, Result, Space,
     logs::{Lead, walk},
     reach::Reach,
-    state::local::Local,
+    state::{State, local::Local},
 };
+
+/// After this many readings, enrolments that are still missing count as erased.
+const READINGS_MAX: usize = 3;
 
 impl Space {
     /// Where the recovery kit can start from now, whatever has become of older grants and stores.
@@ -58,7 +61,7 @@ impl Space {
         Self::initialise(&db, &Local::new(owner.clone(), found.warden, wall), found.epochs, wall)?;
 
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
-        as_kit.refresh().await?;
+        as_kit.read_as_kit().await?;
         // An earlier attempt may have left a rotation half made, and devices look for it first.
         if let Some(draft) = as_kit.find_draft().await? {
             as_kit.issue(&draft).await?;
@@ -67,7 +70,7 @@ impl Space {
         let homes: Vec<_> = top.stratum.homes.iter().filter_map(|home| reach.spec(*home)).collect();
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
         let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
-        let visible = reach.now() + as_kit.staleness();
+
         let mut epoch = as_kit.with(|state| state.successor(&mut rng))?;
         let root = enrolment(
             request(&keys, profile, &anchor, None),
@@ -85,11 +88,28 @@ impl Space {
             local.pickup_postdates = excluded;
             (local.last_rotation, local.grants_incomplete) = Default::default();
         })?;
-        as_kit.clock().sleep_until(visible).await;
+        // A rotation that ran beside this one has no grant for the new device, so the kit waits until
+        // every such one is committed or abandoned, and collects it. The pickup shows meanwhile.
+        as_kit.clock().sleep_until(as_kit.now() + as_kit.with(State::drain_time)).await;
+        while as_kit.recheck_epoch().await.is_err_and(|error| error.is_transient()) {
+            as_kit.clock().sleep(reach.lease_length()).await;
+        }
         as_kit.close().await;
 
         env.disk.save_anchor(&anchor)?;
         let reach = Reach::new(env, &anchor.homes, Some(anchor.clone()));
         Self::assemble(reach, space, keys, db, true)
+    }
+
+    /// Reads the space. An admin may close and delete logs while they are being read, and then they
+    /// look empty, so it reads again while some device with a grant is unknown.
+    async fn read_as_kit(&self) -> Result<()> {
+        for _ in 0..READINGS_MAX {
+            self.refresh().await?;
+            if self.with(|state| state.knows_recipients(&state.standing.tips)) {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -26,6 +26,7 @@ use crate::{
         State,
         chains::{ManifestRow, is_report},
         facts::raise,
+        forks::Comparison,
         snapshot,
     },
     tables::{self, Table},
@@ -56,12 +57,12 @@ impl Space {
                 true => Err(Error::Missing),
                 false => self.read_pages(&closing).await,
             };
-            if read == Err(Error::Missing) {
+            if matches!(read, Err(Error::Missing)) {
                 self.take_in_admin_logs().await?;
             }
             self.update(|state, update| match read {
                 Err(_) if !state.archive.unread.contains_key(&hash) => Ok(()),
-                Ok(()) => state.finish_closing(update, hash, &closing),
+                Ok(comparison) => state.finish_closing(update, hash, &closing, &comparison),
                 // A later closing holds all that was saved, so this one's pages may be long gone.
                 Err(Error::Missing | Error::Format(_))
                     if surpassed || state.archive.belows().any(|below| below == closing.below) =>
@@ -78,19 +79,33 @@ impl Space {
         Ok(())
     }
 
-    async fn read_pages(&self, closing: &Closing) -> Result<()> {
-        for layer in &closing.layers {
-            let lacks = |page: &&Page| self.with(|state| state.lacks_page(closing, &page.covers));
-            let pages: Vec<_> = layer.pages.iter().filter(lacks).collect();
-            for page in self.fetch_pages(layer, &pages).await? {
-                self.reach.rare("caught up from an archive page");
-                let records: Vec<Record> = decode(&page)?;
-                self.update(|state, update| {
-                    records.iter().try_for_each(|record| state.apply_record(update, record))
-                })?;
+    /// Reads the pages that are new or in doubt. One that shows up a fork puts others in doubt.
+    async fn read_pages(&self, closing: &Closing) -> Result<Comparison> {
+        let forks = || self.with(|state| state.chains.forks());
+        let mut first = None;
+        loop {
+            let forks_before = forks();
+            let mut comparison = self.with(|state| state.compare(&self.db, closing))?;
+            for layer in &closing.layers {
+                let needed =
+                    |page: &&Page| self.with(|state| state.needs_page(&comparison, layer, page));
+                let pages: Vec<_> = layer.pages.iter().filter(needed).collect();
+                for page in self.fetch_pages(layer, &pages).await? {
+                    self.reach.rare("caught up from an archive page");
+                    let records: Vec<Record> = decode(&page)?;
+                    records.iter().for_each(|record| comparison.observe(record));
+                    self.update(|state, update| {
+                        records.iter().try_for_each(|record| state.apply_record(update, record))
+                    })?;
+                }
             }
+            // Only the first pass began from this device's own heads.
+            let comparison = first.take().unwrap_or(comparison);
+            if forks() == forks_before {
+                return Ok(comparison);
+            }
+            first = Some(comparison);
         }
-        Ok(())
     }
 
     async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
@@ -141,10 +156,14 @@ impl Space {
         } else {
             closing.layers.extend(layers.cloned());
             let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));
-            let records = rows.filter_map(|row| {
-                row.and_then(|row| self.record_of(row, &closing.heads)).transpose()
-            });
-            writer.push_all(records).await?;
+            for row in rows {
+                let row = row?;
+                let carrier = row.carrier;
+                if let Some(record) = self.record_of(row, &closing.heads)? {
+                    writer.carriers.extend(carrier);
+                    writer.push(record).await?;
+                }
+            }
         }
         writer.finish_layer().await?;
         let uploads = writer.layers.iter().flat_map(|layer| layer.uploads.clone());
@@ -180,8 +199,7 @@ impl Space {
         facts.retain(|fact| !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_))));
         let identity = self.with(|state| state.identity(author)).filter(|_| !proven.is_empty());
         let proof = identity.map(|identity| (identity, row.signed));
-        // One that carried others stays, so that a reader who missed it does not skip their page.
-        if facts.is_empty() && proof.is_none() && manifest.carried.is_empty() {
+        if facts.is_empty() && proof.is_none() {
             return Ok(None);
         }
         Ok(Some(Record { author, head, time: manifest.time, seen_at: row.seen_at, facts, proof }))
@@ -234,6 +252,7 @@ impl State {
         Closing {
             below,
             heads: self.chains.iter().map(|(device, chain)| (device, chain.head)).collect(),
+            forked: self.chains.forks(),
             layers: Vec::new(),
             logs: logs.map(|(epoch, lengths)| (*epoch, lengths.clone())).collect(),
             replaces: self.archive.current.keys().copied().collect::<Vec<Hash>>(),
@@ -241,11 +260,12 @@ impl State {
         }
     }
 
+    /// Whether the closings that have been read reach as far as this one, in chains with no fork.
     fn has_archived(&self, closing: &Closing) -> bool {
-        closing
-            .heads
-            .iter()
-            .all(|(device, head)| self.chains.get(*device).archived >= head.sequence)
+        closing.heads.iter().all(|(device, head)| {
+            let chain = self.chains.get(*device);
+            chain.archived >= head.sequence && chain.forked == 0
+        })
     }
 }
 
@@ -256,6 +276,8 @@ struct LayerWriter<'a> {
     records: Vec<Record>,
     /// What each page covers beyond its own records.
     covers: Vector,
+    /// The manifests that carried this page's records. A reader that missed one may lack those.
+    carriers: Vec<(DeviceId, u64)>,
     page_bytes: usize,
     pages: Vec<(Arc<Vec<u8>>, Vector)>,
     layers: Vec<Layer>,
@@ -269,6 +291,7 @@ impl<'a> LayerWriter<'a> {
             transfer: Transfer::new(space),
             records,
             covers,
+            carriers: Vec::new(),
             page_bytes: 0,
             pages,
             layers,
@@ -298,8 +321,9 @@ impl<'a> LayerWriter<'a> {
         let records = std::mem::take(&mut self.records);
         self.page_bytes = 0;
         let mut covers = self.covers.clone();
-        for record in &records {
-            raise(&mut covers, &[(record.author, record.head.sequence)].into());
+        let own = records.iter().map(|record| (record.author, record.head.sequence));
+        for manifest in own.chain(self.carriers.drain(..)) {
+            raise(&mut covers, &[manifest].into());
         }
         if !records.is_empty() {
             self.pages.push((Arc::new(encode(&records)), covers));

@@ -150,7 +150,7 @@ impl Space {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
                 || state.standing.shunned.contains(&row.epoch);
-            if !closed && (none_forked || state.chains.is_carried(&row)) {
+            if !closed && (none_forked || state.is_spread(&row)) {
                 continue;
             }
             let manifest = row.signed.unverified()?;

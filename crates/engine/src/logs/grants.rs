@@ -131,7 +131,8 @@ async fn follow(
             unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
         (grant.to == keys.id() && grant.number == lead.number).then_some(grant)
     };
-    let grants = reach.find(&lead.homes, name, Need::Quorum, Traffic::Control, open_grant).await?;
+    let need = reach.for_absence(Need::Quorum);
+    let grants = reach.find(&lead.homes, name, need, Traffic::Control, open_grant).await?;
     let Some(grant) = grants.values.into_iter().max_by_key(|grant| grant.offer.is_some()) else {
         return Ok(None);
     };
@@ -143,12 +144,16 @@ async fn follow(
         let epoch = open_commit(&place.open(bytes).ok()?, space, &lead.issuer)?;
         (epoch.stratum.key == offer.key).then_some(epoch)
     };
-    let commit = reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
+    let commit = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
     Ok(Some((lead, Some(offer), Some(commit).filter(|commit| !commit.values.is_empty()))))
 }
 
 /// The epoch that a commit holds, if `issuer` signed it and it is sound.
-fn open_commit(signed: &Signed<Epoch>, space: SpaceId, issuer: &Identity) -> Option<Epoch> {
+pub(super) fn open_commit(
+    signed: &Signed<Epoch>,
+    space: SpaceId,
+    issuer: &Identity,
+) -> Option<Epoch> {
     signed.open(space, issuer).ok().filter(|epoch| {
         epoch.is_valid()
             && epoch.issuer == issuer.id()
@@ -279,11 +284,10 @@ impl Space {
         let space = (self.space, self.top().settings.kit.0);
         let follow = |leads| walk(&self.reach, &self.keys, space, leads);
         let known = self.with(State::leads);
-        let (walk, widened) =
-            tokio::join!(biased; follow(known.clone()), self.read_introduction(&known));
-        let walk = match widened? {
-            Some(leads) => follow(leads).await?,
-            None => walk?,
+        let (walk, widened, rivals) = tokio::join!(biased; follow(known.clone()), self.read_introduction(&known), self.read_rivals());
+        let walk = match (widened?, rivals?) {
+            (None, false) => walk?,
+            (widened, _) => follow(&widened.unwrap_or(known) | &self.with(State::leads)).await?,
         };
         self.update(|state, update| {
             for epoch in walk.epochs {

@@ -6,6 +6,7 @@ mod grants;
 mod introduction;
 mod publish;
 mod pull;
+mod rivals;
 mod rollback;
 mod slow;
 

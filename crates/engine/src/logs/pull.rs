@@ -291,6 +291,7 @@ impl Space {
             let entry = Verified::new(place.open::<LogEntry>(bytes).ok()?, self.space, &author)?;
             (entry.manifest.epoch == epoch && entry.manifest.position == position).then_some(entry)
         };
+        let need = self.reach.for_absence(need);
         let found =
             self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?;
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every

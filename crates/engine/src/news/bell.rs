@@ -88,7 +88,7 @@ impl Space {
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.
-    async fn put_ring(&self, stratum: &Stratum, superseded: bool) -> Result<()> {
+    pub(crate) async fn put_ring(&self, stratum: &Stratum, superseded: bool) -> Result<()> {
         let (place, mut rng) = (stratum.key.bell(), self.rng());
         let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me, superseded };
         self.reach

@@ -23,6 +23,8 @@ pub(crate) enum Need {
     Peek(usize),
     /// Enough that one of them has seen every confirmed write.
     Quorum,
+    /// A quorum's and, if none of those has the object, that of every other store that is up.
+    Wary,
     /// A quorum that has the object, or else every store's answer.
     Present,
     /// Every store's, except those declared destroyed.
@@ -58,6 +60,12 @@ impl Rest {
 }
 
 impl Reach {
+    /// What it takes to conclude that a grant, commit or log entry does not exist. A device knows a
+    /// wiped store by its lost share. The recovery kit has no shares, so it asks every store.
+    pub fn for_absence(&self, need: Need) -> Need {
+        if need == Need::Quorum && self.anchor().is_none() { Need::Wary } else { need }
+    }
+
     /// The stores in the order to ask them: in turn, with those that failed lately last.
     pub fn preferred(&self, homes: &[StoreId]) -> Vec<StoreId> {
         let mut order = self.existing(homes);
@@ -95,7 +103,7 @@ impl Reach {
         }
         let needed = match need {
             Need::One | Need::Peek(_) => 1,
-            Need::Quorum | Need::Present => read_quorum(homes.len()),
+            Need::Quorum | Need::Wary | Need::Present => read_quorum(homes.len()),
             Need::All => order.len(),
         };
         let quorum = read_quorum(homes.len()).min(order.len());
@@ -184,9 +192,10 @@ impl Reach {
             result.holders.push(store);
         }
         // A corrupt copy says nothing of what the store was given, so the others must speak.
-        if forged && result.values.is_empty() {
-            let asked = result.lacking.clone();
-            for store in self.existing(homes).into_iter().filter(|store| !asked.contains(store)) {
+        if (forged || need == Need::Wary) && result.values.is_empty() {
+            let mut others = self.existing(homes);
+            others.retain(|id| !result.lacking.contains(id) && (forged || !self.is_shunned(*id)));
+            for store in others {
                 let Ok(Some(bytes)) = ask(store).await else { continue };
                 if let Some(value) = open(bytes.clone()) {
                     (result.values, result.bytes, result.holders) =

@@ -223,7 +223,9 @@ impl Space {
         }
         if job.moves {
             let excluded = self.stratum(job.below).excluded.clone();
-            if !self.with(State::cuts_owed).is_disjoint(&excluded) {
+            // A branch that is not merged by then would be shunned, and its objects never deleted.
+            let is_branched = self.with(|state| state.standing.tips.len() > 1);
+            if is_branched || !self.with(State::cuts_owed).is_disjoint(&excluded) {
                 return Ok(Next::Idle);
             }
             self.mend_archive().await?;

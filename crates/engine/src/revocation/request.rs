@@ -187,7 +187,7 @@ impl State {
     }
 
     /// A device, its sponsor, that one's sponsor, and so on.
-    fn forebears(&self, device: DeviceId) -> Vec<DeviceId> {
+    pub fn forebears(&self, device: DeviceId) -> Vec<DeviceId> {
         let sponsor = |id: &DeviceId| self.roster.devices.get(id)?.sponsor;
         std::iter::successors(Some(device), sponsor).take(self.roster.devices.len()).collect()
     }

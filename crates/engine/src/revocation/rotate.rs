@@ -62,13 +62,9 @@ impl Space {
             return Ok(Next::Again);
         }
         let draft = self.find_draft().await?;
-        let is_unread = |state: &State| {
-            let epochs = state.standing.tips.iter().map(|tip| &**tip).chain(&draft);
-            epochs
-                .flat_map(|epoch| &epoch.recipients)
-                .any(|id| !state.roster.devices.contains_key(id))
-        };
-        if self.with(is_unread) {
+        if !self.with(|state| {
+            state.knows_recipients(&state.standing.tips) && state.knows_recipients(&draft)
+        }) {
             self.catch_up().await?;
         }
         match draft {
@@ -126,11 +122,17 @@ impl Space {
 
     /// Whether another admin has since shut out a device that may hold a grant of this draft. To
     /// commit it then would open an epoch to that device, perhaps after its `done`.
+    ///
+    /// Or whether the kit has since let in an admin, who might never hear of this draft.
     fn is_overtaken(&self, draft: &Epoch) -> bool {
         let is_kit = self.me == draft.settings.kit.0.id();
         self.with(|State { standing, .. }| {
             let mut shut_out = standing.top.stratum.excluded.intersection(&standing.revoked);
-            !is_kit && !standing.frozen && shut_out.any(|device| draft.recipients.contains(device))
+            let mut roots = standing.trusted.iter().flat_map(|tip| &tip.roots);
+            !is_kit
+                && !standing.frozen
+                && (shut_out.any(|device| draft.recipients.contains(device))
+                    || roots.any(|root| !draft.roots.iter().any(|it| it.identity == root.identity)))
         })
     }
 

@@ -13,8 +13,8 @@ use cranny_format::{
 
 use super::{
     State, Update,
-    chains::ManifestRow,
     facts::{Origin, raise},
+    forks::Comparison,
     snapshot::{is_restated, restated},
 };
 use crate::{
@@ -86,30 +86,6 @@ impl State {
         self.standing.open.contains(&epoch) && !self.archive.unread.values().any(closes)
     }
 
-    /// Whether a page of `closing` with this coverage may hold anything new.
-    pub fn lacks_page(&self, closing: &Closing, covers: &Vector) -> bool {
-        let may_differ = |device: &DeviceId| {
-            let (mine, theirs) = (self.chains.get(*device), closing.heads.get(device));
-            mine.forked > mine.archived
-                || theirs
-                    .is_some_and(|head| head.sequence == mine.head.sequence && *head != mine.head)
-        };
-        !self.chains.covers(covers) || covers.keys().any(may_differ)
-    }
-
-    /// Notes a fork if this device has read as far as `head` in a chain, and never saw it there.
-    fn compare_chain(&mut self, update: &mut Update, device: DeviceId, head: Head) -> Result<()> {
-        let (chain, id) = (self.chains.get(device), (device, head.sequence, head.hash));
-        if (chain.archived + 1..=chain.head.sequence).contains(&head.sequence)
-            && chain.head != head
-            && update.tx.get::<ManifestRow>(&Table::Manifest.key(id))?.is_none()
-            && tables::any(&*update.tx.db, &Table::Manifest.key((device, head.sequence)))?
-        {
-            self.chains.note_fork(update, device, chain.head.sequence);
-        }
-        Ok(())
-    }
-
     /// Applies one archived manifest.
     pub fn apply_record(&mut self, update: &mut Update, record: &Record) -> Result<()> {
         let Record { author, head, time, seen_at, .. } = *record;
@@ -136,12 +112,14 @@ impl State {
         let is_kit = self.me == self.standing.top.settings.kit.0.id();
         let is_newcomer = is_kit || !self.local.floor.is_empty();
         let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
+        let known = (update.versions.len(), self.roster.devices.len());
         for fact in proven.iter().flatten().filter(is_proven) {
             self.apply(update, recent, fact)?;
         }
         vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
+        let brought_news = known != (update.versions.len(), self.roster.devices.len());
+        self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {
-            self.compare_chain(update, author, head)?;
             self.raise_from_archive(update, author, head, origin.seen_at);
         }
         Ok(())
@@ -153,33 +131,22 @@ impl State {
         update: &mut Update,
         hash: Hash,
         closing: &Arc<Closing>,
+        comparison: &Comparison,
     ) -> Result<()> {
-        let below = self.epochs.ancestors(closing.below);
+        for (device, sequence) in comparison.unconfirmed() {
+            self.chains.note_fork(update, device, sequence);
+        }
         for (&device, &head) in &closing.heads {
-            self.compare_chain(update, device, head)?;
+            self.compare_head(update, device, head)?;
             self.raise_from_archive(update, device, head, update.wall);
-            let chain = self.chains.get(device);
-            if head.sequence > chain.archived {
-                self.chains.edit(&mut update.tx, device, |chain| chain.archived = head.sequence);
-            }
-            let (forks_end, end) =
-                (chain.forked.saturating_add(1), head.sequence.saturating_add(1));
-            for row in tables::rows(&update.tx.db, Table::Manifest.key(device)) {
-                let (key, value) = row?;
-                let key = tables::Key(key);
-                if key >= Table::Manifest.key((device, end)) {
-                    break;
-                }
-                // The closer is sure to have one side of a fork only if it was carried in time.
-                let is_safe =
-                    |row: ManifestRow| self.chains.is_carried(&row) && below.contains(&row.epoch);
-                if key >= Table::Manifest.key((device, forks_end))
-                    || is_safe(tables::parse(&value)?)
-                {
-                    update.tx.remove(key);
-                }
+            if let Some(sequence) = closing.forked.get(&device) {
+                self.chains.note_fork(update, device, head.sequence.min(*sequence));
             }
         }
+        closing
+            .heads
+            .keys()
+            .try_for_each(|device| self.forget_archived(update, closing, *device))?;
         for (epoch, logs) in &closing.logs {
             let key = Table::ClosedLogs.key(*epoch);
             let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
@@ -192,17 +159,14 @@ impl State {
             update.tx.remove(Table::Closing.key(*replaced));
         }
         // A sleeper's closing is replaced too, though by one that it never saw.
+        for (old_hash, old) in self.archive.current.clone() {
+            if self.supersedes(closing, &old) {
+                self.archive.current.remove(&old_hash);
+                update.tx.remove(Table::Closing.key(old_hash));
+            }
+        }
         let sequences: Vector =
             closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
-        let is_covered = |old: &Arc<Closing>| {
-            let has = |(id, head): (_, &Head)| {
-                sequences.get(id).is_some_and(|sequence| *sequence >= head.sequence)
-            };
-            below.contains(&old.below) && old.heads.iter().all(has)
-        };
-        for (old, _) in self.archive.current.extract_if(.., |_, old| is_covered(old)) {
-            update.tx.remove(Table::Closing.key(old));
-        }
         self.archive.discard_unread(update, hash);
         self.archive.current.insert(hash, closing.clone());
         update.tx.put(Table::Closing.key(hash), &(hash, &**closing));

@@ -127,6 +127,12 @@ impl Chains {
         self.iter().map(|(device, chain)| (device, chain.head.sequence)).collect()
     }
 
+    /// The highest sequence at which each forked chain has forked.
+    pub fn forks(&self) -> Vector {
+        let forked = self.iter().filter(|(_, chain)| chain.forked > 0);
+        forked.map(|(device, chain)| (device, chain.forked)).collect()
+    }
+
     /// Whether this device has read at least as far as `vector`.
     pub fn covers(&self, vector: &Vector) -> bool {
         vector.iter().all(|(device, sequence)| self.get(*device).head.sequence >= *sequence)

@@ -8,6 +8,7 @@ pub(crate) mod catalogue;
 pub(crate) mod chains;
 pub(crate) mod epochs;
 pub(crate) mod facts;
+pub(crate) mod forks;
 pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
@@ -95,7 +96,10 @@ impl State {
 
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
-        self.standing = Standing::of(&self.epochs, &self.roster, &self.archive, &self.jobs);
+        let standing = Standing::of(&self.epochs, &self.roster, &self.archive, &self.jobs);
+        // No closing will hold what was read in a branch that is shunned.
+        self.chains.unchecked |= standing.shunned != self.standing.shunned;
+        self.standing = standing;
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);
         update.standing_changed = true;

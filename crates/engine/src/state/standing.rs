@@ -2,6 +2,7 @@
 //! who is revoked, and whose revocation is done.
 
 use std::{
+    borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -71,8 +72,17 @@ impl Standing {
         let mut tips = epochs.tips();
         let all_tips = tips.clone();
         let drained = |tip: &Epoch| tip.stratum.parents.iter().all(|id| closed.contains(id));
+        // No admin heard of such a branch before its issuer's revocation was done, and none now will.
+        let outlived = |tip: &Epoch, other: &Epoch| {
+            let excludes_issuer = |below| {
+                other.strata().any(|it| it.id == below && it.excluded.contains(&tip.issuer))
+            };
+            jobs.cleared(true).any(excludes_issuer)
+                && !all_tips.iter().any(|third| contests(third, other))
+        };
         let outlawed = |tip: &Epoch| {
-            all_tips.iter().any(|other| contests(other, tip) && drained(other) && !drained(tip))
+            let mut contesters = all_tips.iter().filter(|other| contests(other, tip));
+            contesters.any(|other| drained(other) && !drained(tip) || outlived(tip, other))
         };
         tips.retain(|tip| !outlawed(tip));
         let lineage: BTreeSet<_> = tips
@@ -219,10 +229,14 @@ impl State {
         self.role(self.me) == Role::Admin && self.acting_admins().any(|admin| admin == self.me)
     }
 
-    /// The unrevoked admins of the epoch to write in.
+    /// The unrevoked admins of the epoch to write in, and those that a trusted epoch beside it has
+    /// appointed. They may be the only ones left to merge the two.
     pub fn acting_admins(&self) -> impl Iterator<Item = DeviceId> + '_ {
-        let admins = self.standing.top.admins.iter().map(Identity::id);
-        admins.filter(|admin| !self.standing.revoked.contains(admin))
+        let beside = self.standing.trusted.iter().flat_map(|tip| &tip.admins).map(Identity::id);
+        let beside = beside.filter(|admin| self.role(*admin) == Role::Admin);
+        let admins: BTreeSet<_> =
+            self.standing.top.admins.iter().map(Identity::id).chain(beside).collect();
+        admins.into_iter().filter(|admin| !self.standing.revoked.contains(admin))
     }
 
     /// A device's public keys. An epoch names its admins before their enrolments are read.
@@ -295,6 +309,15 @@ impl State {
             || enrolled_in.is_some_and(|id| {
                 id == epoch.id() || self.epochs.ancestors(id).contains(&epoch.id())
             })
+    }
+
+    /// Whether the enrolment of every device that these epochs were granted to has been read.
+    pub fn knows_recipients<'a, E: Borrow<Epoch> + 'a>(
+        &self,
+        epochs: impl IntoIterator<Item = &'a E>,
+    ) -> bool {
+        let mut recipients = epochs.into_iter().flat_map(|epoch| &epoch.borrow().recipients);
+        recipients.all(|device| self.roster.devices.contains_key(device))
     }
 
     /// Whether the roster can be acted on. Halfway through an archive, a device whose sponsor is

@@ -29,6 +29,7 @@ pub(crate) enum Duty {
     Volunteer,
     Clear,
     Forward,
+    Rivals,
     Audit,
     Litter,
     Links,
@@ -47,7 +48,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 17] = [
+    const ALL: [Self; 18] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -59,6 +60,7 @@ impl Duty {
         Self::Volunteer,
         Self::Clear,
         Self::Forward,
+        Self::Rivals,
         Self::Audit,
         Self::Litter,
         Self::Links,
@@ -80,6 +82,7 @@ impl Duty {
             Self::Volunteer => Box::pin(space.volunteer()),
             Self::Clear => Box::pin(space.clear()),
             Self::Forward => Box::pin(space.forward()),
+            Self::Rivals => Box::pin(space.tell_of_rivals()),
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Litter => Box::pin(space.sweep_litter()),
             Self::Links => Box::pin(space.keep_links()),

@@ -225,6 +225,7 @@ pub fn manifest() -> Manifest {
     let closing = Closing {
         below: epoch_id(),
         heads: [(admin().id(), head())].into(),
+        forked: vector(),
         layers: vec![layer],
         logs: [(first_stratum().id, vector())].into(),
         replaces: vec![Hash::of(b"closing")],

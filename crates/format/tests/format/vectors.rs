@@ -15,7 +15,7 @@ use cranny_format::{
     encode,
     enrolment::{Answer, Request, Welcome},
     envelope::{Place, unwrap, wrap},
-    epoch::{Grant, Stratum},
+    epoch::{Grant, Rival, Stratum},
     layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
     news::{Board, Digest, Ring},
@@ -175,6 +175,16 @@ fn introduction() {
     let bytes = frozen_object("introduction", name, &fresh);
     let opened: Vec<Signed<_>> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
     assert_eq!(opened, appointments);
+}
+
+#[test]
+fn rivals() {
+    let (place, rivals) = (epoch_key().rivals(), vec![Rival::of(&epoch())]);
+    let fresh = wrap(&admin().wrap_key(), place.name, &rivals, &mut rng()).unwrap();
+    let note = frozen_object("rivals-note", place.name, &fresh);
+    check_sealed("rivals", &place, vec![(admin().id(), note.clone())]);
+    let opened: Vec<Rival> = open_intact(note, |note| unwrap(&admin(), place.name, &note));
+    assert_eq!(opened, rivals);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod back_doors;
 mod bulk;
 mod credentials;
 mod drift;
+mod forks;
 mod hostile;
 mod links;
 mod merge;

@@ -1,0 +1,225 @@
+//! Comparing what this device has read of each chain with what a closing holds.
+//!
+//! A sequence number stands for every manifest up to it only until a clone forks the chain. From
+//! then on two devices with the same heads can hold different manifests. So a page is skipped, and a
+//! manifest forgotten, only where the closing is shown to continue this device's own reading.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Hash,
+    checkpoint::{Closing, Head, Layer, Page, Record},
+    manifest::{Fact, Vector},
+};
+
+use super::{State, Update, chains::ManifestRow, snapshot::is_restated};
+use crate::{
+    Db, Result, VersionRef,
+    tables::{self, Key, Table},
+};
+
+/// What is in doubt between this device and one closing.
+#[derive(Default)]
+pub(crate) struct Comparison {
+    /// For each chain in doubt, the lowest sequence whose page must be read.
+    from: Vector,
+    /// The chains that the closing takes further, until a record shows that it has their beginning.
+    unconfirmed: BTreeMap<DeviceId, Witness>,
+}
+
+/// What an archive must hold if it continues this device's reading of a chain.
+struct Witness {
+    head: Head,
+    /// A rewritten archive keeps no hashes, so the latest lasting fact stands in for them.
+    trace: Trace,
+}
+
+#[derive(PartialEq)]
+enum Trace {
+    Version(VersionRef),
+    /// A manifest that bears on membership.
+    Proof(Hash),
+}
+
+impl Comparison {
+    /// Takes note of a record that has been read.
+    pub fn observe(&mut self, record: &Record) {
+        if self.unconfirmed.get(&record.author).is_some_and(|it| it.head == record.head) {
+            self.unconfirmed.remove(&record.author);
+        }
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let mut traces = Vec::from_iter(record.proof.iter().map(|(_, it)| Trace::Proof(it.hash())));
+        for fact in &record.facts {
+            match fact {
+                Fact::Version(it) => traces.push(version_trace(it.doc, it.id)),
+                Fact::Drop { versions, .. } => {
+                    traces.extend(versions.iter().map(|(doc, id)| version_trace(*doc, *id)));
+                }
+                _ => {}
+            }
+        }
+        self.unconfirmed.retain(|_, witness| !traces.contains(&witness.trace));
+    }
+
+    /// The chains of which the archive lacks something, once every page in doubt has been read.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (DeviceId, u64)> {
+        self.unconfirmed.iter().map(|(device, witness)| (*device, witness.head.sequence))
+    }
+}
+
+impl State {
+    /// Works out which of this device's chains `closing` is not known to continue.
+    pub fn compare(&self, db: &Arc<dyn Db>, closing: &Closing) -> Result<Comparison> {
+        let mut comparison = Comparison::default();
+        for (&device, &theirs) in &closing.heads {
+            let mine = self.chains.get(device);
+            let forked_in = |closing: &Closing| closing.forked.get(&device).copied().unwrap_or(0);
+            let closings = || self.archive.current.values();
+            if mine.forked.max(forked_in(closing))
+                > closings().map(|it| forked_in(it)).fold(0, u64::max)
+            {
+                comparison.from.insert(device, 0);
+            } else if theirs.sequence > mine.head.sequence && mine.head.sequence > 0 {
+                let latest = latest_trace(db, device, mine.archived)?;
+                comparison
+                    .from
+                    .insert(device, latest.as_ref().map_or(mine.head.sequence, |it| it.0));
+                let witness = latest.map(|(_, trace)| (device, Witness { head: mine.head, trace }));
+                comparison.unconfirmed.extend(witness);
+            } else if theirs != mine.head
+                && closings().all(|it| it.heads.get(&device) != Some(&theirs))
+                && db.get(&row_key(device, theirs).0)?.is_none()
+            {
+                comparison.from.insert(device, 0);
+            }
+        }
+        Ok(comparison)
+    }
+
+    /// Whether a page may hold anything that this device lacks, or settle a doubt.
+    pub fn needs_page(&self, comparison: &Comparison, layer: &Layer, page: &Page) -> bool {
+        let in_doubt = |(device, last): (&DeviceId, &u64)| {
+            comparison.from.get(device).is_some_and(|from| last >= from)
+        };
+        let is_read = || self.archive.current.values().any(|it| it.layers.contains(layer));
+        !self.chains.covers(&page.covers) || page.covers.iter().any(in_doubt) && !is_read()
+    }
+
+    /// Notes a fork if an archived manifest is not the one that this device read in its place.
+    /// `brought_news` says that it held a version or a device that this one lacked.
+    pub(super) fn compare_record(
+        &mut self,
+        update: &mut Update,
+        record: &Record,
+        brought_news: bool,
+    ) -> Result<()> {
+        let head = self.chains.get(record.author).head;
+        if brought_news && (1..=head.sequence).contains(&record.head.sequence) {
+            self.chains.note_fork(update, record.author, head.sequence);
+        }
+        match is_restated(record) {
+            true => Ok(()),
+            false => self.compare_head(update, record.author, record.head),
+        }
+    }
+
+    /// Notes a fork if this device has read another manifest under the sequence of `theirs`.
+    pub(super) fn compare_head(
+        &mut self,
+        update: &mut Update,
+        device: DeviceId,
+        theirs: Head,
+    ) -> Result<()> {
+        let mine = self.chains.get(device).head;
+        if theirs.sequence <= mine.sequence
+            && theirs != mine
+            && update.tx.get::<ManifestRow>(&row_key(device, theirs))?.is_none()
+            && (theirs.sequence == mine.sequence
+                || tables::any(&*update.tx.db, &Table::Manifest.key((device, theirs.sequence)))?)
+        {
+            self.chains.note_fork(update, device, mine.sequence);
+        }
+        Ok(())
+    }
+
+    /// Forgets the manifests of one device that `closing` is sure to hold.
+    pub(super) fn forget_archived(
+        &mut self,
+        update: &mut Update,
+        closing: &Closing,
+        device: DeviceId,
+    ) -> Result<()> {
+        let closed = |device| closing.heads.get(&device).map_or(0, |head| head.sequence);
+        let chain = self.chains.get(device);
+        // Up to a fork, or below an earlier closing, the closer's head does not say what it read.
+        let sure_from = chain.forked.max(chain.archived).saturating_add(1);
+        let closer_has = |row: ManifestRow| {
+            let carrier = row.carrier.filter(|_| self.chains.is_carried(&row));
+            carrier.is_some_and(|(carrier, sequence)| sequence <= closed(carrier))
+        };
+        for row in tables::rows(&update.tx.db, Table::Manifest.key(device)) {
+            let (key, value) = row?;
+            let key = Key(key);
+            if key >= Table::Manifest.key((device, closed(device).saturating_add(1))) {
+                break;
+            }
+            if key >= Table::Manifest.key((device, sure_from)) || closer_has(tables::parse(&value)?)
+            {
+                update.tx.remove(key);
+            }
+        }
+        if closed(device) > chain.archived {
+            self.chains.edit(&mut update.tx, device, |chain| chain.archived = closed(device));
+        }
+        Ok(())
+    }
+
+    /// Whether `closing` holds all that `old` does. It does not if they may differ about a fork.
+    pub fn supersedes(&self, closing: &Closing, old: &Closing) -> bool {
+        let reaches = |(device, head): (&DeviceId, &Head)| {
+            closing.heads.get(device).is_some_and(|new| new.sequence >= head.sequence)
+                && self.chains.get(*device).forked
+                    <= closing.forked.get(device).copied().unwrap_or(0)
+        };
+        self.epochs.ancestors(closing.below).contains(&old.below)
+            && (old.heads.iter().all(reaches)
+                || old.layers.iter().all(|layer| closing.layers.contains(layer)))
+    }
+
+    /// Whether every other device will come to read a manifest that was published again. They may
+    /// never read the log of a device that a clone enrolled.
+    pub fn is_spread(&self, row: &ManifestRow) -> bool {
+        let is_known = |carrier: DeviceId| {
+            carrier == self.me
+                || self.standing.top.recipients.contains(&carrier)
+                || self.forebears(carrier).iter().skip(1).all(|it| self.chains.get(*it).forked == 0)
+        };
+        self.chains.is_carried(row) && row.carrier.is_some_and(|(carrier, _)| is_known(carrier))
+    }
+}
+
+fn row_key(device: DeviceId, head: Head) -> Key {
+    Table::Manifest.key((device, head.sequence, head.hash))
+}
+
+fn version_trace(doc: cranny_format::DocId, id: cranny_format::VersionId) -> Trace {
+    Trace::Version(VersionRef { doc, id })
+}
+
+/// The latest manifest of a device above `archived` that leaves a trace in every later archive.
+fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, archived: u64) -> Result<Option<(u64, Trace)>> {
+    let mut latest = None;
+    for row in tables::values::<ManifestRow>(db, Table::Manifest.key(device)) {
+        let signed = row?.signed;
+        let manifest = signed.unverified()?;
+        let trace = manifest.facts.iter().find_map(|fact| match fact {
+            Fact::Version(version) => Some(version_trace(version.doc, version.id)),
+            other => other.is_membership().then(|| Trace::Proof(signed.hash())),
+        });
+        let sequence = Some(manifest.sequence).filter(|sequence| *sequence > archived);
+        latest = sequence.zip(trace).or(latest);
+    }
+    Ok(latest)
+}

@@ -1,0 +1,161 @@
+//! Forked chains and unmerged epochs. Whatever one device has shown, all must come to show.
+
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Cluster, Node, Verb};
+
+use crate::script::*;
+
+/// A device and its clone. Neither reads its own log again, so each overwrites the other's entries
+/// and never notices.
+async fn twins(cluster: &Cluster, device: &Node) -> Node {
+    device.start_idle();
+    let clone = cluster.clone_from(device.snapshot());
+    clone.start_idle();
+    for twin in [device, &clone] {
+        twin.opened().await.unwrap();
+        twin.call(async |space| space.refresh().await).await.unwrap();
+    }
+    clone
+}
+
+/// Has a clone write over its twin's entries and beyond. Then both are gone.
+async fn overwrite(cluster: &Cluster, twins: [&Node; 2]) {
+    for path in ["clone 1", "clone 2", "clone 3"] {
+        twins[1].write(path, "").await.unwrap();
+    }
+    twins.into_iter().for_each(Node::go_away);
+    cluster.world().sleep(STALENESS).await;
+}
+
+#[test]
+fn a_sleepers_side_of_a_fork_survives_a_rewritten_archive() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, sleeper]) = team(cluster, [Writer, ReadOnly]).await;
+        admin.write("draft", "1").await.unwrap();
+        admin.write("draft", "2").await.unwrap();
+        compact(cluster, &admin).await;
+        let clone = twins(cluster, &writer).await;
+        admin.machine().pause();
+        writer.write("original", "").await.unwrap();
+        sees(cluster, &sleeper, "original").await;
+        sleeper.machine().pause();
+        overwrite(cluster, [&writer, &clone]).await;
+        admin.machine().resume();
+        revoke(&admin, &writer).await;
+        assert!(took(cluster, "the archive was rewritten"));
+        sleeper.machine().resume();
+        sees(cluster, &admin, "original").await;
+    });
+}
+
+#[test]
+fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        let clone = twins(cluster, &writer).await;
+        admin.machine().pause();
+        let joiner = cluster.begin_join(&writer, Writer, true).await.unwrap();
+        writer.call(async |space| space.admit_waiting().await).await.unwrap();
+        joiner.opened().await.unwrap();
+        joiner.write("joiner", "").await.unwrap();
+        sees(cluster, &reader, "joiner").await;
+        reader.machine().pause();
+        overwrite(cluster, [&writer, &clone]).await;
+        until(cluster, "the joiner carries", || took(cluster, "a manifest was forwarded")).await;
+        cluster.world().sleep(secs(10)).await;
+        reader.machine().resume();
+        admin.machine().resume();
+        sees(cluster, &admin, "joiner").await;
+    });
+}
+
+#[test]
+fn concurrent_closings_that_hold_different_sides_are_both_read() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        let (clone, log) = (twins(cluster, &writer).await, log_of(&writer));
+        ben.machine().pause();
+        writer.write("original", "").await.unwrap();
+        sees(cluster, &ana, "original").await;
+        ana.machine().pause();
+        let end = log_end(cluster, &writer);
+        overwrite(cluster, [&writer, &clone]).await;
+        ben.machine().resume();
+        sees(cluster, &ben, "clone 3").await;
+        ben.machine().pause();
+        // Ana must find no sign of the fork, and write a closing that Ben does not see in time.
+        for store in cluster.world().stores() {
+            log[end..].iter().for_each(|name| store.poke(*name, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        ana.machine().resume();
+        let pages = on(cluster, Action::Watch, (&ana, Verb::Put), is_content);
+        ana.space().set_role(writer.id(), ReadOnly).unwrap();
+        caught(cluster, &pages, 1).await;
+        let closing = on(cluster, Action::Hold, (&ana, Verb::Put), named(log_of(&ana)));
+        ben.machine().resume();
+        let pages = on(cluster, Action::Watch, (&ben, Verb::Put), is_content);
+        caught(cluster, &pages, 1).await;
+        cluster.world().sleep(secs(2)).await;
+        closing.release();
+        sees(cluster, &ben, "original").await;
+        sees(cluster, &ana, "clone 3").await;
+    });
+}
+
+#[test]
+fn a_recovered_admin_is_told_of_a_commit_that_lands_after_the_recovery() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, Writer]).await;
+        let begin = || admin.space().set_role(reader.id(), ReadOnly);
+        let (grant, rival) = hold_rotation(cluster, &admin, &writer, begin).await;
+        let commit = on(cluster, Action::Hold, (&admin, Verb::Put), named([rival.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        admin.go_away();
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        commit.release();
+        writer.write("plan", "secret").await.unwrap();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        revoke(&recovered, &admin).await;
+    });
+}
+
+#[test]
+fn the_kit_finds_a_rotation_that_ended_during_the_recovery() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, Writer]).await;
+        let (first, recovered) = (epoch(&admin), cluster.recover());
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        admin.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&writer) != first).await;
+        admin.go_away();
+        writer.write("plan", "secret").await.unwrap();
+        [&writer, &reader].into_iter().for_each(Node::crash);
+        recovered.machine().resume();
+        sees(cluster, &recovered, "plan").await;
+    });
+}
+
+#[test]
+fn the_kit_is_not_misled_by_a_wiped_store() {
+    for (out, wiped) in [(0, 1), (1, 2), (2, 0)] {
+        play(setup(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            let first = epoch(&admin);
+            cluster.store(out).stop();
+            admin.space().set_role(writer.id(), ReadOnly).unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != first).await;
+            admin.write("plan", "").await.unwrap();
+            [&admin, &writer].into_iter().for_each(Node::go_away);
+            cluster.store(out).start();
+            cluster.store(wiped).wipe();
+            let recovered = cluster.recover();
+            recovered.opened().await.unwrap();
+            assert!(recovered.entry("plan").is_some());
+        });
+    }
+}
