@@ -1,5 +1,6 @@
 //! The engine's tests on virtual time, gathered in one binary.
 
+mod absence;
 mod back_doors;
 mod bulk;
 mod credentials;

@@ -1,0 +1,68 @@
+//! A device that is back after a week fetches what changed, however much else the space holds.
+
+use cranny_engine::Traffic;
+use cranny_format::enrolment::Role::Writer;
+use cranny_sim::{Cluster, Node, Verb, simulate};
+
+use crate::script::*;
+
+const DAYS: usize = 7;
+const DAY_SECONDS: u64 = 86_400;
+
+/// What catching up cost.
+#[derive(Debug)]
+struct Cost {
+    gets: usize,
+    bytes: usize,
+}
+
+async fn write(node: &Node, folder: &str, count: usize) {
+    for index in 0..count {
+        node.write(&format!("{folder}/{index}"), index.to_string()).await.unwrap();
+    }
+}
+
+/// Each day of the week brings `daily` documents and a revocation.
+fn come_back(documents: usize, daily: usize) -> Cost {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let (admin, [traveller, first, lost @ ..]) = team(&cluster, [Writer; DAYS + 2]).await;
+        lost.iter().for_each(Node::crash);
+        write(&admin, "archive", documents).await;
+        revoke(&admin, &first).await;
+        traveller.sync().await.unwrap();
+        traveller.crash();
+        for (day, lost) in lost.iter().enumerate() {
+            write(&admin, &format!("day-{day}"), daily).await;
+            revoke(&admin, lost).await;
+            admin.crash();
+            world.sleep(secs(DAY_SECONDS)).await;
+            admin.start();
+            admin.opened().await.unwrap();
+        }
+
+        let (back, machine) = (world.now(), traveller.machine().id());
+        traveller.start_idle();
+        traveller.opened().await.unwrap();
+        traveller.sync().await.unwrap();
+        assert_eq!(traveller.entries().len(), documents + DAYS * daily);
+        let (gets, bytes) = world.with_log(|log| {
+            let since = log.iter().filter(|one| one.at >= back && one.request.from == machine);
+            let gets = since.filter(|one| {
+                one.request.verb == Verb::Get && one.request.traffic != Traffic::Lease
+            });
+            gets.fold((0, 0), |(gets, bytes), one| (gets + 1, bytes + one.size.unwrap_or(0)))
+        });
+        let took = world.now() - back;
+        println!("{documents} documents, {daily} a day: {gets} gets, {bytes} bytes, {took:.1?}");
+        cluster.settle().await;
+        Cost { gets, bytes }
+    })
+}
+
+#[test]
+fn a_week_away_costs_what_changed_and_not_what_is_there() {
+    let (small, large, busy) = (come_back(20, 10), come_back(2000, 10), come_back(20, 300));
+    assert!(large.gets < small.gets * 5 / 4 && large.bytes < small.bytes * 5 / 4, "{large:?}");
+    assert!(busy.gets < small.gets * 2 && busy.bytes < small.bytes * 30, "{busy:?}");
+}
