@@ -22,6 +22,9 @@ requests makes a seed draw another run.
 | A device that had not read a target's enrolment reported it cut off. | revocation | An unread device counts as having a pickup. |
 | Halfway through an archive, a device whose sponsor was unread looked revoked, and an admin began to cut it off. | progress | No admin rotates or cuts off while a closing is unread. |
 | A backup restored in the middle of a move brought objects back, and the markers were deleted afterwards. | revocation | `check --repair` samples each emptied epoch's names. A move deletes purged logs again. |
+| On real processes, a store was restored after its pieces were deleted and before the markers were. `done` was false for good: no marker was left to show it, and two repairs ran too early to look. | revocation | After the markers, the admin asks each store for one name of each piece. Receipts from each helper would also catch a backup younger than one piece's work, for three times the requests. |
+| Only the quorum of a put was timed. A third copy or a copy-back that landed after the move stayed. | revocation | The last copy to end decides whether the name becomes litter. |
+| An admin did not state a revocation that another had asked for. That request became void when its author was revoked. | progress | Only a device's own requests, and epochs, count as already stated. |
 | A joiner or sleeper knew only the newest epoch's admins, and could not find a closing by one since removed. | delivery | Welcomes and walks keep every open epoch's record. |
 | A store that lacked a device's share was never asked, though it might hold the last copy of an entry. | delivery | It is asked first. Only its "not found" is ignored. |
 | With one home store out, one dropped request to another failed a whole scan. | delivery | A store that was healthy is tried twice. |

@@ -117,7 +117,7 @@ impl Space {
             Ok(())
         })?;
         self.reach.put_quorum(&stratum.homes, place.name, place.seal(&notes, &mut rng)).await?;
-        self.put_ring(stratum, true).await
+        self.put_ring(stratum).await
     }
 
     /// Adopts the epochs that this admin has been told of, and returns whether any is new.

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cranny_format::{
     Hash,
     epoch::Stratum,
@@ -72,7 +73,8 @@ impl Space {
     /// Rings the bell of the leased epoch.
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
-        self.while_current(lease, self.put_ring(stratum, false)).await?;
+        let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum, false));
+        self.while_current(lease, put).await?;
         let first_in_a_while = self.with_session(|session| {
             session.tidings.rang = Some((stratum.id, sent));
             session
@@ -84,17 +86,20 @@ impl Space {
         if first_in_a_while {
             self.reach.wake_duties();
         }
-        self.sweep_if_late(lease, stratum.key.bell().name, stratum.homes.clone()).await
+        Ok(())
+    }
+
+    /// Rings the bell of an epoch that this device does not write in.
+    pub(crate) async fn put_ring(&self, stratum: &Stratum) -> Result<()> {
+        let ring = self.new_ring(stratum, true);
+        self.reach.put_quorum(&stratum.homes, stratum.key.bell().name, ring).await.map(drop)
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.
-    pub(crate) async fn put_ring(&self, stratum: &Stratum, superseded: bool) -> Result<()> {
+    fn new_ring(&self, stratum: &Stratum, superseded: bool) -> Bytes {
         let (place, mut rng) = (stratum.key.bell(), self.rng());
         let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me, superseded };
-        self.reach
-            .put_quorum(&stratum.homes, place.name, place.seal(&ring, &mut rng))
-            .await
-            .map(drop)
+        place.seal(&ring, &mut rng)
     }
 
     /// Makes sure, once per epoch, that idle devices in the older ones have been told to look for
@@ -132,7 +137,7 @@ impl Space {
                     Litter { name, stores, when: When::Emptied(stratum.id) }.record(update);
                     Ok(())
                 })?;
-                self.put_ring(&stratum, true).await?;
+                self.put_ring(&stratum).await?;
             }
         }
         self.with_session(|session| session.tidings.heralded = Some(top));

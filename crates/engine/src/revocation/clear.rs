@@ -244,6 +244,7 @@ impl Space {
             try_concurrently(STORES_AT_ONCE, deletions).await?;
             self.wait_out_staleness(job).await;
             self.confirm_gone(markers, Traffic::Move).await?;
+            self.sweep_if_restored_during(job).await?;
         }
         self.publish(vec![Fact::Cleared { below: job.below, moves: job.moves }])
             .await

@@ -6,8 +6,11 @@ mod drain;
 mod pieces;
 mod read_back;
 mod request;
+mod restored;
 mod rotate;
 mod share;
+
+pub(crate) use self::restored::Search;
 
 use std::time::Duration;
 

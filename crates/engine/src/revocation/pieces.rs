@@ -130,6 +130,42 @@ impl Space {
         Ok(tasks)
     }
 
+    /// For each store and each piece of a finished job, a name that the piece deleted there. It is
+    /// one that the store most likely had.
+    pub(super) fn witnesses(&self, job: &Job) -> Result<BTreeSet<(StoreId, Name)>> {
+        let mut chosen = BTreeMap::new();
+        let stores = self.with(|state| state.standing.stores.len());
+        for (piece, mut tasks) in self.tasks(job, &Vec::from_iter(0..JOB_PIECES))? {
+            // A blob that was never finished, or was freed, may not have been there to delete.
+            tasks.sort_by_key(|task| match task {
+                Task::Blob(row, blob) if row.complete.is_some() && row.is_wanted(blob.index) => 0,
+                Task::Control(..) => 1,
+                Task::Blob(..) => 2,
+            });
+            // Each lies on three stores or more, so this many reach nearly every store.
+            for task in tasks.iter().take(2 * stores) {
+                let Some((name, sites)) = self.likely_sites(job, task) else { continue };
+                for store in self.reach.existing(&sites) {
+                    chosen.entry((piece, store)).or_insert(name);
+                }
+            }
+        }
+        Ok(chosen.into_iter().map(|((_, store), name)| (store, name)).collect())
+    }
+
+    /// Where a task's object lay if no store was out when it was put.
+    fn likely_sites(&self, job: &Job, task: &Task) -> Option<(Name, Vec<StoreId>)> {
+        match task {
+            Task::Control(name, stratum) => Some((*name, stratum.homes.clone())),
+            Task::Blob(row, blob) => {
+                let holds = |epoch: &&EpochId| self.with(|state| state.may_hold(row, **epoch));
+                let mut layout = Layout::new(&self.stratum(*job.from.iter().rfind(holds)?), *blob);
+                layout.stores.truncate(layout.scheme.kept);
+                Some((layout.name(), layout.stores))
+            }
+        }
+    }
+
     /// The names of a closed epoch's log entries and hints. One more entry than the closing saw may
     /// have been on its way.
     pub(crate) fn log_names(&self, stratum: &Stratum) -> Result<Vec<Name>> {

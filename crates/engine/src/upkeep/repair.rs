@@ -1,4 +1,4 @@
-//! Checking copies, refilling stores that lost them, and sweeping stores that got old ones back.
+//! Checking copies, and refilling stores that lost them.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -13,29 +13,17 @@ use futures::{StreamExt, stream};
 use super::Next;
 use crate::{
     Check, Error, Result, Space, Traffic,
+    revocation::Search,
     state::{State, chains::Verified, uploads},
     tables::Table,
-    tasks::{concurrently, try_concurrently},
+    tasks::concurrently,
 };
 
 /// How often an admin looks at every store's markers, and how soon at one that has been out.
 const WATCH_PAUSE: Duration = Duration::from_secs(3600);
 const RETURN_PAUSE: Duration = Duration::from_secs(10);
-/// How many emptied epochs are watched for. A backup is seldom older.
-const EMPTIED_WATCHED: usize = 8;
 const BLOBS_AT_ONCE: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
-
-/// The most names of one emptied epoch that a thorough search asks one store for.
-const SAMPLE_MAX: usize = 1024;
-
-/// How hard to look for deleted objects that a store has brought back.
-#[derive(Clone, Copy, PartialEq)]
-enum Search {
-    /// Only at recent markers. That misses a store that was restored in the middle of a move.
-    Markers,
-    Thorough,
-}
 
 impl Space {
     /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
@@ -130,85 +118,6 @@ impl Space {
         }
         self.put_marker(&top.stratum, store).await?;
         self.sweep_if_late(&lease, name, vec![store]).await
-    }
-
-    /// Deletes again what a restored backup brought back. Until then, the revocations that it
-    /// undermines are not shown as cut off or done.
-    async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
-        // A link that cannot be swept yet is marked, and its own duty keeps trying.
-        let links = self.sweep_links(store).await;
-        for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
-            for ticket in self.tickets(device)?.1 {
-                let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
-                    continue;
-                };
-                let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
-                if self.reach.holds(store, ticket.share_name(index), Traffic::Move).await? {
-                    self.reach.rare("a deleted pickup share came back");
-                    // One share alone opens nothing, unless another store may still have its own.
-                    let alone =
-                        was_clear && cranny_format::pickup::read_quorum(ticket.homes.len()) > 1;
-                    self.edit_local(|local| {
-                        let cut = local.cuts.entry(device).or_default();
-                        (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
-                    })?;
-                }
-            }
-        }
-        let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
-        for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
-        {
-            let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
-            let begun = self.with(|state| state.local.resurfaced.contains(&key));
-            if !stratum.stores.contains(&store) {
-                continue;
-            }
-            let mut signs = Vec::from_iter((age < EMPTIED_WATCHED).then_some(marker));
-            if search == Search::Thorough {
-                let names = self.names_on(&stratum, store)?;
-                let sample = names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1));
-                signs = sample.copied().chain([marker]).collect();
-            }
-            let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
-            if !begun && !try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
-                continue;
-            }
-            self.reach.rare("a restored store was swept");
-            self.edit_local(|local| local.resurfaced.insert(key))?;
-            let mut names = self.names_on(&stratum, store)?;
-            names.push(marker);
-            for batch in names.chunks(16 * REQUESTS_AT_ONCE) {
-                try_concurrently(
-                    REQUESTS_AT_ONCE,
-                    batch.iter().map(|name| self.reach.delete(store, *name, Traffic::Move)),
-                )
-                .await?;
-            }
-            self.clock().sleep_until(self.now() + stratum.staleness).await;
-            self.confirm_gone(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
-                .await?;
-            self.edit_local(|local| local.resurfaced.remove(&key))?;
-        }
-        links
-    }
-
-    /// Every name that an epoch may have had on a store, but for its marker.
-    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
-        let mut names = Vec::new();
-        if stratum.homes.contains(&store) {
-            names = self.log_names(stratum)?;
-            names.push(stratum.key.commit().name);
-        }
-        for row in uploads::stored(&self.db) {
-            let row = row?;
-            if self.with(|state| state.may_hold(&row, stratum.id)) {
-                let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
-                names.extend(
-                    sites.filter(|(_, stores)| stores.contains(&store)).map(|(name, _)| name),
-                );
-            }
-        }
-        Ok(names)
     }
 
     /// Checks the objects that belong on one store, or on any.

@@ -374,3 +374,24 @@ fn a_revocation_stands_when_the_admin_that_asked_for_it_first_is_revoked() {
         .await;
     });
 }
+
+#[test]
+fn a_store_that_is_restored_before_the_markers_go_is_swept_before_done() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        for number in 0..5 {
+            admin.write(&format!("plan {number}"), "secret").await.unwrap();
+        }
+        cluster.settle().await;
+        let (loot, backup) = (laptop.steal_keys().unwrap(), cluster.store(0).backup());
+        let marker = named([epoch_key(&admin).marker().name]);
+        let last_step = on(cluster, Action::Hold, (&admin, Verb::Delete), marker);
+        admin.revoke(&laptop).await.unwrap();
+        caught(cluster, &last_step, 3).await;
+        cluster.store(0).restore(backup);
+        assert_eq!(haul(cluster, loot.clone()).await.documents.len(), 5);
+        last_step.release();
+        admin.reach(&laptop, Stage::Done).await;
+        assert_eq!(haul(cluster, loot).await.gains().count(), 0);
+    });
+}

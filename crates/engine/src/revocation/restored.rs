@@ -1,0 +1,136 @@
+//! Stores that a backup has given deleted objects back: noticing one, and sweeping it.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{Name, StoreId, epoch::Stratum, manifest::Job, pickup::read_quorum};
+
+use crate::{Result, Space, Traffic, state::uploads, tasks::try_concurrently};
+
+/// How many emptied epochs are watched for. A backup is seldom older.
+const EMPTIED_WATCHED: usize = 8;
+const REQUESTS_AT_ONCE: usize = 64;
+/// These are spread over every store, and `done` waits for them.
+const WITNESSES_AT_ONCE: usize = 256;
+/// The most names of one emptied epoch that a thorough search asks one store for.
+const SAMPLE_MAX: usize = 1024;
+
+/// How hard to look for deleted objects that a store has brought back.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Search {
+    /// Only at recent markers.
+    Markers,
+    /// At a sample of every emptied epoch's names.
+    Thorough,
+}
+
+impl Space {
+    /// Deletes again what a restored backup brought back. Until then, the revocations that it
+    /// undermines are not shown as cut off or done.
+    pub(crate) async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
+        // A link that cannot be swept yet is marked, and its own duty keeps trying.
+        let links = self.sweep_links(store).await;
+        for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
+            for ticket in self.tickets(device)?.1 {
+                let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
+                    continue;
+                };
+                let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
+                if self.reach.holds(store, ticket.share_name(index), Traffic::Move).await? {
+                    self.reach.rare("a deleted pickup share came back");
+                    // One share alone opens nothing, unless another store may still have its own.
+                    let alone = was_clear && read_quorum(ticket.homes.len()) > 1;
+                    self.edit_local(|local| {
+                        let cut = local.cuts.entry(device).or_default();
+                        (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
+                    })?;
+                }
+            }
+        }
+        let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
+        for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
+        {
+            let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
+            let begun = self.with(|state| state.local.resurfaced.contains(&key));
+            if !stratum.stores.contains(&store) {
+                continue;
+            }
+            let mut signs = Vec::from_iter((age < EMPTIED_WATCHED).then_some(marker));
+            if search == Search::Thorough {
+                let names = self.names_on(&stratum, store)?;
+                let sample = names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1));
+                signs = sample.copied().chain([marker]).collect();
+            }
+            let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
+            if !begun && !try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
+                continue;
+            }
+            self.sweep_again(&stratum, store).await?;
+        }
+        links
+    }
+
+    /// Sweeps each store that was restored while a job ran, which no marker shows. The caller has
+    /// deleted the markers and waited out staleness, so they show any later restore.
+    ///
+    /// A restore undoes whole pieces, unless the backup is younger than one piece's work. So it is
+    /// enough to ask each store for one name of each piece.
+    pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
+        let looks = self.witnesses(job)?.into_iter().map(|(store, name)| async move {
+            Ok(self.reach.holds(store, name, Traffic::Move).await?.then_some(store))
+        });
+        let served = try_concurrently(WITNESSES_AT_ONCE, looks).await?;
+        let mut restored: BTreeSet<_> = served.into_iter().flatten().collect();
+        // An interrupted sweep may have deleted the very names that showed it.
+        self.with(|state| {
+            let begun = state.local.resurfaced.iter().filter(|(epoch, _)| job.from.contains(epoch));
+            restored.extend(begun.map(|(_, store)| *store));
+        });
+        for store in self.reach.existing(&Vec::from_iter(restored)) {
+            self.reach.rare("a store was restored during a move");
+            for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+                self.sweep_again(&stratum, store).await?;
+            }
+            self.sweep_if_restored(store, Search::Markers).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes every name of an epoch from one store, and reads that back.
+    async fn sweep_again(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+        let key = (stratum.id, store);
+        self.reach.rare("a restored store was swept");
+        self.edit_local(|local| local.resurfaced.insert(key))?;
+        let mut names = self.names_on(stratum, store)?;
+        names.push(stratum.key.marker().name);
+        for batch in names.chunks(16 * REQUESTS_AT_ONCE) {
+            try_concurrently(
+                REQUESTS_AT_ONCE,
+                batch.iter().map(|name| self.reach.delete(store, *name, Traffic::Move)),
+            )
+            .await?;
+        }
+        self.clock().sleep_until(self.now() + stratum.staleness).await;
+        self.confirm_gone(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
+            .await?;
+        self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
+    }
+
+    /// Every name that an epoch may have had on a store, but for its marker.
+    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        if stratum.homes.contains(&store) {
+            names = self.log_names(stratum)?;
+            names.push(stratum.key.commit().name);
+        }
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            if self.with(|state| state.may_hold(&row, stratum.id)) {
+                let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
+                names.extend(
+                    sites.filter(|(_, stores)| stores.contains(&store)).map(|(name, _)| name),
+                );
+            }
+        }
+        Ok(names)
+    }
+}
