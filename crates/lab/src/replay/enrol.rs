@@ -26,19 +26,34 @@ impl Rig {
         self.call(setup.founder(), Request::Create { stores, setup }).await
     }
 
-    /// Has the founder invite one device of each member, which invites the others.
+    /// Enrols the admins, and then everybody else.
+    ///
+    /// A new admin brings a rotation, and so does each device that joins while one runs. Among
+    /// thousands of joiners the keys would go on changing until the last was in.
     pub(super) async fn enrol(&self) -> Result<()> {
-        let (setup, mut invites) = (&self.trace.setup, BTreeMap::new());
+        let setup = &self.trace.setup;
+        let has_admin = |devices: &[DeviceNo]| devices.iter().any(|one| setup.is_admin(*one));
+        self.enrol_members("admins' invites", has_admin).await?;
+        self.meeting.exchange("admins", ()).await?;
         if self.options.share.is_first() {
             self.enrol_absent().await?;
-            for devices in &setup.owners()[1..] {
+        }
+        self.enrol_members("invites", |devices| !has_admin(devices)).await
+    }
+
+    /// Has the founder invite one device of each chosen member, which invites the others.
+    async fn enrol_members(&self, topic: &str, chosen: impl Fn(&[DeviceNo]) -> bool) -> Result<()> {
+        let (setup, mut invites) = (&self.trace.setup, BTreeMap::new());
+        if self.options.share.is_first() {
+            for devices in setup.owners()[1..].iter().filter(|devices| chosen(devices)) {
                 invites.insert(devices[0], self.invite(setup.founder(), devices[0], false).await?);
             }
         }
-        let invites = self.meeting.exchange("invites", invites).await?.swap_remove(0);
-        // Catching up takes about a core, and the devices that are in must not be starved.
+        let invites = self.meeting.exchange(topic, invites).await?.swap_remove(0);
+        // Catching up takes part of a core, and the devices that are in must not be starved.
         let cores = thread::available_parallelism()?.get();
-        let turns = Semaphore::new(self.options.share.part_of(CATCHING_UP_MAX).min(cores.max(8)));
+        let turns = self.options.share.part_of(CATCHING_UP_MAX).min((2 * cores).max(8));
+        let turns = Semaphore::new(turns);
         let join = async |device, owner, invite| {
             let follow = setup.followed(device);
             self.call::<()>(device, Request::Join { invite, owner, follow }).await?;
@@ -55,7 +70,8 @@ impl Rig {
             };
             try_join_all(devices[1..].iter().map(other)).await.map(drop)
         };
-        stream::iter(&self.owners).map(member).buffer_unordered(JOINING_MAX).try_collect().await
+        let members = self.owners.iter().filter(|devices| chosen(devices));
+        stream::iter(members).map(member).buffer_unordered(JOINING_MAX).try_collect().await
     }
 
     async fn enrol_absent(&self) -> Result<()> {
