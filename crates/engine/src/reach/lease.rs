@@ -193,7 +193,14 @@ impl Reach {
     /// The lease that a pickup gives, whether or not its device could announce it. A revoker asks
     /// once the deletion of its shares must have shown.
     pub async fn lease_of(&self, ticket: &Ticket) -> Result<Duration> {
-        let is_slow = self.has_flag(&ticket.homes, &ticket.slow_flag()).await?;
+        let place = ticket.slow_flag();
+        // Nobody mends a flag that a store has lost, so every home that answers in time is heard.
+        let looks = self.existing(&ticket.homes).into_iter().map(|home| {
+            self.runtime().timeout(ticket.lease / 2, self.holds(home, place.name, Traffic::Control))
+        });
+        let looks = concurrently(ticket.homes.len(), looks);
+        let (quorum, looks) = tokio::join!(biased; self.has_flag(&ticket.homes, &place), looks);
+        let is_slow = quorum? || looks.contains(&Some(Ok(true)));
         Ok(if is_slow { ticket.lease.max(SLOW_LEASE) } else { ticket.lease })
     }
 

@@ -49,6 +49,11 @@ fn a_revocation_waits_out_the_leases_of_a_slow_link() {
     play(setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         save_slowly(cluster, &admin, &laptop).await;
+        // One copy is enough, as when one store missed the flag and another has gone back.
+        (0..2).for_each(|home| {
+            cluster.store(home).poke(anchor(&laptop).ticket.slow_flag().name, None)
+        });
+        cluster.world().sleep(STALENESS).await;
         let asked = cluster.world().now();
         admin.revoke(&laptop).await.unwrap();
         admin.reach(&laptop, Stage::CutOff).await;
