@@ -5,7 +5,7 @@
 //! doubtful answer counts only if that object is served afterwards, to the same credential.
 
 use bytes::Bytes;
-use cranny_engine::{StoreError, Traffic};
+use cranny_engine::{StoreError, StoreErrorKind, Traffic};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
@@ -45,8 +45,11 @@ async fn check<F: Future<Output = Result<Answer, StoreError>>>(
     ask: impl Fn(&'static str, Verb) -> F,
 ) -> Result<(), StoreError> {
     let is_served = async || {
-        let answer = ask(KEY, Verb::Get { limit: 4 << 10 }).await?;
-        Ok::<_, StoreError>(answer.object == Some(CONTENT))
+        match ask(KEY, Verb::Get { limit: 4 << 10 }).await {
+            // Anyone with the credential knows this name, a link's holder included.
+            Err(error) if error.kind == StoreErrorKind::TooLarge => Ok(false),
+            answer => answer.map(|answer| answer.object == Some(CONTENT)),
+        }
     };
     if is_served().await? {
         return Ok(());

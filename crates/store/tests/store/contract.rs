@@ -57,6 +57,18 @@ async fn access_denied_means_absent_only_while_the_key_works() {
 }
 
 #[tokio::test]
+async fn a_known_object_that_someone_has_bloated_is_put_back() {
+    let known = "\x01Cranny reads this to recognise its store.\n";
+    let amazon = Scripted::start(move |number, _| match number {
+        0 => s3_error(403, "AccessDenied", "Access Denied"),
+        1 => reply(200, "", &"x".repeat(5000)),
+        2 => reply(200, "etag: \"1\"\r\n", ""),
+        _ => reply(200, "", known),
+    });
+    assert_eq!(amazon.await.client(S3).get(NAME, 99, Control).await, Ok(None));
+}
+
+#[tokio::test]
 async fn s3_errors_keep_their_meaning() {
     for (status, code, message, kind) in [
         (404, "NoSuchBucket", "", Unreachable),
