@@ -23,9 +23,12 @@ use crate::{
     device_file::{PassphraseKey, Stored},
 };
 
+/// The directory of the spaces' databases, inside the home.
+const DATABASES: &str = "spaces";
+
 /// Where a space's database lies.
 pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
-    home.join(format!("spaces/{slot}.db"))
+    home.join(DATABASES).join(format!("{slot}.db"))
 }
 
 /// A home directory, held by this process.
@@ -60,6 +63,9 @@ impl Home {
             Err(Error::Locked) => Contents::Locked,
             Err(error) => return Err(error),
         };
+        if let Contents::Open(file, _) = &contents {
+            remove_stray_databases(&dir, file);
+        }
         Ok(Self { dir, contents: Mutex::new(contents), _lock: lock })
     }
 
@@ -147,6 +153,7 @@ impl Home {
         let mut contents = self.contents.lock();
         if let Contents::Locked = *contents {
             let (file, key) = Stored::read(&self.dir)?.open(passphrase)?;
+            remove_stray_databases(&self.dir, &file);
             *contents = Contents::Open(file, key);
         }
         Ok(())
@@ -175,6 +182,24 @@ impl Home {
         file.sync_all()?;
         fs::rename(draft, path)?;
         files::sync_dir(&self.dir)
+    }
+}
+
+/// Clears away what a crash left of a space that was being made or removed. No key opens it, so one
+/// that cannot be removed does no harm.
+fn remove_stray_databases(home: &Path, file: &DeviceFile) {
+    // The user may have chosen a home that holds other things too.
+    let is_database = |path: &Path| {
+        let stem = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".db"));
+        stem.is_some_and(|stem| stem.len() == 8 && u32::from_str_radix(stem, 16).is_ok())
+    };
+    let wanted: Vec<_> = file.slots.keys().map(|slot| database_path(home, *slot)).collect();
+    for path in
+        fs::read_dir(home.join(DATABASES)).into_iter().flatten().flatten().map(|it| it.path())
+    {
+        if is_database(&path) && !wanted.contains(&path) {
+            let _ = Database::remove(&path);
+        }
     }
 }
 

@@ -16,6 +16,7 @@ mod revoke;
 mod run;
 mod runtime;
 mod session;
+mod target;
 
 pub use database::Database;
 pub use device::{Device, OnOpen, Options};
@@ -23,7 +24,8 @@ pub use device_file::{DeviceFile, Slot, SlotId, SlotState};
 pub use error::{Error, Result};
 pub use home::{Home, SlotDisk, database_path};
 pub use paths::resolve;
-pub use revoke::{Request, Target};
+pub use revoke::Request;
 pub use run::Event;
 pub use runtime::SystemRuntime;
 pub use session::Session;
+pub use target::Target;

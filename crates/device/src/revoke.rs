@@ -9,25 +9,7 @@ use cranny_engine::DeviceInfo;
 use cranny_format::{DeviceId, DeviceTag, enrolment::Role};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, Error, Result, Session, SlotId};
-
-/// Fewer leading digits of an id would too easily match the wrong device.
-const ID_DIGITS_MIN: usize = 6;
-
-/// Whom to revoke, or whose role to change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Target {
-    /// What the user typed, before any roster could be read: `DEVICE`, `MEMBER/DEVICE` or an id.
-    Typed(String),
-    /// A device, in every space and however often it has joined.
-    Device(DeviceTag),
-    /// One enrolment in one space.
-    Enrolment(DeviceId),
-    /// Every device of the member with this name.
-    Member(String),
-    /// A device in a space that this one is not in. All that can be done is to tell the user.
-    OutOfReach,
-}
+use crate::{Device, Error, Result, Session, SlotId, Target};
 
 /// A revocation that some spaces have not taken over yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,81 +30,6 @@ pub struct Request {
     pub refused: Option<String>,
 }
 
-impl Target {
-    /// Finds the one device that `typed` names among the rosters of several spaces, as `me` sees
-    /// them. Fails if it could be more than one.
-    pub fn find(typed: &str, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Self>> {
-        let has_id = |device: &&DeviceInfo| {
-            typed.len() >= ID_DIGITS_MIN && device.id.to_string().starts_with(typed)
-        };
-        // Ids come first, so that no device can hide behind a name that looks like its id.
-        let mut found: Vec<_> = rosters.iter().filter(has_id).collect();
-        let by_id = !found.is_empty();
-        if !by_id {
-            found.extend(rosters.iter().filter(|device| {
-                let names = &device.profile;
-                same_name(typed, &names.device)
-                    || same_name(typed, &format!("{}/{}", names.member, names.device))
-            }));
-        }
-        prefer(&mut found, |device| device.profile.tag != me);
-        prefer(&mut found, |device| !device.revoked);
-        let target = |device: &DeviceInfo| match by_id {
-            true => Self::Enrolment(device.id),
-            false => Self::Device(device.profile.tag),
-        };
-        if found.iter().all(|device| target(device) == target(found[0])) {
-            return Ok(found.first().map(|device| target(device)));
-        }
-        let describe = |device: &&DeviceInfo| {
-            let name = format!("{}/{}", device.profile.member, device.profile.device);
-            (device.profile.tag, format!("{name:?} (id {:.8})", device.id))
-        };
-        let choices: BTreeMap<_, _> = found.iter().map(describe).collect();
-        let choices = choices.into_values().collect::<Vec<_>>().join(" or ");
-        Err(Error::Invalid(format!("{typed:?} could be {choices}: name one of those")))
-    }
-
-    /// The enrolments that this stands for in one space.
-    pub fn select(&self, roster: &[DeviceInfo], me: DeviceTag) -> Result<Vec<DeviceInfo>> {
-        let those = |test: &dyn Fn(&DeviceInfo) -> bool| {
-            roster.iter().filter(|device| test(device)).cloned().collect::<Vec<_>>()
-        };
-        Ok(match self {
-            Self::Typed(typed) => match Self::find(typed, roster, me)? {
-                Some(target) => target.select(roster, me)?,
-                None => Vec::new(),
-            },
-            Self::OutOfReach => Vec::new(),
-            Self::Device(tag) => those(&|device| device.profile.tag == *tag),
-            Self::Enrolment(id) => those(&|device| device.id == *id),
-            Self::Member(name) => {
-                // A device chooses the name that it shows, but not whose key it shares.
-                let named = those(&|device| same_name(name, &device.profile.member));
-                those(&|device| named.iter().any(|named| named.member == device.member))
-            }
-        })
-    }
-
-    /// Whether `roster` has no admin left once these enrolments are out.
-    fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
-        let is_admin = |device: &&DeviceInfo| device.role == Role::Admin && !device.revoked;
-        let mut admins = roster.iter().filter(is_admin).peekable();
-        admins.peek().is_some() && admins.all(|admin| leaving.iter().any(|out| out.id == admin.id))
-    }
-}
-
-fn same_name(a: &str, b: &str) -> bool {
-    a.to_lowercase() == b.to_lowercase()
-}
-
-/// Keeps only those that pass `test`, unless none does.
-fn prefer(devices: &mut Vec<&DeviceInfo>, test: impl Fn(&DeviceInfo) -> bool) {
-    if devices.iter().any(|device| test(device)) {
-        devices.retain(|device| test(device));
-    }
-}
-
 impl Request {
     /// Has a space revoke the enrolments that its roster shows now, and returns them.
     ///
@@ -136,7 +43,7 @@ impl Request {
         let roster = session.space.devices();
         let mut targets = self.target.select(&roster, me)?;
         targets.retain(|device| !already.contains(&device.id));
-        if !self.last_admin && Target::leaves_no_admin(&roster, &targets) {
+        if !self.last_admin && leaves_no_admin(&roster, &targets) {
             let why = "that would leave the space with no admin (see --last-admin)";
             return Err(Error::Invalid(why.to_owned()));
         }
@@ -273,6 +180,13 @@ impl Device {
         })?;
         applied.map(drop)
     }
+}
+
+/// Whether `roster` has no admin left once these enrolments are out.
+fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
+    let is_admin = |device: &&DeviceInfo| device.role == Role::Admin && !device.revoked;
+    let mut admins = roster.iter().filter(is_admin).peekable();
+    admins.peek().is_some() && admins.all(|admin| leaving.iter().any(|out| out.id == admin.id))
 }
 
 /// Whether asking again could never help.

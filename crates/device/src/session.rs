@@ -9,7 +9,9 @@ use std::{
 
 use cranny_engine::{Batch, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
-use cranny_format::{DeviceId, DeviceTag, DocPath, Hash, decode, encode, enrolment::Role};
+use cranny_format::{
+    DeviceId, DeviceTag, DocPath, Hash, decode, encode, enrolment::Role, epoch::StoreState,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result, Slot, SlotDisk, SlotId, resolve};
@@ -87,6 +89,18 @@ impl Session {
             }
             None => Err(Error::Invalid(format!("{path:?} is not synced: its name is not UTF-8"))),
         }
+    }
+
+    /// Whether the catalogue has a file at a path, or anything below it.
+    pub fn has_anything_at(&self, path: &DocPath) -> Result<bool> {
+        Ok(self.space.entries(Some(path)).next().is_some() || self.space.entry(path)?.is_some())
+    }
+
+    /// The longest staleness bound among the stores in use.
+    pub fn staleness(&self) -> Duration {
+        let stores = self.space.stores().into_iter();
+        let in_use = stores.filter(|store| store.state == StoreState::Active);
+        in_use.map(|store| store.staleness).max().unwrap_or_default()
     }
 
     /// This device's entry in the roster, once it has read it.

@@ -1,6 +1,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_device::Session;
+use cranny_format::DocPath;
 use serde_json::json;
 
 use crate::{context::Context, words};
@@ -21,5 +23,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({"following": path}),
         format!("{} is now kept on this device.", words::path(&args.path)),
     );
+    path.map_or(Ok(()), |path| warn_if_empty(&session, &path, cx))
+}
+
+/// A mistyped path would otherwise look like a space with nothing to fetch.
+pub fn warn_if_empty(session: &Session, path: &DocPath, cx: &Context) -> Result<()> {
+    if !session.has_anything_at(path)? {
+        cx.warn(format!(
+            "The space has nothing at {} so far. `cranny ls` lists it all.",
+            words::safe(path)
+        ));
+    }
     Ok(())
 }

@@ -24,8 +24,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             .hint("Use `cranny follow` to keep all of it here.")
     })?;
     cx.catch_up(&session).await?;
-    if session.space.entries(Some(&path)).next().is_none() && session.space.entry(&path)?.is_none()
-    {
+    if !session.has_anything_at(&path)? {
         cx.retry(|| session.catch_up()).await?;
     }
     cx.showing(|| progress(&session), cx.retry(|| session.folder.get(&path))).await?;

@@ -30,7 +30,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let selection = match args.only.is_empty() {
         true if args.names_only => Selection::names_only(),
         true => Selection::all(),
-        false => Selection::only(args.only),
+        false => Selection::only(args.only.clone()),
     };
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     let slot =
@@ -47,6 +47,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({"folder": session.root().to_string_lossy(), "role": role}),
         format!("{} has joined the space ({role}).", words::path(session.root())),
     );
+    args.only.iter().try_for_each(|path| super::follow::warn_if_empty(&session, path, cx))?;
     if !cx.is_running() {
         cx.explain(
             "Next, run `cranny sync` to fetch its files, or `cranny run` to keep it in step.",

@@ -1,7 +1,7 @@
 use std::{
     fs::File,
     io,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -46,8 +46,8 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     let link: Link = codes::parse("link", &text)?;
     let cannot_write = || format!("cannot write {:?}", args.outfile);
     let target = path::absolute(&args.outfile).with_context(cannot_write)?;
-    if target.is_dir() {
-        let failure = Failure::new(Kind::Usage, format!("{:?} is a directory", args.outfile));
+    if target.is_dir() || args.outfile == Path::new("-") {
+        let failure = Failure::new(Kind::Usage, format!("{:?} names no file", args.outfile));
         return Err(failure.hint("A link carries no name, so give the file one.").into());
     }
     // The file appears whole or not at all.

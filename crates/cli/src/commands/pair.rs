@@ -64,7 +64,7 @@ async fn host(landing: Landing, cx: &Context) -> Result<()> {
         Failure::error("this device has no space to bring")
             .hint("Run `cranny pair` on the device that has them.")
     })?;
-    let meeting = Meeting::new(cx.device(), first)?;
+    let meeting = cx.retry(|| Meeting::new(cx.device(), first)).await?;
     let code = meeting.code().to_string();
     if let Some(picture) = cx.columns().and_then(|columns| qr(&code, columns)) {
         cx.explain(picture);
@@ -121,7 +121,10 @@ async fn admit(caller: &Caller, offered: &[Session]) -> Result<()> {
 async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<()> {
     let greeting = cx.retry(|| Greeting::send(cx.device(), code.clone())).await?;
     show_words(&greeting.words(), cx);
-    cx.explain("Confirm on the other device, only if it shows exactly the same.");
+    cx.explain(
+        "Confirm on the other device, only if it shows exactly the same.\n\
+         If it is no longer waiting, this code is spent: press Ctrl-C, and start again there.",
+    );
     let sessions = poll(cx, "the other device", || greeting.enter(&landing)).await?;
     try_join_all(sessions.iter().map(|session| cx.catch_up(session))).await?;
     for session in &sessions {

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use clap::builder::NonEmptyStringValueParser;
 use cranny_folder::{Restored, Rewind};
 use serde_json::json;
 
@@ -21,7 +22,7 @@ pub struct Args {
     /// The file or, with --at, a folder or the whole space
     path: PathBuf,
     /// The version, as `cranny history` shows it
-    #[arg(long, value_name = "V", conflicts_with = "at")]
+    #[arg(long, value_name = "V", conflicts_with = "at", value_parser = NonEmptyStringValueParser::new())]
     version: Option<String>,
     /// The moment to go back to: 3h (ago), yesterday, 14:30 or 2027-01-31
     #[arg(long, value_name = "WHEN", value_parser = when::moment)]

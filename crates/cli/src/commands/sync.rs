@@ -77,8 +77,7 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
         session.sync().await
     };
     cx.showing(|| progress(session), cx.retry(attempt)).await.map_err(|failure| {
-        let staleness =
-            session.space.stores().iter().map(|store| store.staleness).max().unwrap_or_default();
+        let staleness = session.staleness();
         if cx.timeout().is_none_or(|timeout| timeout > staleness) {
             return failure;
         }

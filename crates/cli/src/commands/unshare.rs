@@ -13,10 +13,15 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+const RECORDED: &str = "The request is kept. `cranny run` or `cranny sync` finishes it.";
+
+/// Only the encrypted database may hold a title, and it opens only when the home stores answer.
+const NOT_RECORDED: &str = "The request is NOT kept. Run this again when the stores answer.";
+
 /// End every link to a file
 ///
 /// It says "done" only once no store can serve the link's copy. In an outage it stays pending, and
-/// `cranny run` or `cranny sync` finishes it. What a holder has already fetched, they keep.
+/// says whether `cranny run` or `cranny sync` will finish it. What a holder has already fetched, they keep.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file, by its present path or, if it is deleted, by its last one
@@ -24,18 +29,28 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let ended = unshare(&args, cx).await.map_err(Failure::from);
-    if ended.as_ref().is_err_and(|failure| failure.kind == Kind::Unfinished) {
-        say_pending(cx);
+    let mut is_recorded = false;
+    match unshare(&args, &mut is_recorded, cx).await.map_err(Failure::from) {
+        Err(failure) if failure.kind == Kind::Unfinished => {
+            say_pending(cx);
+            Err(failure.hint(if is_recorded { RECORDED } else { NOT_RECORDED }).into())
+        }
+        ended => Ok(ended?),
     }
-    Ok(ended?)
 }
 
-async fn unshare(args: &Args, cx: &Context) -> Result<()> {
+async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_file(&args.file).await?;
     let space = &session.space;
+    let mut request = |docs: &BTreeSet<DocId>| {
+        for doc in docs {
+            space.unshare(*doc)?;
+            *is_recorded = true;
+            say_pending(cx);
+        }
+        anyhow::Ok(())
+    };
     // What is known already is recorded at once, so that an outage cannot lose the request.
-    let request = |docs: &BTreeSet<DocId>| docs.iter().try_for_each(|doc| space.unshare(*doc));
     let mut docs = linked(space, &path)?;
     request(&docs)?;
     cx.retry(|| space.refresh()).await?;
@@ -53,7 +68,6 @@ async fn unshare(args: &Args, cx: &Context) -> Result<()> {
         return Ok(());
     }
 
-    say_pending(cx);
     let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
     let step = || async {
         space.tend().await?;
@@ -70,11 +84,8 @@ async fn unshare(args: &Args, cx: &Context) -> Result<()> {
     // Other duties can fail after the link has ended.
     if let (Err(failure), Some(step)) = (cx.showing(describe, cx.retry(step)).await, waiting_for())
     {
-        let hint = "The request is kept. `cranny run` or `cranny sync` finishes it.";
         return Err(match failure.kind {
-            Kind::Unfinished => {
-                Failure::unfinished(format!("the link waits for {step}")).hint(hint)
-            }
+            Kind::Unfinished => Failure::unfinished(format!("the link waits for {step}")),
             _ => failure,
         }
         .into());

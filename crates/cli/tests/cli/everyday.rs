@@ -187,3 +187,11 @@ fn a_code_given_to_the_wrong_command_names_the_right_one() {
     let ended = desk.exits(1, &format!("pair {}", invite.as_str().unwrap()));
     assert!(ended.err.contains("cranny join"), "{ended:?}");
 }
+
+#[test]
+fn following_a_mistyped_path_says_that_nothing_is_there() {
+    let world = World::new();
+    let desk = world.founder();
+    assert!(desk.exits(0, "follow news/foriegn").err.contains("nothing at foriegn"));
+    assert_eq!(desk.exits(0, "follow news/draft.txt").err, "");
+}

@@ -79,6 +79,12 @@ impl World {
         self.stores.iter().for_each(|store| store.set_faults(Faults { down, ..Faults::default() }));
     }
 
+    /// Has one store refuse everything, and the others work.
+    pub fn set_only_outage(&self, index: usize) {
+        self.set_outage(false);
+        self.stores[index].set_faults(Faults { down: true, ..Faults::default() });
+    }
+
     /// Every object in every store.
     pub fn objects(&self) -> Vec<PathBuf> {
         (0..3).flat_map(|index| files(&self.dir.path().join(format!("store{index}")))).collect()

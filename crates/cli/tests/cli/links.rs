@@ -56,3 +56,19 @@ fn what_cannot_be_shared_or_opened_is_refused() {
     assert!(desk.exits(1, &format!("open {} copy", &link[..60])).err.contains("whole link"));
     assert!(desk.exits(1, &format!("open {link} absent/copy")).err.contains("Cannot write"));
 }
+
+#[test]
+fn unshare_says_whether_it_will_finish_by_itself() {
+    let world = World::new();
+    let desk = world.founder();
+    desk.ok("share news/draft.txt");
+    world.set_outage(true);
+    assert!(desk.exits(75, "unshare news/draft.txt --timeout 2s").err.contains("NOT kept"));
+    world.set_outage(false);
+    let daemon = desk.daemon();
+    daemon.wait_for("space");
+    world.set_outage(true);
+    assert!(desk.exits(75, "unshare news/draft.txt --timeout 2s").err.contains("is kept"));
+    world.set_outage(false);
+    crate::harness::until("the link to end", || desk.json("status")[0]["links"][0].is_null());
+}

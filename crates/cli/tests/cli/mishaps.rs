@@ -62,3 +62,14 @@ fn a_home_holds_no_title_or_content_while_in_use_or_once_revoked() {
     crate::harness::until("the daemon to stop", || daemon.has_ended());
     assert!(is_clean());
 }
+
+#[test]
+fn a_database_that_a_crash_left_behind_is_removed() {
+    let world = World::new();
+    let desk = world.founder();
+    let [stray, other] =
+        ["0123abcd.db", "mine.db"].map(|name| desk.home().join("spaces").join(name));
+    [&stray, &other].iter().for_each(|path| fs::write(path, "bytes").unwrap());
+    assert!(desk.ok("status").contains("SAFE"));
+    assert!(!stray.exists() && other.exists());
+}

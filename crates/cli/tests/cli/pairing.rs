@@ -112,3 +112,14 @@ fn revoke_names_the_lost_devices_spaces_that_this_one_never_entered() {
         desk.ok("sync");
     }
 }
+
+#[test]
+fn pairing_works_with_any_one_store_out() {
+    let world = World::new();
+    let desk = world.founder();
+    let _daemon = desk.daemon();
+    for index in 0..3 {
+        world.set_only_outage(index);
+        pair(&desk, &world.device(&format!("ana/laptop-{index}")));
+    }
+}

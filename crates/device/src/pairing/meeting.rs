@@ -81,16 +81,17 @@ pub struct Greeting {
 }
 
 impl Meeting {
-    /// Makes a code that names a working home store of `session`.
-    pub fn new(device: &Device, session: &Session) -> Result<Self> {
-        let homes = device.homes(session)?;
-        let stores = session.space.status().stores;
-        let works =
-            |home: &&StoreSpec| stores.iter().any(|s| s.url == home.url && s.trouble.is_none());
-        let store = homes.iter().find(works).unwrap_or(&homes[0]).clone();
-        let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
-        let code = PairCode { secret: Secret::random(&mut rand::rng()), signer: keys.id(), store };
-        Ok(Self { device: device.clone(), mailbox: code.mailbox(device), code, keys })
+    /// Makes a code that names the first of `session`'s home stores to answer.
+    pub async fn new(device: &Device, session: &Session) -> Result<Self> {
+        let trials = device.homes(session)?.into_iter().map(|store| {
+            let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
+            let code =
+                PairCode { secret: Secret::random(&mut rand::rng()), signer: keys.id(), store };
+            let meeting =
+                Self { device: device.clone(), mailbox: code.mailbox(device), code, keys };
+            Box::pin(async { meeting.caller().await.map(|_| meeting) })
+        });
+        Ok(futures::future::select_ok(trials).await?.0)
     }
 
     /// The code to show.

@@ -48,6 +48,7 @@ pub struct Destroyed {
 pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let session = cx.session(&args.folder).await?;
     let spec = typed_store_for(session.root(), &args.url, cx)?;
+    let staleness_before = session.staleness();
     match session.space.stores().into_iter().find(|store| store.id == spec.id) {
         None => restate(&session, try_store(spec.clone(), args.staleness, cx).await?, cx).await?,
         // An earlier run may have been interrupted.
@@ -58,6 +59,10 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         }
     }
     announce(&spec, "added", "is part of the space.", cx);
+    if session.staleness() > staleness_before {
+        let bound = humantime::format_duration(session.staleness());
+        cx.explain(format!("It is the stalest, so every sync and cut-off now waits {bound}."));
+    }
     Ok(())
 }
 
