@@ -71,11 +71,11 @@ pub enum Fact {
     Upload(Upload),
     /// A reserved upload is abandoned.
     Release(UploadId),
-    /// The author copied an upload's blobs to `epoch`, because a closing missed its record.
+    /// The author will copy an upload's blobs to `epoch`, because a closing missed its record.
     Copied {
         /// The upload.
         upload: UploadId,
-        /// Where its blobs now are.
+        /// Where its blobs may be from now on.
         epoch: EpochId,
     },
     /// A device joined, with the author as its sponsor.

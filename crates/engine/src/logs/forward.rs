@@ -5,10 +5,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use bytes::Bytes;
 use cranny_format::{
     Signed, VersionId,
-    document::{Chunk, UploadId, Version},
+    document::{BlobId, Chunk, UploadId, Version},
     enrolment::Role,
+    epoch::EpochId,
     manifest::{Fact, Manifest},
 };
 
@@ -195,20 +197,19 @@ impl Space {
             if row.is_excessive(&*self.db)? {
                 continue;
             }
-            let mut epochs = BTreeSet::new();
+            let mut epochs = row.epochs.clone();
             for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
                 match self.find_blob(&row, blob, true, Traffic::Move).await? {
                     Some((from, plain))
                         if self.with(|state| !state.standing.open.contains(&from)) =>
                     {
-                        epochs.insert(self.put_blob(blob, plain, Traffic::Move, || false).await?);
+                        self.copy_up(blob, plain, &mut epochs).await?;
                         old_copies.push(self.blob_sites(&self.stratum(from), blob));
                     }
                     None if row.complete.is_some() => drop(lost.insert(id)),
                     _ => {}
                 }
             }
-            facts.extend(epochs.into_iter().map(|epoch| Fact::Copied { upload: id, epoch }));
         }
         if self.with(|state| state.role(self.me)) < Role::Writer {
             return Ok(());
@@ -228,6 +229,27 @@ impl Space {
             }
         }
         Ok(())
+    }
+
+    /// Puts a blob in the newest epoch, once that is among those `recorded` for its upload. The
+    /// record goes first: another device may carry the manifest, and this one never finish.
+    async fn copy_up(
+        &self,
+        blob: BlobId,
+        plain: Bytes,
+        recorded: &mut BTreeSet<EpochId>,
+    ) -> Result<()> {
+        let epoch = self.hold_clean_epoch().await?.epoch.id();
+        if recorded.insert(epoch) {
+            self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?;
+        }
+        self.flush().await?;
+        let lease = self.hold_clean_epoch().await?;
+        let sealed = self.seal_blob(&lease, blob, plain).await;
+        match lease.epoch.id() == epoch && self.spread_blob(&lease, sealed, Traffic::Move).await? {
+            true => Ok(()),
+            false => Err(Error::Waiting("the keys changed while a missed write was copied")),
+        }
     }
 
     /// A version that puts back what `lost` superseded.

@@ -74,8 +74,8 @@ fn r23_a_reader_copies_back_a_manifest_that_one_store_has() {
     });
 }
 
-/// The reader accepts a manifest that the thief then erases, and sleeps through the revocation.
-async fn sleep_with_an_erased_manifest(cluster: &Cluster) -> [Node; 2] {
+/// A paused laptop has erased its last manifest, which only a paused reader has read.
+async fn erase_a_read_manifest(cluster: &Cluster) -> [Node; 3] {
     let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
     laptop.write("plan", "first draft").await.unwrap();
     sees(cluster, &admin, "plan").await;
@@ -93,6 +93,12 @@ async fn sleep_with_an_erased_manifest(cluster: &Cluster) -> [Node; 2] {
     // A restart drops the replies that were on their way.
     admin.start();
     admin.opened().await.unwrap();
+    [admin, reader, laptop]
+}
+
+/// The reader accepts a manifest that the thief then erases, and sleeps through the revocation.
+async fn sleep_with_an_erased_manifest(cluster: &Cluster) -> [Node; 2] {
+    let [admin, reader, laptop] = erase_a_read_manifest(cluster).await;
     revoke(&admin, &laptop).await;
     assert_eq!(admin.read("plan").await.unwrap(), b"first draft");
     [admin, reader]
@@ -190,4 +196,24 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
             cluster.store(0).restore(truth);
         });
     }
+}
+
+#[test]
+fn a_forwarder_records_a_copy_before_it_puts_one() {
+    play(setup(), async |cluster| {
+        let [admin, reader, laptop] = erase_a_read_manifest(cluster).await;
+        // A change of role closes the epoch and moves nothing.
+        admin.space().set_role(laptop.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let copy = on(cluster, Action::Hold, (&reader, Verb::Put), is_move);
+        let before = admin.space().heads().get(&reader.id()).copied();
+        reader.start();
+        caught(cluster, &copy, 1).await;
+        reader.crash();
+        cluster.world().sleep(STALENESS).await;
+        admin.sync().await.unwrap();
+        assert!(admin.space().heads().get(&reader.id()).copied() > before, "no move would find it");
+        copy.release();
+        revoke(&admin, &laptop).await;
+    });
 }
