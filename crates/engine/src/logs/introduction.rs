@@ -19,12 +19,13 @@ use super::Lead;
 use crate::{Result, Space, Traffic, reach::Need, state::State};
 
 impl State {
-    /// Whether `device` looks for this admin's grants before it has read `next`.
+    /// Whether `device` looks for this admin's grants before it has read `next`. Once the epochs
+    /// below that are closed, it has been introduced if it had to be.
     pub fn is_heard_by(&self, device: DeviceId, next: &Epoch) -> bool {
         let names_me = |epoch: &Epoch| epoch.admins.iter().any(|admin| admin.id() == self.me);
         let mut earlier = self.epochs.records.values().filter(|epoch| epoch.id() != next.id());
         self.me == self.standing.top.settings.kit.0.id()
-            || device == self.me
+            || next.stratum.parents.iter().all(|parent| !self.standing.open.contains(parent))
             || earlier.any(|epoch| names_me(epoch) && self.holds(device, epoch))
     }
 }
