@@ -4,7 +4,7 @@ use cranny_engine::{Error, InviteTerms, Result, Space};
 use cranny_format::enrolment::Role;
 
 use super::{Cluster, INVITES_VALID_FOR, Node};
-use crate::{DiskImage, promises};
+use crate::promises;
 
 impl Node {
     /// Saves what is queued, and then destroys the device's keys and database, as `cranny travel`
@@ -27,7 +27,8 @@ impl Node {
         self.steal_keys();
         self.go_away();
         self.note_anchor();
-        let anchor = self.machine().with_disk(|disk| disk.anchor.clone()).ok_or(Error::Revoked)?;
+        // From here on nothing but the anchor is used, and no fault may bring the space back up.
+        let anchor = self.machine().with_disk(std::mem::take).anchor.ok_or(Error::Revoked)?;
         self.state().is_admin = false;
         loop {
             let process = self.machine().boot();
@@ -36,7 +37,7 @@ impl Node {
             }
             self.world().sleep(super::node::RETRY_DELAY).await;
         }
-        self.machine().restore(DiskImage::default());
+        self.crash();
         self.tell(format_args!("has left"));
         self.history().count("a device left for a journey");
         promises::revocation::check_left(self);

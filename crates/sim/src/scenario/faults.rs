@@ -90,7 +90,11 @@ impl Run {
             (None, crate::Fault::Pause) => node.machine().pause(),
         }
         let name = node.to_string();
-        let span = self.later(move || node.revive());
+        let span = self.later(move || {
+            if !node.has_left() {
+                node.revive();
+            }
+        });
         Some(format!("{name} after {steps:?} steps, for {span:?}"))
     }
 

@@ -1,5 +1,6 @@
 //! Draws a whole run from one seed: sizes, workload, faults and attacks.
 
+mod errands;
 mod faults;
 mod membership;
 mod plan;
@@ -77,13 +78,15 @@ struct Run {
     snapshots: BTreeMap<MachineId, Snapshot>,
     /// A backup of [`Plan::fragile_store`].
     backup: Option<Backup>,
+    /// The devices that have set out on a journey, with the roles that they had.
+    travellers: Vec<(Node, Role)>,
 }
 
 impl Run {
     fn new(cluster: Cluster, plan: Plan, rng: SimRng) -> Self {
         let world = cluster.world().clone();
-        let (opened, snapshots, backup) = Default::default();
-        Self { cluster, world, plan, rng, opened, snapshots, backup }
+        let (opened, snapshots, backup, travellers) = Default::default();
+        Self { cluster, world, plan, rng, opened, snapshots, backup, travellers }
     }
 
     /// Enrols the first devices, before any fault.
@@ -115,6 +118,7 @@ impl Run {
                 Step::Work(work) => self.work(work),
                 Step::Membership(change) => self.change_membership(change),
                 Step::Fault(fault) => self.inject(fault),
+                Step::Errand(errand) => self.run_errand(errand),
             };
             if let Some(detail) = done {
                 self.cluster.tell(format_args!("{step:?}: {detail}"));

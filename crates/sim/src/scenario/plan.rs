@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{faults::Fault, membership::Change, workload::Work};
+use super::{errands::Errand, faults::Fault, membership::Change, workload::Work};
 use crate::{Setup, SimRng, StoreProfile};
 
 /// One thing that happens.
@@ -16,6 +16,7 @@ pub(super) enum Step {
     Work(Work),
     Membership(Change),
     Fault(Fault),
+    Errand(Errand),
 }
 
 /// Each kind of step, the share of seeds that have it, and its weight in those.
@@ -52,6 +53,10 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Fault(Fault::RollBack), 0.2, 4),
     (Step::Fault(Fault::Corrupt), 0.15, 2),
     (Step::Work(Work::Link), 0.2, 8),
+    (Step::Errand(Errand::Restore), 0.25, 4),
+    (Step::Errand(Errand::Rewind), 0.2, 3),
+    (Step::Errand(Errand::Undo), 0.15, 3),
+    (Step::Errand(Errand::Travel), 0.2, 5),
 ];
 
 /// The share of seeds with enough devices for relays. Such a run costs as much as ten others.
