@@ -139,16 +139,25 @@ impl From<&DeviceError> for Failure {
     }
 }
 
+impl From<DeviceError> for Failure {
+    fn from(error: DeviceError) -> Self {
+        (&error).into()
+    }
+}
+
+impl From<FolderError> for Failure {
+    fn from(error: FolderError) -> Self {
+        DeviceError::from(error).into()
+    }
+}
+
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         let known = Err(error)
             .or_else(|error: anyhow::Error| error.downcast::<Self>())
-            .or_else(|error| error.downcast::<DeviceError>().map(|error| (&error).into()))
+            .or_else(|error| error.downcast::<DeviceError>().map(Into::into))
             .or_else(|error| error.downcast::<EngineError>().map(|error| (&error).into()))
-            .or_else(|error| {
-                let error = error.downcast::<FolderError>();
-                error.map(|error| (&DeviceError::from(error)).into())
-            });
+            .or_else(|error| error.downcast::<FolderError>().map(Into::into));
         known.unwrap_or_else(|error| Self::error(format!("{error:#}")))
     }
 }

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_device::{Error, Slot};
+use cranny_device::Slot;
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
 use serde_json::json;
@@ -69,8 +69,8 @@ async fn look(cx: &Context, slot: &Slot, in_any_case: bool) -> (Report, Option<F
         let homes =
             slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
         let session = cx.glance(slot, homes.unwrap_or_default()).await?;
-        let held = session.held_garbage().map_err(|error| Failure::from(&error))?;
-        let last_seen = session.files_when_last_seen().map_err(|error| Failure::from(&error))?;
+        let held = session.held_garbage()?;
+        let last_seen = session.files_when_last_seen()?;
         let mut files = session.folder.status();
         if !in_any_case && !cx.is_running() && last_seen > UNASKED_LOOK_FILES_MAX {
             let files = FolderStatus { files: last_seen, fetching: 0, ..files };
@@ -78,12 +78,8 @@ async fn look(cx: &Context, slot: &Slot, in_any_case: bool) -> (Report, Option<F
         }
         // The daemon hears of a change a moment after it is made, and a look closes that gap.
         if in_any_case || !cx.is_running() || files.files <= QUICK_LOOK_FILES_MAX {
-            let looked = cx
-                .showing(|| "Looking for changes".to_owned(), session.folder.scan())
-                .await
-                .map_err(Error::from);
-            files =
-                FolderStatus { scanning: false, ..looked.map_err(|error| Failure::from(&error))? };
+            let looked = cx.showing(|| "Looking for changes".to_owned(), session.folder.scan());
+            files = FolderStatus { scanning: false, ..looked.await? };
         }
         Ok(Report::of_open(&session, files, Some(held)))
     };

@@ -36,7 +36,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let tended = cx.within(cx.device().tend_links(args.folder.is_none())).await;
-        tended.unwrap_or(Ok(())).map_err(|error| Failure::from(&error))
+        tended.unwrap_or(Ok(())).map_err(Failure::from)
     };
     let (mut outcomes, tended) = futures::join!(passes.clone(), links);
     outcomes.push(tended);

@@ -1,0 +1,122 @@
+//! What a command is handed: the device, and its user's terminal, directory and environment.
+//!
+//! A command may run in another process than the one that the user started. It must reach all of
+//! these through its [`Context`].
+
+mod dialogue;
+mod spaces;
+mod waiting;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use cranny_device::{Device, Error};
+use cranny_platform::memory::Swap;
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender},
+    time::{Instant, timeout_at},
+};
+
+pub use self::waiting::timed_out;
+use crate::{
+    commands::{Hosted, Manner},
+    failure::Failure,
+    latch::Latch,
+    relay::{Answer, Frame, Invocation, Shared},
+};
+
+/// Past its timeout, a command has this long to say where it got to.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// One command's view of the world.
+pub struct Context {
+    shared: Arc<Shared>,
+    invocation: Invocation,
+    json: bool,
+    deadline: Option<Instant>,
+    frames: UnboundedSender<Frame>,
+    answers: tokio::sync::Mutex<UnboundedReceiver<Answer>>,
+}
+
+impl Context {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        invocation: Invocation,
+        json: bool,
+        frames: UnboundedSender<Frame>,
+        answers: UnboundedReceiver<Answer>,
+    ) -> Self {
+        let deadline = invocation.timeout.map(|timeout| Instant::now() + timeout);
+        Self { shared, invocation, json, deadline, frames, answers: answers.into() }
+    }
+
+    /// Runs a command, first asking for the passphrase if it needs one.
+    pub(crate) async fn run(self, command: Hosted) -> Result<(), Failure> {
+        let work = async {
+            let needs_keys = matches!(command.manner(), Manner::Once | Manner::Resumable);
+            if needs_keys && self.is_locked() && self.device().home().has_passphrase()? {
+                self.unlock().await?;
+            }
+            command.run(&self).await
+        };
+        let outcome = match self.deadline {
+            Some(deadline) => timeout_at(deadline + LAST_WORDS, work).await,
+            None => Ok(work.await),
+        };
+        outcome.unwrap_or_else(|_| Err(timed_out().into())).map_err(Failure::from)
+    }
+
+    /// The device.
+    pub fn device(&self) -> &Device {
+        &self.shared.device
+    }
+
+    /// What all commands in this process share.
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    /// Whether `cranny run` is keeping the spaces in step.
+    pub fn is_running(&self) -> bool {
+        self.shared.daemon.try_lock().is_err()
+    }
+
+    /// Whether this process's keys may be swapped out.
+    pub fn may_swap(&self) -> bool {
+        self.shared.swap == Swap::Possible
+    }
+
+    /// A path as the user meant it.
+    pub fn path(&self, typed: &Path) -> PathBuf {
+        // With no working directory, a relative path must not come to mean the host's.
+        Path::new(self.invocation.dir.as_deref().unwrap_or("/dev/null".as_ref())).join(typed)
+    }
+
+    /// One of the user's environment variables, if it is Cranny's or a store's credential.
+    pub fn env(&self, name: &str) -> Option<String> {
+        self.invocation.env.iter().find(|(key, _)| key == name).map(|(_, value)| value.clone())
+    }
+
+    /// Whether the device's keys are out of memory.
+    pub fn is_locked(&self) -> bool {
+        matches!(self.device().profile(), Err(Error::Locked))
+    }
+
+    /// Unlocks the device, asking for its passphrase if it has one.
+    pub async fn unlock(&self) -> Result<()> {
+        let (home, mut passphrase) = (self.device().home(), None);
+        if home.has_passphrase()? && self.is_locked() {
+            let given = self.secret("CRANNY_PASSPHRASE", "Passphrase for this device:").await?;
+            passphrase = Some(given.ok_or_else(|| {
+                Failure::error("this device needs its passphrase")
+                    .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
+            })?);
+        }
+        self.device().unlock(passphrase.as_deref().map(String::as_str))?;
+        Ok(Latch::clear_all(home.dir())?)
+    }
+}

@@ -1,0 +1,89 @@
+//! Finding, opening and refreshing the spaces that a command names.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Result;
+use cranny_device::{Session, Slot};
+use cranny_format::DocPath;
+
+use crate::failure::{Failure, Kind};
+
+use super::Context;
+
+impl Context {
+    /// The space that holds `folder`, or else every space.
+    pub fn slots(&self, folder: Option<&Path>) -> Result<Vec<Slot>> {
+        Ok(match folder {
+            Some(folder) => vec![self.device().slot_of(&self.path(folder))?],
+            None => self.device().slots()?,
+        })
+    }
+
+    /// The spaces that hold these folders, or every space if there are none.
+    pub fn chosen_slots(&self, folders: &[PathBuf]) -> Result<Vec<Slot>> {
+        let chosen = folders.iter().map(|folder| Ok(self.device().slot_of(&self.path(folder))?.id));
+        let chosen: Vec<_> = chosen.collect::<Result<_>>()?;
+        let mut slots = self.device().slots()?;
+        slots.retain(|slot| folders.is_empty() || chosen.contains(&slot.id));
+        Ok(slots)
+    }
+
+    /// Opens a space and brings it up to date.
+    pub async fn current(&self, slot: &Slot) -> Result<Session> {
+        let session = self.open(slot).await?;
+        self.catch_up(&session).await?;
+        Ok(session)
+    }
+
+    /// Opens one of several spaces. An inviter may be off for days, and the other spaces should not
+    /// wait for that unless `--timeout` says so.
+    pub async fn open(&self, slot: &Slot) -> Result<Session, Failure> {
+        match slot.is_joining() && self.timeout().is_none() {
+            true => self.glance(slot, Duration::ZERO).await,
+            false => self.retry(|| self.device().session(slot.id)).await,
+        }
+    }
+
+    /// Opens the space that holds a typed path.
+    pub async fn session(&self, typed: &Path) -> Result<Session> {
+        let slot = self.device().slot_of(&self.path(typed))?;
+        Ok(self.retry(|| self.device().session(slot.id)).await?)
+    }
+
+    /// Makes one brief attempt to open a space, for a command that must also answer offline.
+    pub async fn glance(&self, slot: &Slot, more: Duration) -> Result<Session, Failure> {
+        let lease = slot.anchor().map(|anchor| anchor.ticket.lease).unwrap_or_default();
+        // A lease covers a round trip on the slowest link that the device expects.
+        let patience = 2 * lease.max(Duration::from_secs(1)) + more;
+        match self.within(tokio::time::timeout(patience, self.device().session(slot.id))).await {
+            Some(Ok(opened)) => Ok(opened?),
+            _ => Err(Failure::unfinished("the space's stores did not answer in time")),
+        }
+    }
+
+    /// Opens the space that holds a typed path, and finds the document there. `None` is all of it.
+    pub async fn locate(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
+        let session = self.session(typed).await?;
+        let path = session.doc_path(&self.path(typed))?;
+        Ok((session, path))
+    }
+
+    /// [`Self::locate`], for a command that cannot take a whole space.
+    pub async fn locate_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
+        let (session, path) = self.locate(typed).await?;
+        let whole = || Failure::new(Kind::Usage, "that is a whole space; name a file in it");
+        Ok((session, path.ok_or_else(whole)?))
+    }
+
+    /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so.
+    pub async fn catch_up(&self, session: &Session) -> Result<()> {
+        if !self.is_running() || !session.space.is_caught_up() {
+            let refreshed = self.retry(|| session.catch_up());
+            self.showing(|| "Catching up".to_owned(), refreshed).await?;
+        }
+        Ok(())
+    }
+}
