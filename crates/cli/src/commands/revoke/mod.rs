@@ -1,5 +1,7 @@
-//! `revoke` settles whom it means and remembers that ([`plan`]), then sees it through ([`watch`]).
+//! `revoke` settles whom it means and remembers that ([`plan`]), carries it out in each space
+//! ([`job`]), and says how far it is ([`watch`]).
 
+mod job;
 mod plan;
 mod watch;
 

@@ -1,0 +1,187 @@
+//! Carrying a revocation through in one space.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::Result;
+use cranny_device::{Error, Session, Slot};
+use cranny_engine::Stage;
+use cranny_format::DeviceId;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::plan::Plan;
+use crate::{
+    commands::store::instructions,
+    context::Context,
+    failure::{Failure, Kind},
+    words,
+};
+
+/// How soon a step that failed is taken again.
+pub const RETRY_EVERY: Duration = Duration::from_millis(500);
+
+/// One space's part of the work.
+pub struct Job<'a> {
+    slot: &'a Slot,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    session: Option<Session>,
+    targets: BTreeSet<DeviceId>,
+    /// Whether the targets come from a roster that has caught up.
+    complete: bool,
+    /// Why the latest attempt failed.
+    trouble: Option<Failure>,
+}
+
+/// How one space stands.
+#[derive(PartialEq)]
+pub struct Standing {
+    pub folder: String,
+    pub stage: Stage,
+    pub waiting_for: Option<String>,
+    pub bytes_left: Option<u64>,
+    pub in_outage: bool,
+    /// Whether this device can do no more there.
+    pub stuck: bool,
+    pub undecided: Vec<String>,
+    /// What the user must do about credentials that can list or undelete.
+    pub steps: Vec<String>,
+}
+
+impl<'a> Job<'a> {
+    pub fn new(slot: &'a Slot) -> Self {
+        Self { slot, known: Mutex::default() }
+    }
+
+    /// Why the latest attempt failed.
+    pub fn trouble(&self) -> Option<Failure> {
+        self.known.lock().trouble.clone()
+    }
+
+    /// Tells the space since when its targets are lost.
+    pub fn set_since(&self, since: u64) -> Result<()> {
+        let known = self.known.lock();
+        if let Some(session) = known.session.as_ref().filter(|_| !known.targets.is_empty()) {
+            session.space.revoke(&Vec::from_iter(known.targets.iter().copied()), Some(since))?;
+        }
+        Ok(())
+    }
+
+    /// Opens the space, hands it the requests and keeps it running, until nothing more can be done.
+    pub async fn work(&self, plan: &Plan, cx: &Context) {
+        loop {
+            let Err(error) = self.attempt(plan, cx).await;
+            if cx.device().slots().is_ok_and(|all| all.iter().all(|slot| slot.id != self.slot.id)) {
+                // Only the target could have let this device in. That is told at the end.
+                *self.known.lock() = Known { complete: true, ..Known::default() };
+                return;
+            }
+            self.known.lock().trouble = Some((&error).into());
+            if !error.is_transient() {
+                return;
+            }
+            sleep(RETRY_EVERY).await;
+        }
+    }
+
+    async fn attempt(&self, plan: &Plan, cx: &Context) -> Result<std::convert::Infallible, Error> {
+        let session = cx.device().session(self.slot.id).await?;
+        self.known.lock().session = Some(session.clone());
+        let hand_over = async {
+            let note = |ids: &[DeviceId]| self.known.lock().targets.extend(ids);
+            // A space that is out is tried again here, so that its duties keep running meanwhile.
+            loop {
+                let all = plan
+                    .requests
+                    .iter()
+                    .map(|request| cx.device().hand_over(request, &session, note));
+                match join_all(all).await.into_iter().find_map(Result::err) {
+                    Some(error) if error.is_transient() => {
+                        self.known.lock().trouble = Some((&error).into())
+                    }
+                    Some(error) if self.known.lock().targets.is_empty() => return error,
+                    refused => {
+                        let mut known = self.known.lock();
+                        (known.complete, known.trouble) =
+                            (refused.is_none(), refused.as_ref().map(Into::into));
+                        break;
+                    }
+                }
+                sleep(RETRY_EVERY).await;
+            }
+            std::future::pending().await
+        };
+        Err(tokio::select! {
+            biased;
+            error = hand_over => error,
+            error = session.space.run() => error.into(),
+        })
+    }
+
+    /// How the space stands, unless the targets are known not to be in it.
+    pub fn standing(&self) -> Option<Standing> {
+        let known = self.known.lock();
+        if known.complete && known.targets.is_empty() {
+            return None;
+        }
+        let stuck = known.trouble.as_ref().is_some_and(|trouble| trouble.kind != Kind::Unfinished);
+        let mut standing = Standing {
+            folder: words::path(self.slot.folder()),
+            stage: Stage::Pending,
+            waiting_for: Some("the stores to answer".to_owned()),
+            bytes_left: None,
+            in_outage: known.trouble.is_some(),
+            stuck,
+            undecided: Vec::new(),
+            steps: Vec::new(),
+        };
+        if let Some(session) = &known.session
+            && !known.targets.is_empty()
+        {
+            standing.read(session, &known);
+        }
+        if let Some(trouble) = &known.trouble {
+            let lead = if stuck { "" } else { "the stores: " };
+            standing.waiting_for = Some(format!("{lead}{}", words::safe(trouble)));
+        }
+        Some(standing)
+    }
+}
+
+impl Standing {
+    fn read(&mut self, session: &Session, known: &Known) {
+        let revocations = known.targets.iter().map(|id| session.space.revocation(*id));
+        let Some(revocations) = revocations.collect::<Option<Vec<_>>>() else { return };
+        let status = session.space.status();
+        // Until the roster has caught up, the device may have a later enrolment that is still in.
+        if let Some(slowest) = revocations.iter().min_by_key(|revocation| revocation.stage)
+            && (known.complete || slowest.stage == Stage::Pending)
+        {
+            self.stage = slowest.stage;
+            self.waiting_for = slowest.waiting_for.as_ref().map(words::safe);
+        }
+        if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
+            self.bytes_left = Some(moving.bytes_left);
+            if moving.bytes_left > 0 {
+                self.waiting_for = Some(format!("the move: {}", words::moving(&moving)));
+            }
+        }
+        for id in &known.targets {
+            for outstanding in session.space.outstanding_credentials(*id) {
+                let device = words::device_in(&session.space.devices(), *id);
+                self.steps.push(instructions(&outstanding, session, &device));
+            }
+        }
+        self.in_outage |= status.stores.iter().any(|store| store.trouble.is_some());
+        for id in revocations.iter().flat_map(|revocation| &revocation.undecided) {
+            let device = session.space.devices().into_iter().find(|device| device.id == *id);
+            self.undecided.extend(device.map(|device| {
+                format!("{}, {}", words::device(&device), words::ago(device.enrolled_at))
+            }));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! What lies behind the verdict on an open space.
+
+use cranny_device::Session;
+use cranny_engine::{DeviceInfo, LinkStage, Space, Stage, Status};
+use cranny_folder::FolderStatus;
+use cranny_format::{DeviceId, DocPath};
+use serde_json::{Value, json};
+
+use crate::words::{self, count, safe};
+
+/// How many files or devices of one kind are named for people. JSON names them all.
+const NAMED_MAX: usize = 10;
+
+pub(super) const DELETIONS_HINT: &str =
+    "Run `cranny deletions FOLDER --confirm` if you meant it, or `--undo`.";
+
+/// What only an open space can tell.
+pub(super) struct Details {
+    pub files: FolderStatus,
+    space: Status,
+    roster: Vec<DeviceInfo>,
+    held: Option<Vec<(DeviceId, u64)>>,
+    /// The files that a link may open, and whether that link is being ended.
+    links: Vec<(DocPath, bool)>,
+}
+
+impl Details {
+    pub fn of(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Self {
+        let space = &session.space;
+        Self { files, space: space.status(), roster: space.devices(), held, links: links(space) }
+    }
+
+    /// The fields of [`Self::json`] for a space that is not open. Each is null or an empty list, so
+    /// that a script written for an open space runs on.
+    pub fn unknown() -> Value {
+        json!({
+            "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
+            "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
+            "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
+        })
+    }
+
+    pub fn json(&self) -> Value {
+        let Self { files, space, roster, held, links } = self;
+        let name = |id| words::device_in(roster, id);
+        let revocations = space.revocations.iter().map(|revocation| {
+            json!({
+                "device": name(revocation.device),
+                "state": words::stage(revocation.stage),
+                "waiting_for": revocation.waiting_for,
+            })
+        });
+        let conflicts =
+            files.conflicts.iter().map(|c| json!({"path": c.path, "why": c.kind.to_string()}));
+        let skipped =
+            files.skipped.iter().map(|s| json!({"path": s.path, "why": s.reason.to_string()}));
+        let holder = |(id, bytes): &(DeviceId, u64)| json!({"device": name(*id), "bytes": bytes});
+        json!({
+            "role": words::role(space.role),
+            "files": files.files,
+            "saved": files.files.saturating_sub(files.queued),
+            "queued_paths": files.queued_paths,
+            "fetching": files.fetching,
+            "held_deletions": files.held_deletions,
+            "conflicts": conflicts.collect::<Value>(),
+            "skipped": skipped.collect::<Value>(),
+            "warnings": space.warnings.iter().chain(&files.warnings).collect::<Vec<_>>(),
+            "stores": space.stores,
+            "revocations": revocations.collect::<Value>(),
+            "links": Vec::from_iter(links.iter().map(|(path, ending)| json!({"path": path, "ending": ending}))),
+            "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
+            "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
+        })
+    }
+
+    /// What needs the user.
+    pub fn problems(&self) -> Vec<String> {
+        let Self { files, space, roster, .. } = self;
+        let mut lines =
+            few(files.queued_paths.iter().map(|path| format!("Queued: {}", safe(path))));
+        lines.extend(few(files
+            .conflicts
+            .iter()
+            .map(|c| safe(format!("Conflict: {} ({})", c.path, c.kind)))));
+        lines.extend(few(files
+            .skipped
+            .iter()
+            .map(|s| safe(format!("Skipped: {} ({})", s.path, s.reason)))));
+        if files.held_deletions > 0 {
+            lines.push(format!(
+                "{} held. {DELETIONS_HINT}",
+                count(files.held_deletions, "deletion")
+            ));
+        }
+        lines.extend(
+            space
+                .warnings
+                .iter()
+                .chain(files.warnings.iter().filter(|text| !space.warnings.contains(text)))
+                .map(|text| words::sentence(&safe(text))),
+        );
+        lines.extend(few(space.revocations.iter().filter(|r| r.stage < Stage::Done).map(|r| {
+            let why = r.waiting_for.as_ref().map(|why| format!(", waiting for {}", safe(why)));
+            let (name, stage) = (words::device_in(roster, r.device), words::stage(r.stage));
+            format!("Revoking {name}: {}{}.", stage.replace('-', " "), why.unwrap_or_default())
+        })));
+        lines
+    }
+
+    /// What is worth knowing, and needs nothing done.
+    pub fn background(&self) -> Vec<String> {
+        let Self { files, space, roster, held, links } = self;
+        let fetching = (files.fetching > 0).then(|| format!(", {} to fetch", files.fetching));
+        let mut lines = vec![format!(
+            "{} here{}. {}. {}. This device: {}.",
+            count(files.files, "file"),
+            fetching.unwrap_or_default(),
+            count(roster.iter().filter(|device| !device.revoked).count(), "device"),
+            count(space.stores.len(), "store"),
+            words::role(space.role),
+        )];
+        lines.extend(few(space.stores.iter().filter_map(|store| {
+            Some(safe(format!("Store {}: {}.", store.url, store.trouble.as_ref()?)))
+        })));
+        lines.extend(few(links.iter().map(|(path, ending)| {
+            let remark = if *ending { " (being ended; it may still open)" } else { "" };
+            format!("Shared by link: {}{remark}", safe(path))
+        })));
+        lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
+        let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
+        lines.extend(few(
+            done.map(|r| format!("Revoked {}: done.", words::device_in(roster, r.device)))
+        ));
+        lines.extend(held_garbage(roster, held.as_deref().unwrap_or_default()));
+        lines
+    }
+}
+
+fn links(space: &Space) -> Vec<(DocPath, bool)> {
+    let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
+    live.filter_map(|link| {
+        let path = space.history(link.doc).ok()?.into_iter().find_map(|version| version.path)?;
+        Some((path, link.stage == LinkStage::Ending))
+    })
+    .collect()
+}
+
+/// Which devices hold back how much garbage, the most first.
+pub fn held_garbage(roster: &[DeviceInfo], held: &[(DeviceId, u64)]) -> Vec<String> {
+    let mut held = held.to_vec();
+    held.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
+    few(held.into_iter().filter(|(_, bytes)| *bytes > 0).map(|(id, bytes)| {
+        let (name, size) = (words::device_in(roster, id), words::size(bytes));
+        format!("{size} of old versions cannot be freed until {name} syncs or is revoked.")
+    }))
+}
+
+fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {
+    let mut few: Vec<_> = lines.by_ref().take(NAMED_MAX).collect();
+    few.extend(lines.next().map(|_| "...and more like that, which --json lists.".to_owned()));
+    few
+}

@@ -1,0 +1,175 @@
+//! One space at a glance, as `status` and `sync` print it.
+
+mod details;
+mod requests;
+
+use std::{fmt::Write, path::PathBuf};
+
+use anyhow::Result;
+use cranny_device::{Session, Slot};
+use cranny_folder::FolderStatus;
+use cranny_format::DeviceId;
+use serde_json::{Value, json};
+
+use self::details::{DELETIONS_HINT, Details};
+pub use self::{
+    details::held_garbage,
+    requests::{request_in_words, warn_of_requests},
+};
+use crate::{
+    failure::{Failure, Kind},
+    words::{self, count, safe},
+};
+
+/// What a device with no space is told.
+pub const NO_SPACES: &str = "This device has no spaces yet. See `cranny create` and `cranny join`.";
+
+/// What is known about one space.
+pub struct Report {
+    folder: PathBuf,
+    state: State,
+    /// Changes that are on this device alone. `None` if they could not be counted.
+    queued: Option<u64>,
+    trouble: Option<Failure>,
+    open: Option<Details>,
+}
+
+/// The answer to "is my work safe?".
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum State {
+    InSync,
+    Fetching,
+    Looking,
+    Unchecked,
+    Queued,
+    NeedsAttention,
+    Joining,
+    Offline,
+    Stopped,
+    Revoked,
+}
+
+impl Report {
+    /// A space that is open and working.
+    pub fn of_open(
+        session: &Session,
+        files: FolderStatus,
+        held: Option<Vec<(DeviceId, u64)>>,
+    ) -> Self {
+        let state = match &files {
+            FolderStatus { paused: Some(_), .. } => State::Stopped,
+            _ if files.queued > files.held_deletions => State::Queued,
+            _ if files.held_deletions > 0 || !files.skipped.is_empty() => State::NeedsAttention,
+            FolderStatus { scanning: true, .. } => State::Looking,
+            _ if !files.is_in_sync() => State::Fetching,
+            _ => State::InSync,
+        };
+        Self {
+            folder: session.root().to_owned(),
+            state,
+            queued: Some(files.queued).filter(|_| files.paused.is_none()),
+            trouble: files.paused.as_ref().map(Failure::unfinished),
+            open: Some(Details::of(session, files, held)),
+        }
+    }
+
+    /// The same, for a folder that has not been looked at.
+    pub fn unchecked(self) -> Self {
+        Self { state: State::Unchecked, queued: None, ..self }
+    }
+
+    /// A space that could not open, or could not finish its work.
+    pub async fn of_troubled(slot: &Slot, session: Option<&Session>, failure: &Failure) -> Self {
+        let state = match failure.kind {
+            Kind::Revoked => State::Revoked,
+            Kind::Unfinished if session.is_none() && slot.is_joining() => State::Joining,
+            Kind::Unfinished => State::Offline,
+            Kind::Error | Kind::Usage => State::Stopped,
+        };
+        let trouble = Some(failure.clone());
+        if let Some(session) = session.filter(|_| state != State::Revoked)
+            && let Ok(files) = session.folder.scan().await
+        {
+            let open = Self::of_open(session, files, None);
+            let busy = matches!(open.state, State::Queued | State::Stopped);
+            return Self { state: if busy { open.state } else { state }, trouble, ..open };
+        }
+        let queued = cranny_folder::count_unsaved(slot.folder()).ok();
+        Self { folder: slot.folder().to_owned(), state, queued, trouble, open: None }
+    }
+
+    /// Fails if work is left that another pass could do.
+    pub fn unfinished(&self) -> Result<(), Failure> {
+        let left = match (&self.trouble, self.open.as_ref().map(|open| &open.files)) {
+            (Some(trouble), _) => trouble.clone(),
+            (_, Some(FolderStatus { held_deletions: held @ 1.., .. })) => {
+                Failure::unfinished(format!("{} held", count(*held, "deletion")))
+                    .hint(DELETIONS_HINT)
+            }
+            (_, Some(FolderStatus { queued: queued @ 1.., .. })) => {
+                Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
+            }
+            _ => return Ok(()),
+        };
+        Err(left)
+    }
+
+    /// For scripts.
+    pub fn json(&self) -> Value {
+        let mut line = self.open.as_ref().map_or_else(Details::unknown, Details::json);
+        line["folder"] = json!(self.folder.to_string_lossy());
+        line["state"] = json!(self.state);
+        line["queued"] = json!(self.queued);
+        line["trouble"] = json!(self.trouble.as_ref().map(|failure| &failure.message));
+        if self.queued.is_none() {
+            line["saved"] = Value::Null;
+        }
+        line
+    }
+
+    /// The verdict, and what needs the user.
+    pub fn brief(&self) -> String {
+        let mut text = format!("{}: {}", words::path(&self.folder), self.verdict());
+        indent(&mut text, self.open.iter().flat_map(Details::problems));
+        text
+    }
+
+    /// [`Self::brief`], with the cause of any trouble and the state of the stores.
+    pub fn in_full(&self) -> String {
+        let mut text = self.brief();
+        let trouble = self.trouble.iter().filter(|_| self.state != State::Revoked);
+        indent(&mut text, trouble.map(|trouble| safe(trouble.in_full())));
+        indent(&mut text, self.open.iter().flat_map(Details::background));
+        text
+    }
+
+    fn verdict(&self) -> String {
+        let work = match self.queued {
+            Some(0) => "No change is waiting to be saved.".to_owned(),
+            Some(queued) => format!("{} queued, and only on this device.", count(queued, "change")),
+            None => "Changes here may not be saved.".to_owned(),
+        };
+        match self.state {
+            State::InSync => "SAFE. All your work is saved.".to_owned(),
+            State::Fetching => {
+                "SAFE. All your work is saved, and others' is on its way.".to_owned()
+            }
+            State::Looking => "LOOKING for changes. None is waiting so far.".to_owned(),
+            State::Unchecked => {
+                "NOT CHECKED. It is large: `cranny status --look` looks for unsaved changes."
+                    .to_owned()
+            }
+            State::Queued => format!("NOT SAVED YET. {work}"),
+            State::NeedsAttention => "NEEDS ATTENTION. Everything else is saved.".to_owned(),
+            State::Joining => "JOINING. The inviter has not let this device in yet.".to_owned(),
+            State::Offline => format!("NOT UP TO DATE. {work}"),
+            State::Stopped => format!("STOPPED. {work}"),
+            State::Revoked => "REVOKED. Its files stay, and no longer sync.".to_owned(),
+        }
+    }
+}
+
+fn indent(text: &mut String, lines: impl Iterator<Item = String>) {
+    lines.for_each(|line| write!(text, "\n  {line}").expect("writing to a string cannot fail"));
+}
