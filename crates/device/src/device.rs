@@ -45,8 +45,8 @@ struct Shared {
     berths: Mutex<BTreeMap<SlotId, Arc<Berth>>>,
     /// Rung when a slot comes or goes, and on lock and unlock.
     changed: Notify,
-    /// Held while links to paired devices are read and changed.
-    links_turn: tokio::sync::Mutex<()>,
+    /// Held while ties to paired devices are read and changed.
+    ties_turn: tokio::sync::Mutex<()>,
 }
 
 /// Where a slot's session is kept.
@@ -61,8 +61,8 @@ impl Device {
     /// Takes hold of a home directory. Fails with [`Error::Busy`] if another process has it.
     pub fn open(home: &Path, options: Options) -> Result<Self> {
         let home = Arc::new(Home::open(home)?);
-        let (berths, changed, links_turn) = Default::default();
-        Ok(Self(Arc::new(Shared { home, options, berths, changed, links_turn })))
+        let (berths, changed, ties_turn) = Default::default();
+        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn })))
     }
 
     /// Names the device and its owner.
@@ -178,8 +178,8 @@ impl Device {
         self.0.berths.lock().values().filter_map(|berth| berth.session.lock().clone()).collect()
     }
 
-    pub(crate) fn links_turn(&self) -> &tokio::sync::Mutex<()> {
-        &self.0.links_turn
+    pub(crate) fn ties_turn(&self) -> &tokio::sync::Mutex<()> {
+        &self.0.ties_turn
     }
 
     pub(crate) fn changed(&self) -> &Notify {

@@ -10,16 +10,14 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use cranny_engine::{Db, Disk, DiskError};
-use cranny_format::{DeviceTag, enrolment::Profile, keys::Secret, pickup::Anchor};
+use cranny_format::{DeviceTag, enrolment::Profile};
 use cranny_platform::files;
 use parking_lot::Mutex;
 
 use crate::{
-    Database, DeviceFile, Error, Result, Slot, SlotId, SlotState,
+    Database, DeviceFile, Error, Result, SlotId,
     device_file::{PassphraseKey, Stored},
 };
 
@@ -165,7 +163,7 @@ impl Home {
         self.remove_database(slot)
     }
 
-    fn remove_database(&self, slot: SlotId) -> Result<()> {
+    pub(crate) fn remove_database(&self, slot: SlotId) -> Result<()> {
         let path = database_path(&self.dir, slot);
         Database::remove(&path).map_err(Error::at(&path))
     }
@@ -210,57 +208,5 @@ impl Contents {
             Self::Locked => Err(Error::Locked),
             Self::Open(file, key) => Ok((file, key)),
         }
-    }
-}
-
-/// One space's part of a home directory, as the engine sees it.
-pub struct SlotDisk {
-    home: Arc<Home>,
-    slot: Slot,
-    database: Mutex<Option<Arc<Database>>>,
-}
-
-impl SlotDisk {
-    /// The disk of a slot, which the device file need not hold yet.
-    pub fn new(home: Arc<Home>, slot: Slot) -> Self {
-        Self { home, slot, database: Mutex::new(None) }
-    }
-
-    /// The database, once the engine has opened it.
-    pub fn database(&self) -> Option<Arc<Database>> {
-        self.database.lock().clone()
-    }
-
-    /// Closes the database and drops its key, whoever else still refers to it.
-    pub fn close(&self) {
-        if let Some(database) = self.database.lock().take() {
-            database.close();
-        }
-    }
-
-    fn set_state(&self, state: SlotState) -> Result<()> {
-        self.home.update(|file| {
-            file.slots.entry(self.slot.id).or_insert_with(|| self.slot.clone()).state = state;
-        })
-    }
-}
-
-impl Disk for SlotDisk {
-    fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
-        Ok(self.set_state(SlotState::Anchored(Box::new(anchor.clone())))?)
-    }
-
-    fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {
-        self.close();
-        let database =
-            Arc::new(Database::open(&database_path(self.home.dir(), self.slot.id), key)?);
-        *self.database.lock() = Some(database.clone());
-        Ok(database)
-    }
-
-    fn mark_revoked(&self) -> Result<(), DiskError> {
-        self.set_state(SlotState::Revoked)?;
-        self.close();
-        Ok(self.home.remove_database(self.slot.id)?)
     }
 }

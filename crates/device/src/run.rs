@@ -37,7 +37,7 @@ impl Device {
         let observe: Observer = Arc::new(observe);
         let mut running = BTreeSet::new();
         let mut tasks = FuturesUnordered::new();
-        let _links = self.spawn(self.clone().keep_links());
+        let _ties = self.spawn(self.clone().keep_ties());
         loop {
             let mut changed = pin!(self.changed().notified());
             changed.as_mut().enable();
@@ -120,13 +120,13 @@ impl Device {
         }
     }
 
-    async fn keep_links(self) {
+    async fn keep_ties(self) {
         let runtime = &self.options().runtime;
         let mut collect_at = Duration::ZERO;
         loop {
             runtime.sleep(TIDY_EVERY / 2).await;
             let collect = runtime.now() >= collect_at && !self.open_sessions().is_empty();
-            if self.tend_links(collect).await.is_ok() && collect {
+            if self.tend_ties(collect).await.is_ok() && collect {
                 collect_at = runtime.now() + COLLECT_EVERY;
             }
         }

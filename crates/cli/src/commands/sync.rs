@@ -25,7 +25,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.explain(crate::report::NO_SPACES);
     }
     let passes = join_all(slots.iter().map(|slot| sync(cx, slot))).shared();
-    let links = async {
+    let ties = async {
         // Paired devices need not wait for the files, only for each space's list of devices.
         let is_ready = |slot: &Slot| {
             cx.device().open_session(slot.id).is_some_and(|session| session.space.is_caught_up())
@@ -35,10 +35,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let tended = cx.within(cx.device().tend_links(args.folder.is_none())).await;
+        let tended = cx.within(cx.device().tend_ties(args.folder.is_none())).await;
         tended.unwrap_or(Ok(())).map_err(Failure::from)
     };
-    let (mut outcomes, tended) = futures::join!(passes.clone(), links);
+    let (mut outcomes, tended) = futures::join!(passes.clone(), ties);
     outcomes.push(tended);
     if args.folder.is_none() {
         for new in cx.slots(None)?.iter().filter(|new| slots.iter().all(|slot| slot.id != new.id)) {

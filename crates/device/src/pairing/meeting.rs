@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Landing, Offer, Offers,
-    link::{Link, Side},
     mailbox::Mailbox,
+    tie::{Side, Tie},
 };
 use crate::{Device, Error, Result, Session, Slot};
 
@@ -53,8 +53,8 @@ pub struct Caller {
 #[derive(Serialize, Deserialize)]
 struct Reply {
     profile: Profile,
-    link: Secret,
-    /// The space in whose database both devices keep the link.
+    tie: Secret,
+    /// The space in whose database both devices keep the tie.
     carrier: SpaceId,
     offers: Offers,
 }
@@ -104,7 +104,7 @@ impl Meeting {
         Ok(self.mailbox.get(&self.code.hello()).await?.pop())
     }
 
-    /// Links the two devices, and invites the caller to those of `sessions` that it lacks. Returns
+    /// Ties the two devices, and invites the caller to those of `sessions` that it lacks. Returns
     /// those. Call it only once the owner has compared the [words](PairCode::words).
     pub async fn welcome(
         &self,
@@ -132,7 +132,7 @@ impl Meeting {
         };
         let reply = Reply {
             profile: self.device.profile()?,
-            link: Secret::random(&mut rand::rng()),
+            tie: Secret::random(&mut rand::rng()),
             carrier: carrier.space.id(),
             offers: lacking.iter().map(offer).collect::<Result<_>>()?,
         };
@@ -140,8 +140,8 @@ impl Meeting {
         let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
         let wrapped = wrap(&caller.key, place.name, &signed, &mut rand::rng()).map_err(garbled)?;
         self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
-        let link = Link::new(reply.link, Side::Old, tag, landing, reply.offers);
-        self.device.add_link(carrier, link).await?;
+        let tie = Tie::new(reply.tie, Side::Old, tag, landing, reply.offers);
+        self.device.add_tie(carrier, tie).await?;
         Ok(lacking)
     }
 
@@ -199,9 +199,8 @@ impl Greeting {
         let carrier = slots.iter().find(|slot| slot.space() == Some(reply.carrier));
         let carrier =
             self.device.session(carrier.ok_or(garbled(FormatError::Malformed))?.id).await?;
-        let link =
-            Link::new(reply.link, Side::New, reply.profile.tag, landing.clone(), Offers::new());
-        self.device.add_link(&carrier, link).await?;
+        let tie = Tie::new(reply.tie, Side::New, reply.profile.tag, landing.clone(), Offers::new());
+        self.device.add_tie(&carrier, tie).await?;
         Ok(Some(admitted))
     }
 }

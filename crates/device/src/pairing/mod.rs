@@ -1,15 +1,15 @@
 //! Pairing: one step that brings all of a person's spaces to a new device, later ones too.
 //!
 //! Two devices [meet](Meeting) once, while their owner compares words on both screens. That leaves
-//! them a link: a shared secret, under which each offers the other ordinary invites to the
+//! them a tie: a shared secret, under which each offers the other ordinary invites to the
 //! spaces that it lacks.
 //!
 //! Offers pass only between two devices that have met. So a device that a thief pairs with a stolen
 //! laptop has that laptop as its sponsor in every space, and `--since` takes it out with the laptop.
 
-mod link;
 mod mailbox;
 mod meeting;
+mod tie;
 
 use std::{collections::BTreeMap, ffi::OsString, path::PathBuf, time::Duration};
 

@@ -33,13 +33,13 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     let jobs: Vec<_> = plan.slots.iter().map(Job::new).collect();
     let work = async {
         // A paired device must lose its offers of later spaces too. `sync` and `run` try again.
-        let unlink = async {
+        let untie = async {
             loop {
-                let _ = cx.device().tend_links(false).await;
+                let _ = cx.device().tend_ties(false).await;
                 sleep(RETRY_EVERY).await;
             }
         };
-        futures::future::join(join_all(jobs.iter().map(|job| job.work(plan, cx))), unlink).await.1
+        futures::future::join(join_all(jobs.iter().map(|job| job.work(plan, cx))), untie).await.1
     };
     let who =
         words::safe(plan.requests.iter().map(|r| &r.label[..]).collect::<Vec<_>>().join(", "));

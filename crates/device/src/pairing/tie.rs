@@ -1,6 +1,6 @@
 //! The lasting tie between two paired devices, which carries invites to later spaces.
 //!
-//! A link is a secret, so it lives in the encrypted database of a space that both devices are in,
+//! A tie is a secret, so it lives in the encrypted database of a space that both devices are in,
 //! and is used only under that space's read lease.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::{Device, Error, Result, Session, entry::fingerprint, session::Note};
 const OFFER_VALID_FOR: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Link {
+pub(super) struct Tie {
     secret: Secret,
     side: Side,
     peer: DeviceTag,
@@ -39,7 +39,7 @@ pub(super) enum Side {
 /// A device's offers. The one with the highest number is the latest.
 type Letter = (u64, Offers);
 
-impl Link {
+impl Tie {
     pub(super) fn new(
         secret: Secret,
         side: Side,
@@ -67,36 +67,36 @@ impl Link {
 }
 
 impl Device {
-    /// Offers paired devices the spaces that they lack, and ends links to revoked ones. With
+    /// Offers paired devices the spaces that they lack, and ends ties to revoked ones. With
     /// `collect`, it also asks to enter the spaces that they offer.
     ///
     /// Only spaces that are open take part. With nothing new to offer, only `collect` costs requests.
-    pub async fn tend_links(&self, collect: bool) -> Result<()> {
-        let _turn = self.links_turn().lock().await;
+    pub async fn tend_ties(&self, collect: bool) -> Result<()> {
+        let _turn = self.ties_turn().lock().await;
         let sessions = self.open_sessions();
         for carrier in &sessions {
-            for link in links(carrier)? {
+            for tie in ties(carrier)? {
                 let mailbox = Mailbox::new(self, &self.homes(carrier)?);
-                if sessions.iter().any(|session| session.has_revoked(link.peer)) {
-                    self.end_link(carrier, &link, &mailbox).await?;
+                if sessions.iter().any(|session| session.has_revoked(tie.peer)) {
+                    self.end_tie(carrier, &tie, &mailbox).await?;
                     continue;
                 }
-                let link = self.post_offers(carrier, link, &mailbox).await?;
+                let tie = self.post_offers(carrier, tie, &mailbox).await?;
                 if collect {
-                    self.collect_offers(carrier, link, &mailbox).await?;
+                    self.collect_offers(carrier, tie, &mailbox).await?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Keeps a link, in place of any earlier one to the same device.
-    pub(super) async fn add_link(&self, carrier: &Session, link: Link) -> Result<()> {
-        let _turn = self.links_turn().lock().await;
+    /// Keeps a tie, in place of any earlier one to the same device.
+    pub(super) async fn add_tie(&self, carrier: &Session, tie: Tie) -> Result<()> {
+        let _turn = self.ties_turn().lock().await;
         for session in self.open_sessions() {
-            replace(&session, link.peer, None)?;
+            replace(&session, tie.peer, None)?;
         }
-        replace(carrier, link.peer, Some(&link))
+        replace(carrier, tie.peer, Some(&tie))
     }
 
     pub(super) fn homes(&self, session: &Session) -> Result<Vec<StoreSpec>> {
@@ -104,47 +104,41 @@ impl Device {
         Ok(slot.anchor().ok_or(cranny_engine::Error::Revoked)?.homes.clone())
     }
 
-    async fn post_offers(
-        &self,
-        carrier: &Session,
-        mut link: Link,
-        mailbox: &Mailbox,
-    ) -> Result<Link> {
+    async fn post_offers(&self, carrier: &Session, mut tie: Tie, mailbox: &Mailbox) -> Result<Tie> {
         let now = self.options().runtime.wall().as_secs();
-        let mut offers = link.offers.clone();
+        let mut offers = tie.offers.clone();
         offers.retain(|_, offer| offer.invite.expires > now);
         // A space that has not caught up might not know yet that the peer is revoked.
         let may_offer = carrier.space.is_caught_up();
         for session in self.open_sessions().iter().filter(|session| session.space.is_caught_up()) {
             let id = session.space.id();
-            let is_in =
-                session.space.devices().iter().any(|device| device.profile.tag == link.peer);
+            let is_in = session.space.devices().iter().any(|device| device.profile.tag == tie.peer);
             if is_in {
                 offers.remove(&id);
             } else if may_offer && !offers.contains_key(&id) {
-                offers.insert(id, Offer::new(session, link.peer, OFFER_VALID_FOR)?);
+                offers.insert(id, Offer::new(session, tie.peer, OFFER_VALID_FOR)?);
             }
         }
-        if offers != link.offers {
-            link = Link { offers, letters: link.letters + 1, posted: false, ..link };
-            replace(carrier, link.peer, Some(&link))?;
+        if offers != tie.offers {
+            tie = Tie { offers, letters: tie.letters + 1, posted: false, ..tie };
+            replace(carrier, tie.peer, Some(&tie))?;
         }
-        if !link.posted {
+        if !tie.posted {
             carrier.space.hold_lease().await?;
-            mailbox.put(&link.outbox(), &(link.letters, &link.offers)).await?;
-            link.posted = true;
-            replace(carrier, link.peer, Some(&link))?;
+            mailbox.put(&tie.outbox(), &(tie.letters, &tie.offers)).await?;
+            tie.posted = true;
+            replace(carrier, tie.peer, Some(&tie))?;
         }
-        Ok(link)
+        Ok(tie)
     }
 
     async fn collect_offers(
         &self,
         carrier: &Session,
-        mut link: Link,
+        mut tie: Tie,
         mailbox: &Mailbox,
     ) -> Result<()> {
-        let offers = link.read_offers(carrier, mailbox).await?;
+        let offers = tie.read_offers(carrier, mailbox).await?;
         let now = self.options().runtime.wall().as_secs();
         for (space, offer) in offers {
             let slots = self.slots()?;
@@ -155,56 +149,51 @@ impl Device {
             });
             if !has_it
                 && offer.invite.expires > now
-                && !link.taken.contains(&fingerprint(&offer.invite))
+                && !tie.taken.contains(&fingerprint(&offer.invite))
             {
-                self.accept(&offer, &link.landing).await?;
-                link.taken.push(fingerprint(&offer.invite));
-                replace(carrier, link.peer, Some(&link))?;
+                self.accept(&offer, &tie.landing).await?;
+                tie.taken.push(fingerprint(&offer.invite));
+                replace(carrier, tie.peer, Some(&tie))?;
             }
         }
         Ok(())
     }
 
-    async fn end_link(&self, carrier: &Session, link: &Link, mailbox: &Mailbox) -> Result<()> {
+    async fn end_tie(&self, carrier: &Session, tie: &Tie, mailbox: &Mailbox) -> Result<()> {
         for session in self.open_sessions() {
-            session.space.withdraw_invites(link.peer).await?;
+            session.space.withdraw_invites(tie.peer).await?;
             // It may have taken up an offer that the revoker could not know of.
             let mut entered = session.space.devices();
             entered.retain(|device| {
                 let by_me = device.sponsor == Some(session.space.device());
-                by_me && device.profile.tag == link.peer && !device.revoked
+                by_me && device.profile.tag == tie.peer && !device.revoked
             });
-            if link.offers.contains_key(&session.space.id()) && !entered.is_empty() {
+            if tie.offers.contains_key(&session.space.id()) && !entered.is_empty() {
                 session
                     .space
                     .revoke(&Vec::from_iter(entered.iter().map(|device| device.id)), Some(0))?;
             }
         }
-        self.give_up_offers(carrier, link, mailbox).await?;
-        mailbox.delete(&link.outbox()).await?;
-        mailbox.delete(&link.inbox()).await?;
-        // A space that is not open may still hold an invite, so the link waits to withdraw that too.
+        self.give_up_offers(carrier, tie, mailbox).await?;
+        mailbox.delete(&tie.outbox()).await?;
+        mailbox.delete(&tie.inbox()).await?;
+        // A space that is not open may still hold an invite, so the tie waits to withdraw that too.
         let unopened =
             self.slots()?.into_iter().filter(|slot| self.open_session(slot.id).is_none());
-        if unopened.filter_map(|slot| slot.space()).any(|space| link.offers.contains_key(&space)) {
+        if unopened.filter_map(|slot| slot.space()).any(|space| tie.offers.contains_key(&space)) {
             return Ok(());
         }
-        replace(carrier, link.peer, None)
+        replace(carrier, tie.peer, None)
     }
 
     /// Notes each space that a revoked peer offered and will now never let this device into.
-    async fn give_up_offers(
-        &self,
-        carrier: &Session,
-        link: &Link,
-        mailbox: &Mailbox,
-    ) -> Result<()> {
+    async fn give_up_offers(&self, carrier: &Session, tie: &Tie, mailbox: &Mailbox) -> Result<()> {
         let mut known =
             self.open_sessions().into_iter().flat_map(|session| session.space.devices());
-        let Some(peer) = known.find(|device| device.profile.tag == link.peer) else {
+        let Some(peer) = known.find(|device| device.profile.tag == tie.peer) else {
             return Ok(());
         };
-        for (space, offer) in link.read_offers(carrier, mailbox).await? {
+        for (space, offer) in tie.read_offers(carrier, mailbox).await? {
             let slot = self.slots()?.into_iter().find(|slot| slot.space() == Some(space));
             if let Some(slot) = &slot {
                 let is_by_this_offer = slot.invite == Some(fingerprint(&offer.invite));
@@ -229,12 +218,12 @@ impl Device {
 
     /// Takes a space's name and invite out of what this device keeps for its peers.
     pub(crate) async fn withdraw_offers(&self, space: SpaceId) -> Result<()> {
-        let _turn = self.links_turn().lock().await;
+        let _turn = self.ties_turn().lock().await;
         for carrier in self.open_sessions() {
-            for mut link in links(&carrier)? {
-                if link.offers.remove(&space).is_some() {
-                    (link.letters, link.posted) = (link.letters + 1, false);
-                    replace(&carrier, link.peer, Some(&link))?;
+            for mut tie in ties(&carrier)? {
+                if tie.offers.remove(&space).is_some() {
+                    (tie.letters, tie.posted) = (tie.letters + 1, false);
+                    replace(&carrier, tie.peer, Some(&tie))?;
                 }
             }
         }
@@ -242,13 +231,13 @@ impl Device {
     }
 }
 
-fn links(session: &Session) -> Result<Vec<Link>> {
-    Ok(session.note(Note::Links)?.unwrap_or_default())
+fn ties(session: &Session) -> Result<Vec<Tie>> {
+    Ok(session.note(Note::Ties)?.unwrap_or_default())
 }
 
-fn replace(session: &Session, peer: DeviceTag, link: Option<&Link>) -> Result<()> {
-    let before = links(session)?;
+fn replace(session: &Session, peer: DeviceTag, tie: Option<&Tie>) -> Result<()> {
+    let before = ties(session)?;
     let after: Vec<_> =
-        before.iter().filter(|kept| kept.peer != peer).chain(link).cloned().collect();
-    if after == before { Ok(()) } else { session.set_note(Note::Links, &after, true) }
+        before.iter().filter(|kept| kept.peer != peer).chain(tie).cloned().collect();
+    if after == before { Ok(()) } else { session.set_note(Note::Ties, &after, true) }
 }
