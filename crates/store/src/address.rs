@@ -1,11 +1,8 @@
-//! Store URLs, and the credentials that go with them.
+//! Store URLs.
 
-use std::{env, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
-use cranny_format::{
-    Hash, StoreId,
-    epoch::{StoreSpec, StoreState},
-};
+use cranny_format::{Hash, StoreId};
 use percent_encoding::percent_decode_str;
 use url::Url;
 
@@ -45,51 +42,9 @@ pub(crate) enum Location {
     Rclone(String),
 }
 
-/// Describes the store at `url`, taking its credential from the URL or else the environment.
-pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
-    spec_from_vars(url, |name| env::var(name).ok())
-}
-
-/// Does as [`spec_from_env`], looking variables up with `var`.
-pub fn spec_from_vars(
-    url: &str,
-    var: impl Fn(&str) -> Option<String>,
-) -> Result<StoreSpec, AddressError> {
-    let mut parsed = parse_url(url)?;
-    if !has_secret(&parsed) {
-        return spec(url, &credential_from_vars(url, var)?);
-    }
-    let parts = [Some(parsed.username()), parsed.password()];
-    let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
-    let credential = parts.map(decode).collect::<Vec<_>>().join(":");
-    let _ = (parsed.set_username(""), parsed.set_password(None));
-    spec(parsed.as_str(), &credential)
-}
-
-/// Describes the store at `url`, assuming cautious settings until a probe finds better.
-///
-/// The credential is a token for a plain store, `KEY:SECRET[:SESSION]` for S3, `USER:PASSWORD` for
-/// WebDAV, and otherwise empty.
-pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
-    let Address { location, can_undelete, .. } = Address::parse(url)?;
-    if credential.chars().any(char::is_control) {
-        return Err(invalid("the credential holds a line break or another control character"));
-    }
-    Ok(StoreSpec {
-        id: id_of(url)?,
-        url: url.to_owned(),
-        credential: credential.to_owned(),
-        staleness: STALENESS_DEFAULT,
-        can_list: matches!(location, Location::File(_) | Location::Rclone(_)),
-        can_undelete: can_undelete || matches!(location, Location::Rclone(_)),
-        state: StoreState::Active,
-    })
-}
-
 /// The id of the store at `url`. It is the same however the URL is spelled, and in every space.
 pub fn id_of(url: &str) -> Result<StoreId, AddressError> {
-    let mut url = parse_url(url)?;
-    let _ = (url.set_username(""), url.set_password(None));
+    let (url, _) = split_secret(url)?;
     let hash = Hash::of(Address::parse(url.as_str())?.location.identity().as_bytes());
     Ok(StoreId(std::array::from_fn(|index| hash.0[index])))
 }
@@ -102,31 +57,14 @@ pub fn directory_of(url: &str) -> Option<PathBuf> {
     }
 }
 
-/// The credential that the environment gives for the kind of store at `url`.
-fn credential_from_vars(
-    url: &str,
-    var: impl Fn(&str) -> Option<String>,
-) -> Result<String, AddressError> {
-    let read = |name| var(name).filter(|value| !value.is_empty());
-    let join = |parts: &[Option<String>]| {
-        parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
-    };
-    Ok(match Address::parse(url)?.location {
-        Location::Plain(_) => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
-        Location::S3 { .. } => {
-            let keys =
-                ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"].map(read);
-            if keys[..2].contains(&None) {
-                return Err(invalid("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set"));
-            }
-            join(&keys)
-        }
-        Location::WebDav(_) => match read("CRANNY_WEBDAV_USER") {
-            Some(user) => format!("{user}:{}", read("CRANNY_WEBDAV_PASSWORD").unwrap_or_default()),
-            None => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
-        },
-        Location::File(_) | Location::Rclone(_) => String::new(),
-    })
+/// A URL without its user and password, and those as a credential if it had any.
+pub(crate) fn split_secret(text: &str) -> Result<(Url, Option<String>), AddressError> {
+    let mut url = parse_url(text)?;
+    let parts = [Some(url.username()), url.password()];
+    let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
+    let credential = has_secret(&url).then(|| parts.map(decode).collect::<Vec<_>>().join(":"));
+    let _ = (url.set_username(""), url.set_password(None));
+    Ok((url, credential))
 }
 
 impl Address {
@@ -255,7 +193,7 @@ fn unknown_kind() -> AddressError {
     invalid("a store's URL starts with http(s)://, s3://, webdav+http(s)://, file:/// or rclone:")
 }
 
-fn invalid(text: &str) -> AddressError {
+pub(crate) fn invalid(text: &str) -> AddressError {
     AddressError(text.to_owned())
 }
 
@@ -272,16 +210,10 @@ mod tests {
 
     #[test]
     fn spellings_of_one_store_share_an_id() {
-        let id = |url| spec(url, "").unwrap().id;
+        let id = |url| id_of(url).unwrap();
         assert_eq!(id("http://Store.test:80/a"), id("http://store.test/a/?rate=5"));
         assert_eq!(id("file:///a/b/"), id("file:///a//b"));
         assert_ne!(id("http://store.test/a"), id("http://store.test/b"));
-    }
-
-    #[test]
-    fn a_password_moves_out_of_the_url() {
-        let spec = spec_from_env("webdav+https://ana:p%40ss@dav.test/x").unwrap();
-        assert_eq!((&*spec.url, &*spec.credential), ("webdav+https://dav.test/x", "ana:p@ss"));
     }
 
     #[test]
@@ -301,7 +233,7 @@ mod tests {
             "rclone:--config:a",
             "rclone:drive:../a",
         ] {
-            assert!(spec(url, "").is_err(), "{url}");
+            assert!(Address::parse(url).is_err(), "{url}");
         }
     }
 }

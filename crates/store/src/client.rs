@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     address::Address,
     backend::{Answer, Backend, Failure, Retry, Verb},
-    http::{timed_out, too_large},
     pacing::{Pacer, jitter},
+    trouble::{timed_out, too_large},
     witness::Witness,
 };
 

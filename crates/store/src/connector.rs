@@ -8,12 +8,7 @@ use cranny_engine::{Store, StoreError, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use parking_lot::Mutex;
 
-use crate::{
-    address::Address,
-    backend,
-    client::Client,
-    http::{Dialer, unreachable},
-};
+use crate::{address::Address, backend, client::Client, http::Dialer, trouble::unreachable};
 
 /// Makes one device's store clients, which share nothing with another connector's.
 ///

@@ -34,7 +34,10 @@ mod connector;
 mod directory;
 mod http;
 mod pacing;
+mod spec;
+mod trouble;
 mod witness;
 
-pub use address::{AddressError, directory_of, id_of, spec, spec_from_env, spec_from_vars};
+pub use address::{AddressError, directory_of, id_of};
 pub use connector::Connector;
+pub use spec::{spec, spec_from_env, spec_from_vars};

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::http::timed_out;
+use crate::trouble::timed_out;
 
 /// A window's first size. It doubles with each round trip until the store shows strain.
 const WINDOW_START: usize = 64;

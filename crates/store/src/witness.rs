@@ -10,7 +10,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     backend::{Answer, Verb},
-    http::unreachable,
+    trouble::unreachable,
 };
 
 /// The known object's name. No other object's name has this form.

@@ -7,19 +7,18 @@ use cranny_format::FormatError;
 use serde_json::Value;
 use zeroize::Zeroizing;
 
+use super::Context;
 use crate::{
     codes,
     relay::{Frame, Question},
 };
-
-use super::Context;
 
 /// Work that ends sooner than this shows no progress at all.
 const PROGRESS_EVERY: Duration = Duration::from_millis(400);
 
 impl Context {
     /// Prints one result: `json` for scripts, or `text` for people, with others' words made
-    /// [safe](words::safe).
+    /// [safe](crate::words::safe).
     pub fn say(&self, json: Value, text: impl Into<String>) {
         self.send(Frame::Line(self.line(json, text)));
     }

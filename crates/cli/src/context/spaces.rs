@@ -9,9 +9,8 @@ use anyhow::Result;
 use cranny_device::{Session, Slot};
 use cranny_format::DocPath;
 
-use crate::failure::{Failure, Kind};
-
 use super::Context;
+use crate::failure::{Failure, Kind};
 
 impl Context {
     /// The space that holds `folder`, or else every space.

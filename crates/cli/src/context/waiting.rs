@@ -6,9 +6,8 @@ use anyhow::Result;
 use cranny_device::Error;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{failure::Failure, words};
-
 use super::Context;
+use crate::{failure::Failure, words};
 
 /// With no `--timeout`, how long a command keeps trying stores that do not answer.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use cranny_engine::{StoreError, StoreErrorKind, Traffic};
 use super::{Answer, Backend, Failure, Powers, Verb};
 use crate::{
     directory::{Directory, blocking, is_full},
-    http::{time_allowed, timed_out, too_large},
+    trouble::{time_allowed, timed_out, too_large},
 };
 
 /// Scratch files this old belong to no put that is still running, on any device.

@@ -15,7 +15,7 @@ use cranny_engine::{StoreError, StoreErrorKind, Traffic};
 
 pub(crate) use plain::LABEL_HEADER;
 
-use crate::{address::Location, http::Dialer};
+use crate::{address::Location, http::Dialer, trouble::timed_out};
 
 /// A store's protocol.
 #[async_trait]
@@ -80,9 +80,10 @@ pub(crate) fn open(
     dialer: &Arc<Dialer>,
 ) -> Result<Box<dyn Backend>, StoreError> {
     Ok(match location {
-        Location::Plain(base) => {
-            Box::new(plain::Plain::new(web::Folder::new(base, bearer(credential), dialer)?, label))
-        }
+        Location::Plain(base) => Box::new(plain::Plain::new(
+            web::Endpoint::new(base, bearer(credential), dialer)?,
+            label,
+        )),
         Location::WebDav(base) => Box::new(webdav::WebDav::new(base, credential, dialer)?),
         Location::S3 { endpoint, region, bucket, prefix } => {
             Box::new(s3::S3::new(endpoint, region, bucket, prefix, credential, dialer)?)
@@ -118,7 +119,7 @@ impl Failure {
 
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
-        match error.kind == StoreErrorKind::Unreachable && error != crate::http::timed_out() {
+        match error.kind == StoreErrorKind::Unreachable && error != timed_out() {
             true => Self { error, retry: Retry::IfHarmless, pause: None },
             false => Self::last(error),
         }

@@ -6,33 +6,33 @@ use hyper::header::{HeaderName, HeaderValue};
 
 use super::{
     Answer, Backend, Failure, Powers, Verb,
-    web::{self, Folder},
+    web::{self, Endpoint},
 };
 
 /// Carries a test's label for the device, then a space and the kind of traffic.
 pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab");
 
 pub(super) struct Plain {
-    folder: Folder,
+    endpoint: Endpoint,
     labels: [Option<HeaderValue>; 4],
 }
 
 impl Plain {
-    pub fn new(folder: Folder, label: Option<&str>) -> Self {
+    pub fn new(endpoint: Endpoint, label: Option<&str>) -> Self {
         let labels = ["lease", "control", "content", "move"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
-        Self { folder, labels }
+        Self { endpoint, labels }
     }
 }
 
 #[async_trait]
 impl Backend for Plain {
     async fn send(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<Answer, Failure> {
-        let mut request = self.folder.request_for(key, verb)?;
+        let mut request = self.endpoint.request_for(key, verb)?;
         if let Some(label) = &self.labels[traffic as usize] {
             request.headers_mut().insert(LABEL_HEADER, label.clone());
         }
-        let reply = self.folder.client.send(request, verb.reply_limit()).await?;
+        let reply = self.endpoint.client.send(request, verb.reply_limit()).await?;
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
             (Verb::Get { .. }, 404) if reply.body.is_empty() => Ok(Answer::DONE),
@@ -43,10 +43,10 @@ impl Backend for Plain {
     }
 
     async fn powers(&self, present: &str, deleted: &str) -> Result<Powers, StoreError> {
-        let (folder, path) = (&self.folder, &self.folder.path);
+        let (endpoint, path) = (&self.endpoint, &self.endpoint.path);
         let undelete = format!("{path}{deleted}?undelete");
         let (listing, undeleted) =
-            tokio::join!(folder.ask("GET", path, false), folder.ask("POST", &undelete, false));
+            tokio::join!(endpoint.ask("GET", path, false), endpoint.ask("POST", &undelete, false));
         Ok(Powers {
             can_list: web::lists(listing, present)?,
             can_undelete: web::is_granted(&undeleted?)?,

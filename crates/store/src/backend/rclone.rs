@@ -14,7 +14,10 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{process::Command, sync::Mutex};
 
 use super::{Answer, Backend, Failure, Powers, Verb, web};
-use crate::http::{self, explain, time_allowed, timed_out, unreachable};
+use crate::{
+    http::{self},
+    trouble::{explain, time_allowed, timed_out, unreachable},
+};
 
 const ARGUMENTS: [&str; 7] = [
     "serve",

@@ -10,7 +10,10 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use url::{Position, Url};
 
 use super::{Answer, Backend, Failure, Powers, Verb, web};
-use crate::http::{self, Client, Dialer, Reply, is_page, unreachable};
+use crate::{
+    http::{self, Client, Dialer, Reply, is_page},
+    trouble::{explain, unreachable},
+};
 
 /// How long a signature is valid. It allows for a device's clock being an hour slow.
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
@@ -41,7 +44,7 @@ impl S3 {
         let style =
             if is_amazon && !bucket.contains('.') { UrlStyle::VirtualHost } else { UrlStyle::Path };
         let bucket = Bucket::new(endpoint.clone(), style, bucket.to_owned(), region.to_owned())
-            .map_err(|error| http::explain(&error))?;
+            .map_err(|error| explain(&error))?;
         let client = Client::new(bucket.base_url(), dialer.clone())?;
         Ok(Self { client, bucket, prefix: prefix.to_owned(), keys })
     }

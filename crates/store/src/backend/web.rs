@@ -14,20 +14,23 @@ use hyper::{
 use url::Url;
 
 use super::{Answer, Failure, Retry, Verb};
-use crate::http::{self, Client, Dialer, Reply, Request, unreachable};
+use crate::{
+    http::{self, Client, Dialer, Reply, Request},
+    trouble::unreachable,
+};
 
 /// The most that is read of a listing or of the reply to a change.
 pub(super) const REPLY_BYTES_MAX: usize = 1 << 20;
 
 /// A path on a web server, with one `Authorization` header for all requests.
-pub(super) struct Folder {
+pub(super) struct Endpoint {
     pub client: Client,
     /// It ends in a slash.
     pub path: String,
     authorization: Option<HeaderValue>,
 }
 
-impl Folder {
+impl Endpoint {
     pub fn new(
         base: &Url,
         authorization: Option<String>,
@@ -41,7 +44,7 @@ impl Folder {
         })
     }
 
-    /// The request that does `verb` to an object in this folder.
+    /// The request that does `verb` to an object at this endpoint.
     pub fn request_for(&self, key: &str, verb: &Verb) -> Result<Request, StoreError> {
         self.request(verb.method(), &[&self.path, key].concat(), verb.body())
     }

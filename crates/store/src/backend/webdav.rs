@@ -9,14 +9,14 @@ use url::Url;
 
 use super::{
     Answer, Backend, Failure, Powers, Verb, bearer,
-    web::{self, Folder},
+    web::{self, Endpoint},
 };
 use crate::http::{Dialer, is_page};
 
 /// The path under which Nextcloud and ownCloud serve files. Their trash is open to the same login.
 const NEXTCLOUD_PATH: &str = "/remote.php/";
 
-pub(super) struct WebDav(Folder);
+pub(super) struct WebDav(Endpoint);
 
 impl WebDav {
     pub fn new(base: &Url, credential: &str, dialer: &Arc<Dialer>) -> Result<Self, StoreError> {
@@ -24,7 +24,7 @@ impl WebDav {
             true => Some(format!("Basic {}", BASE64.encode(credential.as_bytes()))),
             false => bearer(credential),
         };
-        Folder::new(base, authorization, dialer).map(Self)
+        Endpoint::new(base, authorization, dialer).map(Self)
     }
 }
 
@@ -57,9 +57,9 @@ impl Backend for WebDav {
     }
 
     async fn powers(&self, present: &str, _deleted: &str) -> Result<Powers, StoreError> {
-        let (folder, path) = (&self.0, &self.0.path);
+        let (endpoint, path) = (&self.0, &self.0.path);
         let (properties, index) =
-            tokio::join!(folder.ask("PROPFIND", path, true), folder.ask("GET", path, false));
+            tokio::join!(endpoint.ask("PROPFIND", path, true), endpoint.ask("GET", path, false));
         Ok(Powers {
             can_list: properties?.status.as_u16() == 207 || web::lists(index, present)?,
             can_undelete: path.contains(NEXTCLOUD_PATH),

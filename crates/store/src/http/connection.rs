@@ -26,9 +26,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{
-    Pool, Reply, Request, STALL_MAX, explain, outgoing, read, time_allowed, timed_out, unreachable,
-};
+use super::{Pool, Reply, Request, outgoing, read};
+use crate::trouble::{STALL_MAX, explain, time_allowed, timed_out, unreachable};
 
 /// How long the reply to an abandoned get is awaited, to save its connection.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);

@@ -8,10 +8,10 @@ mod connection;
 mod dial;
 mod pool;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_engine::StoreError;
 use futures::FutureExt;
 use http_body_util::{BodyExt, Full};
 use hyper::{
@@ -24,14 +24,10 @@ use url::{Position, Url};
 pub(crate) use dial::Dialer;
 use pool::Pool;
 
+use crate::trouble::{explain, timed_out, too_large, unreachable};
+
 /// How much of an answer that is not an object is read. It is enough to hold any error code.
 const ERROR_BYTES_MAX: usize = 64 << 10;
-
-/// How long a request may go with no byte moving. It covers a slow link and a slow disk.
-pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);
-
-/// The slowest transfer worth waiting for, in bytes a second. It bounds a store that trickles.
-const SPEED_MIN: u64 = 4 << 10;
 
 /// A request. Its URI holds only a path and a query.
 pub(crate) type Request = hyper::Request<Bytes>;
@@ -123,30 +119,7 @@ pub(crate) fn is_page(headers: &HeaderMap) -> bool {
     headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"))
 }
 
-/// How long a transfer of `bytes` may take in all.
-pub(crate) fn time_allowed(bytes: u64) -> Duration {
-    STALL_MAX + Duration::from_secs(bytes / SPEED_MIN)
-}
-
 /// The form in which hyper takes a request.
 pub(crate) fn outgoing(request: Request) -> hyper::Request<Full<Bytes>> {
     request.map(Full::new)
-}
-
-pub(crate) fn unreachable(message: impl Into<String>) -> StoreError {
-    StoreError { kind: StoreErrorKind::Unreachable, message: message.into() }
-}
-
-pub(crate) fn too_large() -> StoreError {
-    StoreError { kind: StoreErrorKind::TooLarge, message: "an object is too large".into() }
-}
-
-pub(crate) fn timed_out() -> StoreError {
-    unreachable("no answer in time")
-}
-
-/// An error with all its causes.
-pub(crate) fn explain(error: &(dyn std::error::Error + 'static)) -> StoreError {
-    let causes = std::iter::successors(Some(error), |error| error.source());
-    unreachable(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
 }

@@ -149,7 +149,7 @@ async fn persist<T, F: Future<Output = Result<T, StoreError>>>(
             Err(StoreError {
                 kind: StoreErrorKind::Unreachable | StoreErrorKind::Throttled,
                 ..
-            }) if start.elapsed() < crate::http::STALL_MAX => {
+            }) if start.elapsed() < crate::trouble::STALL_MAX => {
                 sleep(Duration::from_millis(200) * tries).await;
             }
             outcome => return outcome,

@@ -1,0 +1,83 @@
+//! Describing a store: its URL, with the credential that goes with it.
+
+use std::env;
+
+use cranny_format::epoch::{StoreSpec, StoreState};
+
+use crate::address::{
+    Address, AddressError, Location, STALENESS_DEFAULT, id_of, invalid, split_secret,
+};
+
+/// Describes the store at `url`, taking its credential from the URL or else the environment.
+pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
+    spec_from_vars(url, |name| env::var(name).ok())
+}
+
+/// Does as [`spec_from_env`], looking variables up with `var`.
+pub fn spec_from_vars(
+    url: &str,
+    var: impl Fn(&str) -> Option<String>,
+) -> Result<StoreSpec, AddressError> {
+    match split_secret(url)? {
+        (bare, Some(credential)) => spec(bare.as_str(), &credential),
+        (_, None) => spec(url, &credential_from_vars(url, var)?),
+    }
+}
+
+/// Describes the store at `url`, assuming cautious settings until a probe finds better.
+///
+/// The credential is a token for a plain store, `KEY:SECRET[:SESSION]` for S3, `USER:PASSWORD` for
+/// WebDAV, and otherwise empty.
+pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
+    let Address { location, can_undelete, .. } = Address::parse(url)?;
+    if credential.chars().any(char::is_control) {
+        return Err(invalid("the credential holds a line break or another control character"));
+    }
+    Ok(StoreSpec {
+        id: id_of(url)?,
+        url: url.to_owned(),
+        credential: credential.to_owned(),
+        staleness: STALENESS_DEFAULT,
+        can_list: matches!(location, Location::File(_) | Location::Rclone(_)),
+        can_undelete: can_undelete || matches!(location, Location::Rclone(_)),
+        state: StoreState::Active,
+    })
+}
+
+/// The credential that the environment gives for the kind of store at `url`.
+fn credential_from_vars(
+    url: &str,
+    var: impl Fn(&str) -> Option<String>,
+) -> Result<String, AddressError> {
+    let read = |name| var(name).filter(|value| !value.is_empty());
+    let join = |parts: &[Option<String>]| {
+        parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
+    };
+    Ok(match Address::parse(url)?.location {
+        Location::Plain(_) => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
+        Location::S3 { .. } => {
+            let keys =
+                ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"].map(read);
+            if keys[..2].contains(&None) {
+                return Err(invalid("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set"));
+            }
+            join(&keys)
+        }
+        Location::WebDav(_) => match read("CRANNY_WEBDAV_USER") {
+            Some(user) => format!("{user}:{}", read("CRANNY_WEBDAV_PASSWORD").unwrap_or_default()),
+            None => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
+        },
+        Location::File(_) | Location::Rclone(_) => String::new(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_moves_out_of_the_url() {
+        let spec = spec_from_env("webdav+https://ana:p%40ss@dav.test/x").unwrap();
+        assert_eq!((&*spec.url, &*spec.credential), ("webdav+https://dav.test/x", "ana:p@ss"));
+    }
+}
