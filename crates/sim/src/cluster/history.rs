@@ -32,6 +32,8 @@ pub(crate) struct History {
     pub copied: BTreeSet<DeviceId>,
     /// Those of them that have run on two machines.
     pub cloned: BTreeSet<DeviceId>,
+    /// When each first did.
+    pub cloned_at: BTreeMap<DeviceId, Duration>,
     /// Whether users have set out to revoke those, as the manual tells them to.
     pub clones_are_lost: bool,
     /// The devices that an admin does not list, and whose enrolment may have been erased.
@@ -131,6 +133,18 @@ impl History {
             || self
                 .enrolments()
                 .any(|(sponsor, joiner)| joiner == device && self.descends_from(sponsor, ancestor))
+    }
+
+    /// Whether a write was still unsaved when its author first ran on two machines.
+    pub fn is_by_clone(&self, write: &Write) -> bool {
+        self.cloned_at
+            .get(&write.author)
+            .is_some_and(|at| write.saved_at.is_none_or(|it| it >= *at))
+    }
+
+    /// Whether a device may be unable to carry a record of its own that a vandal erased.
+    pub fn may_forget(&self, device: DeviceId) -> bool {
+        self.is_leaving(device) || self.copied.contains(&device)
     }
 
     /// Whether a thief enrolled this device, directly or not.

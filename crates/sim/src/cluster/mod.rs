@@ -192,6 +192,7 @@ impl Cluster {
         let node = self.add_node();
         node.restore(snapshot);
         self.history().cloned.insert(node.id());
+        self.history().cloned_at.entry(node.id()).or_insert(self.world.now());
         node.start();
         node
     }

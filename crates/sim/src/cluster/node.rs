@@ -32,8 +32,7 @@ pub(crate) struct State {
     fate: Option<Error>,
     /// Whether its background duties run.
     pub tended: bool,
-    /// Whether its disk was ever replaced by an older or another machine's image.
-    pub restored: bool,
+
     pub view: View,
     /// The tag of the device that it was before a journey.
     pub tag: Option<DeviceTag>,
@@ -41,8 +40,7 @@ pub(crate) struct State {
     pub away: bool,
     /// Whether it was an admin when last seen.
     pub is_admin: bool,
-    /// When its machine was added, and when it entered the space.
-    pub added_at: Duration,
+    /// When it entered the space.
     pub entered_at: Duration,
     /// The latest status that was narrated.
     told: String,
@@ -72,7 +70,7 @@ impl Node {
             setup: setup.clone(),
             history: history.clone(),
             machine: world.add_machine(),
-            state: Mutex::new(State { added_at: world.now(), ..State::default() }),
+            state: Mutex::default(),
         }))
     }
 
@@ -187,7 +185,7 @@ impl Node {
         let machine = self.0.machine.id();
         self.history().cases.values_mut().for_each(|case| case.askers.retain(|it| *it != machine));
         let entered_at = self.0.world.now();
-        *self.state() = State { device, view, entered_at, restored: true, ..State::default() };
+        *self.state() = State { device, view, entered_at, ..State::default() };
     }
 
     /// Calls the engine once, in the device's process. A crash gives [`Error::Closed`].

@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use cranny_engine::VersionRef;
+
 use super::{
     demand,
-    limits::{is_beyond_repair, is_short_of_shares, may_be_lost, may_have_lost_pickup},
+    limits::{
+        is_beyond_repair, is_short_of_shares, may_be_erased, may_be_lost, may_have_lost_pickup,
+    },
 };
 use crate::{Cluster, MachineId, Node, SimStore};
 
@@ -60,7 +64,9 @@ impl Watch {
             for (at, version) in &history.saved[from..due] {
                 demand!(
                     Delivery,
-                    history.is_seen(&space, *version) || may_be_lost(&history, *version),
+                    history.is_seen(&space, *version)
+                        || may_be_lost(&history, *version)
+                        || may_be_erased(&history, *version),
                     "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}: {:?}",
                     space.status().warnings
                 );
@@ -72,14 +78,15 @@ impl Watch {
 
 /// Checks that a device that has settled holds every saved write.
 pub(super) fn check_none_lost(node: &Node) {
+    let lacking = lacking(node);
+    demand!(Delivery, lacking.is_none(), "{node} lacks a write that was saved: {lacking:?}");
+}
+
+/// The first saved write that a device should hold and does not, with when it was saved.
+pub(super) fn lacking(node: &Node) -> Option<(Duration, VersionRef)> {
     let (space, history) = (node.space(), node.history());
-    for (at, version) in &history.saved {
-        demand!(
-            Delivery,
-            history.is_seen(&space, *version) || may_be_lost(&history, *version),
-            "{node} lacks {version:?}, which was saved at {at:?}"
-        );
-    }
+    let lacks = |version| !history.is_seen(&space, version) && !may_be_lost(&history, version);
+    history.saved.iter().copied().find(|(_, version)| lacks(*version))
 }
 
 /// Whether at most one store of three or more is out or has lost data, and no vandal is at work.

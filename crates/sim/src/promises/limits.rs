@@ -2,7 +2,7 @@
 //!
 //! A checker excuses nothing else, apart from the copies that `revocation` lists.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use cranny_engine::VersionRef;
 use cranny_format::{
@@ -22,7 +22,10 @@ pub(super) fn take_census(cluster: &Cluster) {
         let Some(space) = node.try_space() else { continue };
         let devices = space.devices();
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
-        node.state().is_admin = is_admin;
+        // One that no epoch names yet can do nothing without the kit.
+        let is_unnamed =
+            || space.status().warnings.iter().any(|it| it.contains("no admin's device"));
+        node.state().is_admin = is_admin && !is_unnamed();
         let mut history = cluster.history();
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));
         if is_admin && space.is_caught_up() && !history.is_leaving(space.device()) {
@@ -38,26 +41,11 @@ pub(super) fn take_census(cluster: &Cluster) {
     }
 }
 
-/// Whether a vandal has struck, and then the kit was needed before `done`, or no admin from before
-/// remains. Only an admin's database can replace what was erased, so the kit recovers no more than
-/// the vandal left.
+/// Whether a vandal has struck, and no admin from before remains. Only an admin's database can
+/// replace what was erased, so the kit recovers no more than the vandal left.
 pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
-    let (struck_at, mended_at) = {
-        let history = cluster.history();
-        let done_at =
-            |strike: &Strike| history.cases[&strike.keys_of].done_at.unwrap_or(Duration::MAX);
-        (
-            history.harmful_strikes().map(|it| it.at).min(),
-            history.harmful_strikes().map(done_at).max(),
-        )
-    };
-    let (Some(struck_at), Some(mended_at)) = (struck_at, mended_at) else { return false };
-    let nodes = cluster.nodes();
-    let used_kit = |node: &Node| {
-        let invited = node.history().sponsors.contains_key(&node.machine().id());
-        let state = node.state();
-        !invited && !state.restored && state.added_at < mended_at && state.entered_at >= struck_at
-    };
+    let struck_at = cluster.history().harmful_strikes().map(|strike| strike.at).min();
+    let Some(struck_at) = struck_at else { return false };
     let is_elder = |node: &Node| {
         let was_admin = {
             let state = node.state();
@@ -65,21 +53,23 @@ pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
         };
         was_admin && node.fate().is_none() && !node.is_leaving() && !may_have_lost_pickup(node)
     };
-    nodes.iter().any(used_kit) || !nodes.iter().any(is_elder)
+    !cluster.nodes().iter().any(is_elder)
 }
 
-/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. If
-/// a device saves while it is being revoked, that may come too late to count. But if
+/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. But if
 /// somebody has read it, the check of views demands that all do.
 pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
     let write = &history.writes[&version];
-    let done_at = |keys_of| history.cases[keys_of].done_at;
-    history.is_disowned(write.author, write.saved_at.unwrap_or(Duration::MAX))
-        || history.cloned.contains(&write.author)
+    history.is_by_clone(write)
         || history.ghosts.contains(&write.author)
-        || history
-            .harmful_strikes()
-            .any(|strike| done_at(&strike.keys_of).is_none_or(|at| write.written_at < at))
+        || history.may_forget(write.author) && may_be_erased(history, version)
+}
+
+/// Whether a vandal can have erased a write's manifest, so that it waits for its author to carry it.
+pub(super) fn may_be_erased(history: &History, version: VersionRef) -> bool {
+    let done_at = |strike: &Strike| history.cases[&strike.keys_of].done_at;
+    let written_at = history.writes[&version].written_at;
+    history.harmful_strikes().any(|strike| done_at(strike).is_none_or(|at| written_at < at))
 }
 
 /// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
@@ -88,7 +78,7 @@ pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
 pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
     let done_at = |keys_of| history.cases[keys_of].done_at;
     let sources = history.lineage(version);
-    if sources.iter().any(|source| history.cloned.contains(&source.author)) {
+    if sources.iter().any(|source| history.is_by_clone(source)) {
         return true;
     }
     history.harmful_strikes().any(|strike| {

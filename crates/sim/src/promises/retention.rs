@@ -13,9 +13,18 @@ use crate::Node;
 /// Judges the answer to one read.
 pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u8>>) {
     match answer {
-        // The engine itself writes a version to undo one whose content a vandal destroyed.
+        // The engine itself brings an earlier version back, in place of one whose content a vandal
+        // or a clone destroyed.
         _ if !node.history().writes.contains_key(&version) => {
-            demand!(Views, !node.history().strikes.is_empty(), "nobody wrote {version:?}");
+            let history = node.history();
+            let mut earlier = history.writes.iter().filter(|(it, _)| it.doc == version.doc);
+            let is_earlier = |bytes| earlier.any(|(_, it)| it.bytes.as_deref() == Some(bytes));
+            let has_cause = !history.strikes.is_empty() || !history.cloned.is_empty();
+            demand!(
+                Views,
+                has_cause && answer.as_ref().map_or(true, is_earlier),
+                "nobody wrote {version:?}"
+            );
         }
         Ok(bytes) => {
             let written = node.bytes_of(version);

@@ -169,19 +169,34 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     };
     let by_vandal =
         |write: &Exchange| history.strikes.iter().any(|it| it.from == write.request.from);
-    let landed_late = put.at - put.request.sent_at > store.profile().latency_tail;
+    let follows_request =
+        history.cases.values().any(|case| case.asked_at.is_some_and(|at| at < put.at));
+    let overtook = |write: &Exchange| {
+        write.request.verb == Verb::Delete && !by_vandal(write) && write.at <= put.at
+    };
+    let landed_late = put.at - put.request.sent_at > store.profile().latency_tail
+        && (follows_request || writes.iter().any(overtook));
     let re_exposed = store.damage().restored_at.is_some_and(|restored_at| {
         writes.iter().any(|write| write.at > put.at && write.at <= restored_at)
     });
     // Nobody knows to delete an object whose only record a vandal or a clone has erased, or that a
     // device put after its own revocation had begun.
-    let author = history.devices.get(&put.request.from);
+    // Whoever copied the object last need not be the one whose record of it is gone.
+    let puts = writes.iter().filter(|write| write.request.verb == Verb::Put);
+    let mut authors = puts.filter_map(|it| Some((history.devices.get(&it.request.from)?, it.at)));
     let is_deletion = |write: &Exchange| {
         write.request.verb == Verb::Delete && !by_vandal(write) && write.at > put.at
     };
-    let may_be_unrecorded = history.harmful_strikes().next().is_some()
-        || !history.cloned.is_empty()
-        || author.is_some_and(|id| history.copied.contains(id) || history.is_disowned(*id, put.at));
+    let struck = history.harmful_strikes().next().is_some();
+    let may_be_unrecorded = struck && writes.iter().any(by_vandal)
+        || authors.any(|(id, at)| {
+            // An author that still has its record deletes the object when it next runs.
+            let erased = struck && (history.may_forget(*id) || excuse == Excuse::UntilSweep);
+            history.cloned.contains(id)
+                || history.ghosts.contains(id)
+                || history.is_disowned(*id, at)
+                || erased
+        });
     let settled = |write: &&Exchange| write.at + store.profile().staleness < node.world().now();
     let unrecorded = may_be_unrecorded && !writes.iter().filter(settled).any(is_deletion);
     by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
@@ -192,7 +207,9 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
 fn may_have_pickup_back(world: &World, history: &History, device: DeviceId) -> bool {
     let cut_off_at = history.cases[&device].cut_off_at;
     let asked_at = history.cases[&device].asked_at.or(cut_off_at);
-    world.stores().iter().any(|store| store.damage().restored_at > asked_at)
+    let homes = history.anchors[&device].iter().flat_map(|anchor| &anchor.homes);
+    let mut homes = homes.map(|home| world.store(u32::from_be_bytes(home.id.0) as usize));
+    homes.any(|store| store.damage().restored_at > asked_at)
         || history.strikes.iter().any(|strike| strike.pickups && strike.keys_of == device)
         || history.anchors[&device].len() > 1
             && (history.cloned.contains(&device) || history.harmful_strikes().next().is_some())

@@ -47,7 +47,12 @@ impl Cluster {
                     demand!(Progress, swept || self.world().now() < deadline, "no repair finishes");
                 }
                 // Equal heads can hide the two sides of a fork, which take a while to be exchanged.
-                Ok(members) if views::agree(&members) || self.world().now() >= deadline => {
+                // A restored device can also be alone with a write of its own that is still stale.
+                Ok(members)
+                    if views::agree(&members)
+                        && members.iter().all(|it| delivery::lacking(it).is_none())
+                        || self.world().now() >= deadline =>
+                {
                     break members;
                 }
                 Ok(_) => {}

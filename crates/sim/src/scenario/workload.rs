@@ -34,8 +34,13 @@ pub(super) enum Work {
 impl Run {
     /// Starts a piece of work, and describes it. `None` means that it does not apply just now.
     pub(super) fn work(&mut self, work: Work) -> Option<String> {
-        let reads = matches!(work, Work::Read | Work::Sync);
-        let node = self.pick_ready(if reads { Role::ReadOnly } else { Role::Writer })?;
+        let role = match work {
+            Work::Read | Work::Sync => Role::ReadOnly,
+            // Only an admin's compaction deletes anything.
+            Work::Compact if self.rng.random_ratio(3, 4) => Role::Admin,
+            _ => Role::Writer,
+        };
+        let node = self.pick_ready(role)?;
         let (name, machine) = (node.to_string(), node.machine().id());
         let path = format!("desk/{}.txt", self.rng.random_range(0..self.plan.paths));
         let entry = node.entries().choose(&mut self.rng).cloned();
