@@ -1,6 +1,6 @@
 //! Reading one relay's board and digests.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use cranny_format::{
     Hash,
@@ -18,6 +18,9 @@ use crate::{Result, Space, Traffic, reach::Need, tasks::concurrently};
 /// How many missed digests are fetched together.
 const DIGESTS_AT_ONCE: usize = 8;
 
+/// Far more than the terms whose boards three stores can serve at one time.
+const TERMS_REMEMBERED: usize = 32;
+
 /// What this device has seen of one lane.
 #[derive(Default)]
 pub(super) struct Lane {
@@ -31,6 +34,11 @@ pub(super) struct Lane {
     /// The latest board's digest number, and whether that digest is complete.
     latest: u32,
     latest_is_complete: bool,
+    /// The wall time on the latest board that showed a relay at work.
+    latest_time: u64,
+    /// The terms that were followed before, each with its latest digest number. Stores can be left
+    /// with the last boards of different relays, and going back and forth between those is no news.
+    earlier: VecDeque<(Hash, u32)>,
     /// When the board was last asked for.
     asked_at: Option<Duration>,
     /// When its relay counts as gone, unless the board changes.
@@ -107,18 +115,31 @@ impl Space {
         let boards = self.read_boards(stratum, index, need).await?;
         let asked_before = lane.asked_at.replace(sent);
         let is_news = |board: &Board| {
-            Some(board.digest.term) != lane.term || board.digest.number > lane.latest
+            let mut seen = lane.earlier.iter().copied().chain(lane.latest());
+            seen.all(|(term, latest)| term != board.digest.term || board.digest.number > latest)
         };
         let news = boards.into_iter().filter(is_news);
         let Some(board) = news.max_by_key(|board| (board.time, board.digest.number)) else {
             return Ok(None);
         };
         let Board { first, lag, time, rang_ago, finished, digest, .. } = board;
+        lane.earlier.extend(lane.latest().filter(|(term, _)| *term != digest.term));
+        lane.earlier.drain(..lane.earlier.len().saturating_sub(TERMS_REMEMBERED));
+        // Another term's board that is no later than one already seen is a leftover, or comes from a
+        // slow clock. Only that term's next board shows which.
+        let is_leftover = lane.term != Some(digest.term) && time <= lane.latest_time;
+        lane.latest_time = if is_leftover { lane.latest_time } else { time };
         if lane.term.replace(digest.term) != Some(digest.term)
             || digest.number.saturating_sub(lane.next) > BACKLOG_MAX
         {
             lane.next = first.max(digest.number.saturating_sub(BACKLOG_MAX));
             lane.anchored = false;
+        }
+        (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
+        lane.finished = finished;
+        if is_leftover {
+            lane.covers = None;
+            return Ok(Some(digest));
         }
         // With no recent look to date the board by, the wall clock gives a hint.
         let asked_before = asked_before.filter(|at| sent < *at + patience + DIGEST_PAUSE);
@@ -126,14 +147,13 @@ impl Space {
         let put_after = asked_before
             .unwrap_or(sent.saturating_sub(patience))
             .saturating_sub(staleness + DIGEST_PAUSE);
-        lane.alive_until = (recent && finished.is_none()).then(|| self.now() + patience);
+        lane.alive_until = (recent && lane.finished.is_none()).then(|| self.now() + patience);
         lane.covers = lag
             .filter(|_| recent)
             .map(|lag| put_after.saturating_sub(lag).saturating_sub(staleness));
         // Even a board that comes late shows that someone is at work.
         lane.vacancy = None;
-        (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
-        lane.finished = finished;
+
         if let Some(ago) = rang_ago.filter(|_| asked_before.is_some() && lane.covers.is_some()) {
             let rang = Some((stratum.id, put_after.saturating_sub(ago)));
             self.with_session(|session| session.tidings.rang = session.tidings.rang.max(rang));

@@ -44,6 +44,13 @@ fn relays(nodes: &[Node]) -> Vec<Node> {
     nodes.iter().filter(relays).cloned().collect()
 }
 
+/// A board that claims to be fresh and brings nothing.
+fn empty_board(relay: &Node, term: Hash, number: u32) -> Board {
+    let digest = Digest { term, number, entries: Vec::new(), logs: Vec::new(), complete: true };
+    let (time, lag) = (relay.space().runtime().wall().as_secs(), Some(secs(1)));
+    Board { relay: relay.id(), first: 0, time, lag, rang_ago: None, finished: None, digest }
+}
+
 /// Has three writers save once a second each.
 async fn keep_busy(world: &World, writers: &[Node], rounds: std::ops::Range<u32>) {
     for round in rounds {
@@ -143,23 +150,7 @@ fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
             let lie = async {
                 let mut rng = StdRng::seed_from_u64(21);
                 for number in 0.. {
-                    let digest = Digest {
-                        term: Hash::default(),
-                        number,
-                        entries: Vec::new(),
-                        logs: Vec::new(),
-                        complete: true,
-                    };
-                    let (time, lag) = (nodes[0].space().runtime().wall().as_secs(), Some(secs(1)));
-                    let board = Board {
-                        relay: nodes[0].id(),
-                        first: 0,
-                        time,
-                        lag,
-                        rang_ago: None,
-                        finished: None,
-                        digest,
-                    };
+                    let board = empty_board(&nodes[0], Hash::default(), number);
                     let sealed = key.board(lane).seal(&board, &mut rng);
                     world
                         .stores()
@@ -272,4 +263,23 @@ fn a_joiner_on_very_stale_stores_does_not_take_its_pickup_for_lost() {
                 .is_some()
         );
     }
+}
+
+#[test]
+fn stores_that_keep_different_dead_boards_do_not_keep_a_lane_alive() {
+    simulate(22, async |world| {
+        let (cluster, mut nodes, key) = idle_space(&world, SIZES[1]).await;
+        keep_busy(&world, &nodes[1..4], 0..30).await;
+        relays(&nodes).iter().for_each(Node::crash);
+        nodes.retain(|node| node.machine().is_running());
+        world.sleep(secs(1)).await;
+        let mut rng = StdRng::seed_from_u64(22);
+        for (store, lane) in (0..3).flat_map(|store| [(store, 0), (store, 1)]) {
+            let (board, place) =
+                (empty_board(&nodes[0], Hash::random(&mut rng), 0), key.board(lane));
+            cluster.store(store).poke(place.name, Some(place.seal(&board, &mut rng)));
+        }
+        nodes[0].write("late", "news").await.unwrap();
+        all_see(&world, &nodes, &["late"], PROMISE).await;
+    });
 }
