@@ -119,6 +119,7 @@ impl Loot {
             targets.push(Target::Marker(key.marker()));
             targets.push(Target::Bell(key.bell()));
             targets.push(Target::Rivals(key.rivals()));
+            targets.push(Target::Log(key.spare_closing()));
             for lane in 0..LANES {
                 targets.push(Target::Board(key.board(lane)));
                 targets

@@ -71,7 +71,7 @@ pub enum Fact {
     Upload(Upload),
     /// A reserved upload is abandoned.
     Release(UploadId),
-    /// The author will copy an upload's blobs to `epoch`, because a closing missed its record.
+    /// The author is about to copy some of an upload's blobs to `epoch`, other than in a move.
     Copied {
         /// The upload.
         upload: UploadId,

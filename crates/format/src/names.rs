@@ -36,6 +36,11 @@ impl EpochKey {
         Place::derive(&self.0, "slow flag", &())
     }
 
+    /// A second copy of the log entry with the latest closing that was written in this epoch.
+    pub fn spare_closing(&self) -> Place {
+        Place::derive(&self.0, "spare closing", &())
+    }
+
     /// The object in which devices tell this epoch's admins of concurrent ones.
     pub fn rivals(&self) -> Place {
         Place::derive(&self.0, "rivals", &())

@@ -7,7 +7,6 @@ use cranny_format::{
     StoreId,
     document::BlobId,
     layout::{Layout, Pieces},
-    manifest::Fact,
 };
 
 use crate::{
@@ -110,18 +109,13 @@ impl Space {
         }
         let wanted = lost.clone();
         let recipes = self.recipes(move |blob| wanted.contains(&blob).then_some(0)).await?;
-        let (mut copied, before) = (BTreeSet::new(), lost.len());
+        let before = lost.len();
         for blob in lost.clone() {
             let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
             let Some(row) = row else { continue };
             let Some(plain) = self.rebuild(&recipes, &row, blob).await else { continue };
-            copied
-                .insert((blob.upload, self.put_blob(blob, plain, Traffic::Move, || false).await?));
+            self.copy_blob(blob, plain).await?;
             lost.remove(&blob);
-        }
-        if !copied.is_empty() {
-            let facts = copied.into_iter().map(|(upload, epoch)| Fact::Copied { upload, epoch });
-            self.publish(facts.collect::<Vec<_>>()).await?;
         }
         Ok((before - lost.len()) as u64)
     }

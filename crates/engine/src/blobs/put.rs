@@ -12,6 +12,7 @@ use cranny_format::{
     document::BlobId,
     epoch::EpochId,
     layout::{Layout, Pieces},
+    manifest::Fact,
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
@@ -19,6 +20,8 @@ use crate::{
     Error, Result, Space, Traffic,
     content::offload,
     logs::EpochLease,
+    state::uploads::UploadRow,
+    tables::{self, Table},
     upkeep::litter::{Litter, When},
 };
 
@@ -113,6 +116,25 @@ impl Space {
             tried.insert(epoch, self.blob_sites(&lease.epoch.stratum, blob));
             plain = offload(&self.runtime(), move || sealed.reopen()).await?;
         }
+    }
+
+    /// Stores a blob of an earlier upload under the newest epoch. That is recorded first, since
+    /// nobody would know to delete a copy whose maker failed halfway.
+    pub(crate) async fn copy_blob(&self, blob: BlobId, plain: Bytes) -> Result<()> {
+        let epoch = self.hold_clean_epoch().await?.epoch.id();
+        let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+        match row.is_some_and(|row| row.epochs.contains(&epoch)) {
+            true => self.flush().await?,
+            false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
+        }
+        let lease = self.hold_clean_epoch().await?;
+        if lease.epoch.id() == epoch {
+            let sealed = self.seal_blob(&lease, blob, plain).await;
+            if self.spread_blob(&lease, sealed, Traffic::Move).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Waiting("the keys changed during a repair"))
     }
 
     /// Arranges to delete what failed puts left in other epochs, of which no record will tell.

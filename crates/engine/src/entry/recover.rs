@@ -63,7 +63,8 @@ impl Space {
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
         as_kit.read_as_kit().await?;
         // An earlier attempt may have left a rotation half made, and devices look for it first.
-        if let Some(draft) = as_kit.find_draft().await? {
+        let mut abandoned = as_kit.find_draft().await?;
+        if let Some(draft) = abandoned.take_if(|draft| !as_kit.is_overtaken(draft)) {
             as_kit.issue(&draft).await?;
         }
         let top = as_kit.top();
@@ -71,7 +72,7 @@ impl Space {
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
         let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
 
-        let mut epoch = as_kit.with(|state| state.successor(&mut rng))?;
+        let mut epoch = as_kit.draft_after(abandoned)?;
         let root = enrolment(
             request(&keys, profile, &anchor, None),
             Role::Admin,

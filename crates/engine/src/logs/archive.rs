@@ -23,7 +23,7 @@ use crate::{
     content::{self, Item, Wanted},
     save::Buffer,
     state::{
-        State,
+        State, Update,
         chains::{ManifestRow, is_report},
         facts::raise,
         forks::Comparison,
@@ -174,11 +174,16 @@ impl Space {
             facts.extend(state.next_job(below).map(Fact::Clear));
             Ok(Draft { facts, closing: Some(Box::new(closing)), carried: Vec::new() })
         };
-        let done_trimming = |state: &mut State, update: &mut _| {
+        let mut entry = None;
+        let then = |state: &mut State, update: &mut Update| {
             state.edit_local(update, |local| local.trim &= !trim);
+            entry = update.tx.get(&Table::Outbox.key(state.chains.get(self.me).head.sequence))?;
             Ok(())
         };
-        self.publish_with(draft, done_trimming).await?;
+        self.publish_with(draft, then).await?;
+        if let Some(entry) = entry {
+            self.put_spare_closing(&entry).await?;
+        }
         self.read_closings().await
     }
 

@@ -5,12 +5,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bytes::Bytes;
 use cranny_format::{
     Signed, VersionId,
-    document::{BlobId, Chunk, UploadId, Version},
+    document::{Chunk, UploadId, Version},
     enrolment::Role,
-    epoch::EpochId,
     manifest::{Fact, Manifest},
 };
 
@@ -112,6 +110,13 @@ impl Space {
         if let Some(wait) = self.wait_left(turn, "forward", self.top().id()) {
             return Ok(Next::After(wait));
         }
+        if !cloned
+            && self
+                .with(|state| missed.iter().any(|(it, _)| !state.standing.open.contains(&it.epoch)))
+        {
+            // A blob that a compactor has just freed may still be served, and would look rescued.
+            self.refresh().await?;
+        }
         self.reach.rare("a manifest was forwarded");
         let mut draft = Draft::default();
         let mut old_copies = Vec::new();
@@ -197,13 +202,12 @@ impl Space {
             if row.is_excessive(&*self.db)? {
                 continue;
             }
-            let mut epochs = row.epochs.clone();
             for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
                 match self.find_blob(&row, blob, true, Traffic::Move).await? {
                     Some((from, plain))
                         if self.with(|state| !state.standing.open.contains(&from)) =>
                     {
-                        self.copy_up(blob, plain, &mut epochs).await?;
+                        self.copy_blob(blob, plain).await?;
                         old_copies.push(self.blob_sites(&self.stratum(from), blob));
                     }
                     None if row.complete.is_some() => drop(lost.insert(id)),
@@ -229,27 +233,6 @@ impl Space {
             }
         }
         Ok(())
-    }
-
-    /// Puts a blob in the newest epoch, once that is among those `recorded` for its upload. The
-    /// record goes first: another device may carry the manifest, and this one never finish.
-    async fn copy_up(
-        &self,
-        blob: BlobId,
-        plain: Bytes,
-        recorded: &mut BTreeSet<EpochId>,
-    ) -> Result<()> {
-        let epoch = self.hold_clean_epoch().await?.epoch.id();
-        if recorded.insert(epoch) {
-            self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?;
-        }
-        self.flush().await?;
-        let lease = self.hold_clean_epoch().await?;
-        let sealed = self.seal_blob(&lease, blob, plain).await;
-        match lease.epoch.id() == epoch && self.spread_blob(&lease, sealed, Traffic::Move).await? {
-            true => Ok(()),
-            false => Err(Error::Waiting("the keys changed while a missed write was copied")),
-        }
     }
 
     /// A version that puts back what `lost` superseded.

@@ -9,6 +9,7 @@ mod pull;
 mod rivals;
 mod rollback;
 mod slow;
+mod spare;
 
 pub(crate) use self::{
     forward::Sent,

@@ -79,6 +79,7 @@ impl Space {
             self.look_for_closings().await?;
         }
         self.scan_all(State::open_logs, Need::Quorum).await?;
+        self.read_spare_closings().await?;
         self.mark_covered(began.saturating_sub(self.staleness()))?;
         self.with_session(|session| session.caught_up_from = Some(began));
         Ok(())

@@ -86,14 +86,15 @@ pub(crate) struct Listener {
 }
 
 impl State {
-    /// The names of an epoch's bell, slow flag and note of rivals and, if the space was ever large,
-    /// of its boards and digests.
+    /// The names of the objects that are overwritten in an epoch. Only a space that was ever large
+    /// has boards and digests.
     pub fn hint_names(&self, stratum: &Stratum) -> Vec<Name> {
         let key = &stratum.key;
         let lanes = 0..if self.roster.devices.len() > SMALL_SPACE_DEVICES { LANES } else { 0 };
         let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
         let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
-        relayed.chain([key.bell(), key.slow_flag(), key.rivals()]).map(|place| place.name).collect()
+        let single = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];
+        relayed.chain(single).map(|place| place.name).collect()
     }
 
     fn uses_relays(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -73,19 +73,24 @@ impl Space {
                 self.issue(&draft).await?;
             }
             overtaken => {
-                let mut epoch = self.with(|state| state.successor(&mut self.rng()))?;
-                if let Some(draft) = overtaken {
-                    self.reach.rare("an overtaken rotation was abandoned");
-                    epoch.rotations.insert(self.me, draft.rotations[&self.me] + 1);
-                }
-                if epoch.stratum.parents.len() > 1 {
-                    self.reach.rare("concurrent epochs were merged");
-                }
-                self.begin_rotation(epoch).await?;
+                self.begin_rotation(self.draft_after(overtaken)?).await?;
             }
         }
         self.with_session(|session| session.own_rotation_unfinished = false);
         Ok(Next::Again)
+    }
+
+    /// The epoch to issue now. It skips the number of a draft that was overtaken.
+    pub(crate) fn draft_after(&self, overtaken: Option<Epoch>) -> Result<Epoch> {
+        let mut epoch = self.with(|state| state.successor(&mut self.rng()))?;
+        if let Some(draft) = overtaken {
+            self.reach.rare("an overtaken rotation was abandoned");
+            epoch.rotations.insert(self.me, draft.rotations[&self.me] + 1);
+        }
+        if epoch.stratum.parents.len() > 1 {
+            self.reach.rare("concurrent epochs were merged");
+        }
+        Ok(epoch)
     }
 
     pub(crate) fn owes_rotation(&self) -> bool {
@@ -124,13 +129,17 @@ impl Space {
     /// commit it then would open an epoch to that device, perhaps after its `done`.
     ///
     /// Or whether the kit has since let in an admin, who might never hear of this draft.
-    fn is_overtaken(&self, draft: &Epoch) -> bool {
+    pub(crate) fn is_overtaken(&self, draft: &Epoch) -> bool {
         let is_kit = self.me == draft.settings.kit.0.id();
         self.with(|State { standing, .. }| {
+            // The kit yields only to a revocation that has drained, or a stolen admin could keep it
+            // starting over. An earlier one is not done before the kit's epoch is merged.
+            if is_kit {
+                return !standing.silenced.is_disjoint(&draft.recipients);
+            }
             let mut shut_out = standing.top.stratum.excluded.intersection(&standing.revoked);
             let mut roots = standing.trusted.iter().flat_map(|tip| &tip.roots);
-            !is_kit
-                && !standing.frozen
+            !standing.frozen
                 && (shut_out.any(|device| draft.recipients.contains(device))
                     || roots.any(|root| !draft.roots.iter().any(|it| it.identity == root.identity)))
         })
@@ -154,6 +163,10 @@ impl Space {
         self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
         let rests = self.put_grants(epoch, false).await?;
         self.hold_epoch().await?;
+        if self.me == epoch.settings.kit.0.id() {
+            // The kit follows no news.
+            self.look_for_closings().await?;
+        }
         if self.is_overtaken(epoch) {
             return Err(crate::Error::Waiting("another admin has changed the keys meanwhile"));
         }
@@ -287,7 +300,7 @@ impl Space {
                 grants.push(Grant { to, number: missed, offer: None });
             }
         }
-        let mut objects = Vec::new();
+        let mut objects = self.grants_astray(&identity, number, places).await?;
         if identity != *kit && !self.with(|state| state.is_heard_by(to, epoch)) {
             objects.extend(self.introduction(epoch, to, &wrap_key)?);
         }
@@ -303,6 +316,32 @@ impl Space {
             }
         }
         Ok(rests)
+    }
+
+    /// This admin's grants in one branch that are not on the home stores of another. A device in the
+    /// other would wait for them there for ever, and never reach the grant that merges the two.
+    async fn grants_astray(
+        &self,
+        to: &Identity,
+        number: u32,
+        places: &BTreeSet<Vec<StoreId>>,
+    ) -> Result<Vec<(Name, Bytes)>> {
+        let made = |tip: &Arc<Epoch>| tip.rotations.get(&self.me).copied().unwrap_or(0);
+        let known_to_all = self.with(|state| state.standing.tips.iter().map(made).min());
+        let mut astray = Vec::new();
+        for earlier in (known_to_all.unwrap_or(0) + 1..number).filter(|_| places.len() > 1) {
+            let name = self.keys.pair(to).grant(self.space, self.me, earlier);
+            let looks = places.iter().map(|homes| {
+                self.reach.find(homes, name, Need::Quorum, Traffic::Control, |_| Some(()))
+            });
+            let found = try_concurrently(places.len(), looks).await?;
+            let (held, lacking): (Vec<_>, Vec<_>) =
+                found.into_iter().partition(|it| !it.values.is_empty());
+            astray.extend(
+                held.into_iter().next().filter(|_| !lacking.is_empty()).map(|it| (name, it.bytes)),
+            );
+        }
+        Ok(astray)
     }
 
     async fn wrap_grant(&self, grant: Grant, to: Identity, key: WrapKey) -> Option<(Name, Bytes)> {

@@ -112,12 +112,12 @@ impl State {
         let is_kit = self.me == self.standing.top.settings.kit.0.id();
         let is_newcomer = is_kit || !self.local.floor.is_empty();
         let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
-        let known = (update.versions.len(), self.roster.devices.len());
+        let known = self.extent(update);
         for fact in proven.iter().flatten().filter(is_proven) {
             self.apply(update, recent, fact)?;
         }
         vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
-        let brought_news = known != (update.versions.len(), self.roster.devices.len());
+        let brought_news = self.extent(update) != known;
         self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {
             self.raise_from_archive(update, author, head, origin.seen_at);

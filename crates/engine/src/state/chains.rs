@@ -360,7 +360,17 @@ impl State {
             keep_proof(update, origin, self.roster.devices[&author].identity, &row.signed);
         }
         let heard = |fact: &&Fact| !(row.late && is_report(fact));
-        manifest.facts.iter().filter(heard).try_for_each(|fact| self.apply(update, origin, fact))
+        let known = self.extent(update);
+        manifest
+            .facts
+            .iter()
+            .filter(heard)
+            .try_for_each(|fact| self.apply(update, origin, fact))?;
+        // An archive that had this manifest would have brought the same.
+        if sequence <= chain.archived && self.extent(update) != known {
+            self.chains.note_fork(update, author, sequence);
+        }
+        Ok(())
     }
 
     /// Deals with a manifest that this device's keys signed, and this disk does not remember.

@@ -4,7 +4,10 @@
 //! then on two devices with the same heads can hold different manifests. So a page is skipped, and a
 //! manifest forgotten, only where the closing is shown to continue this device's own reading.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, Hash,
@@ -107,6 +110,11 @@ impl State {
         !self.chains.covers(&page.covers) || page.covers.iter().any(in_doubt) && !is_read()
     }
 
+    /// A count that grows whenever a version or a device is learned of.
+    pub(super) fn extent(&self, update: &Update) -> usize {
+        update.versions.len() + self.roster.devices.len()
+    }
+
     /// Notes a fork if an archived manifest is not the one that this device read in its place.
     /// `brought_news` says that it held a version or a device that this one lacked.
     pub(super) fn compare_record(
@@ -159,14 +167,21 @@ impl State {
             let carrier = row.carrier.filter(|_| self.chains.is_carried(&row));
             carrier.is_some_and(|(carrier, sequence)| sequence <= closed(carrier))
         };
+        let waiting = self.chains.waiting.iter().filter(|(author, ..)| *author == device);
+        let waiting: BTreeSet<_> = waiting.map(|id| Table::Manifest.key(*id)).collect();
         for row in tables::rows(&update.tx.db, Table::Manifest.key(device)) {
             let (key, value) = row?;
             let key = Key(key);
             if key >= Table::Manifest.key((device, closed(device).saturating_add(1))) {
                 break;
             }
-            if key >= Table::Manifest.key((device, sure_from)) || closer_has(tables::parse(&value)?)
-            {
+            let forgets =
+                match (waiting.contains(&key), key >= Table::Manifest.key((device, sure_from))) {
+                    // One that was carried and not applied yet may be a side that the closer never saw.
+                    (true, _) => tables::parse::<ManifestRow>(&value)?.carrier.is_none(),
+                    (false, sure) => sure || closer_has(tables::parse(&value)?),
+                };
+            if forgets {
                 update.tx.remove(key);
             }
         }

@@ -1,7 +1,12 @@
 //! Forked chains and unmerged epochs. Whatever one device has shown, all must come to show.
 
-use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Verb};
+use cranny_crack::Kind;
+use cranny_engine::Stage;
+use cranny_format::{
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Cluster, Node, Setup, Verb};
 
 use crate::script::*;
 
@@ -158,4 +163,87 @@ fn the_kit_is_not_misled_by_a_wiped_store() {
             assert!(recovered.entry("plan").is_some());
         });
     }
+}
+
+#[test]
+fn a_joiner_keeps_a_side_that_was_carried_after_the_closing() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, sleeper]) = team(cluster, [Writer, Admin]).await;
+        let clone = twins(cluster, &writer).await;
+        admin.machine().pause();
+        writer.write("original", "").await.unwrap();
+        sees(cluster, &sleeper, "original").await;
+        sleeper.machine().pause();
+        overwrite(cluster, [&writer, &clone]).await;
+        admin.machine().resume();
+        revoke(&admin, &writer).await;
+        sleeper.machine().resume();
+        sees(cluster, &admin, "original").await;
+        // The carrier is an admin, so a joiner reads its log before the archive.
+        assert!(cluster.join(&admin, ReadOnly).await.entry("original").is_some());
+    });
+}
+
+#[test]
+fn the_kit_finds_a_closing_that_a_clone_overwrote() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.write("plan", "secret").await.unwrap();
+        let first = epoch(&admin);
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+
+        let clone = cluster.clone_from(admin.snapshot());
+        clone.start_idle();
+        clone.opened().await.unwrap();
+        admin.machine().pause();
+        clone.call(async |space| space.refresh().await).await.unwrap();
+        admin.machine().resume();
+        admin.reach(&laptop, Stage::Done).await;
+        overwrite(cluster, [&admin, &clone]).await;
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        assert_eq!(recovered.read("plan").await.unwrap(), b"secret");
+    });
+}
+
+#[test]
+fn branches_with_no_home_store_in_common_are_merged_for_both() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let add = |admin: &Node| {
+            admin.space().set_store(cluster.world().add_store(cluster.setup().profile).spec())
+        };
+        // Ben's rotation ends only when Ana has left the first store behind.
+        let (grant, _) = hold_rotation(cluster, &ben, &ana, || add(&ben)).await;
+        let first = epoch(&ana);
+        ben.machine().pause();
+        add(&ana).unwrap();
+        ana.space()
+            .set_store(StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() })
+            .unwrap();
+        until(cluster, "a rotation", || epoch(&ana) != first).await;
+        grant.release();
+        ben.machine().resume();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        ben.write("plan", "").await.unwrap();
+        sees(cluster, &ana, "plan").await;
+    });
+}
+
+#[test]
+fn a_paused_recovery_opens_no_epoch_to_a_device_whose_revocation_is_done() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let recovered = cluster.recover();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        revoke(&admin, &laptop).await;
+        admin.go_away();
+        recovered.machine().resume();
+        recovered.opened().await.unwrap();
+        let haul = haul(cluster, laptop.steal_keys().unwrap()).await;
+        assert!(haul.gains().all(|served| served.kind != Kind::Commit));
+    });
 }
