@@ -7,7 +7,7 @@ use cranny_engine::Space;
 use crate::{Device, Result, Session, SlotId, resolve};
 
 impl Device {
-    /// Destroys this device's pickup, then its anchor and database. Its folder is not touched.
+    /// Destroys this device's pickups, then its anchor and database. Its folder is not touched.
     ///
     /// The device stays in the roster, so a later revocation takes every step as usual. If this
     /// fails, the space stays shut, and another call finishes the job.
@@ -17,7 +17,10 @@ impl Device {
         self.close_slot(id).await;
         let slot = self.slot(id)?;
         if let Some(anchor) = slot.anchor() {
-            Space::destroy_pickup(&self.env(&slot).0, anchor).await?;
+            let (env, disk) = self.env(&slot);
+            let destroyed = self.in_turn(id, Space::destroy_own_pickups(&env, anchor)).await;
+            disk.close();
+            destroyed?;
             self.withdraw_offers(anchor.space).await?;
         }
         self.forget(id).await?;

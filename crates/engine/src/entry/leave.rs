@@ -3,10 +3,12 @@
 use cranny_format::{
     DeviceId,
     enrolment::Role,
-    pickup::{Anchor, write_quorum},
+    pickup::{Anchor, Ticket, write_quorum},
 };
 
-use crate::{DeviceInfo, Env, Result, Space, Stage, Traffic, reach::Reach, tasks::concurrently};
+use crate::{
+    DeviceInfo, Env, Error, Result, Space, Stage, Traffic, reach::Reach, tasks::concurrently,
+};
 
 /// A reason for a device to stay in a space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,20 +42,34 @@ impl Space {
         Ok(false)
     }
 
-    /// Destroys a pickup, so that no remnant of the disk that held `anchor` opens anything. The
-    /// space must not be open on this device.
-    pub async fn destroy_pickup(env: &Env, anchor: &Anchor) -> Result<()> {
-        let reach = Reach::new(env.clone(), &anchor.homes, None);
-        let ticket = &anchor.ticket;
-        let shares = ticket.homes.iter().enumerate();
-        let deletions =
-            shares.map(|(i, home)| reach.delete(*home, ticket.share_name(i), Traffic::Control));
-        let outcomes = concurrently(ticket.homes.len(), deletions).await;
-        if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
-            return outcomes.into_iter().collect();
+    /// Destroys every pickup that this device has had, so that no remnant or backup of its disk opens
+    /// anything. The space must not be open on this device. If this fails, call it again.
+    pub async fn destroy_own_pickups(env: &Env, anchor: &Anchor) -> Result<()> {
+        let mut staleness =
+            anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
+        // Only the database lists the earlier pickups, so the one that opens it goes last.
+        if anchor.joining.is_none() {
+            match Self::open(env.clone(), anchor.clone()).await {
+                Ok(space) => {
+                    staleness = staleness.max(space.staleness());
+                    let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
+                    space.close().await;
+                    destroyed?;
+                }
+                Err(Error::PickupLost | Error::Revoked | Error::Cloned) => {}
+                Err(error) => return Err(error),
+            }
         }
-        let staleness = anchor.homes.iter().map(|home| home.staleness).max();
-        env.runtime.sleep(staleness.unwrap_or_default()).await;
+        Reach::new(env.clone(), &anchor.homes, None).delete_shares(&anchor.ticket).await?;
+        env.runtime.sleep(staleness).await;
+        Ok(())
+    }
+
+    async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {
+        let (_, tickets) = self.tickets(self.me)?;
+        for ticket in tickets.iter().filter(|ticket| ticket.seed != present.seed) {
+            self.reach.delete_shares(ticket).await?;
+        }
         Ok(())
     }
 
@@ -72,6 +88,19 @@ impl Space {
             }
         }
         Ok(!tickets.is_empty())
+    }
+}
+
+impl Reach {
+    /// Asks every home store to delete its share, and succeeds if too few can be left to open it.
+    async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
+        let existing = self.existing(&ticket.homes);
+        let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
+        let deletions = shares
+            .map(|(index, home)| self.delete(*home, ticket.share_name(index), Traffic::Control));
+        let mut outcomes = concurrently(ticket.homes.len(), deletions).await;
+        outcomes.sort_by_key(Result::is_err);
+        outcomes.into_iter().take(write_quorum(ticket.homes.len())).collect()
     }
 }
 

@@ -233,13 +233,12 @@ impl Space {
         self.reach.rare("a pickup was moved");
         self.update(|state, update| {
             state.edit_local(update, |local| local.pickup_postdates = confidants);
-            for (index, home) in old.ticket.homes.iter().enumerate() {
-                Litter {
-                    name: old.ticket.share_name(index),
-                    stores: vec![*home],
-                    when: When::Saved(0),
-                }
-                .record(update);
+            // The old shares stay for a disk that is restored from a backup, unless their store is no
+            // longer a home. Revoking and leaving destroy every pickup that was announced.
+            let shares = old.ticket.homes.iter().enumerate();
+            for (index, home) in shares.filter(|(_, home)| !top.stratum.homes.contains(home)) {
+                let (name, stores) = (old.ticket.share_name(index), vec![*home]);
+                Litter { name, stores, when: When::Saved(0) }.record(update);
             }
             if old.ticket.lease == SLOW_LEASE {
                 let (name, stores) = (old.ticket.slow_flag().name, old.ticket.homes.clone());

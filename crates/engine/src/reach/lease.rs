@@ -38,6 +38,8 @@ pub(super) struct Lease {
     discounted: BTreeSet<StoreId>,
     /// How long the latest renewals took.
     round_trips: VecDeque<Duration>,
+    /// Whether the long lease comes from the disk. That may be a backup, and the flag long gone.
+    owes_flag: bool,
 }
 
 impl Lease {
@@ -45,8 +47,17 @@ impl Lease {
         let turn = runtime.seed()[0].into();
         let doubt = |anchor: &Anchor| staleness(anchor) + anchor.ticket.lease;
         let doubt_until = runtime.now() + anchor.as_ref().map(doubt).unwrap_or_default();
+        let owes_flag = anchor.as_ref().is_some_and(|anchor| anchor.ticket.lease == SLOW_LEASE);
         let (discounted, round_trips) = Default::default();
-        Self { anchor, doubt_until, until: Duration::ZERO, turn, discounted, round_trips }
+        Self {
+            anchor,
+            doubt_until,
+            until: Duration::ZERO,
+            turn,
+            discounted,
+            round_trips,
+            owes_flag,
+        }
     }
 }
 
@@ -187,7 +198,9 @@ impl Reach {
         };
         self.rare("a slow link took the long read lease");
         anchor.ticket.lease = SLOW_LEASE;
-        self.set_anchor(anchor)
+        self.set_anchor(anchor)?;
+        self.lease.lock().owes_flag = false;
+        Ok(())
     }
 
     /// The lease that a pickup gives, whether or not its device could announce it. A revoker asks
@@ -212,6 +225,9 @@ impl Reach {
 
     /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
     pub async fn fetch_pickup(&self) -> Result<Secret> {
+        if self.lease.lock().owes_flag {
+            self.take_slow_lease().await?;
+        }
         loop {
             let last = self.now() >= self.lease.lock().doubt_until;
             match self.ask_for_pickup().await {

@@ -27,17 +27,20 @@ impl Node {
         self.steal_keys();
         self.go_away();
         self.note_anchor();
-        // From here on nothing but the anchor is used, and no fault may bring the space back up.
-        let anchor = self.machine().with_disk(std::mem::take).anchor.ok_or(Error::Revoked)?;
+        // From here on no fault may bring the space back up.
+        let anchor = self.machine().with_disk(|disk| disk.anchor.take()).ok_or(Error::Revoked)?;
         self.state().is_admin = false;
         loop {
             let process = self.machine().boot();
-            if process.run(Space::destroy_pickup(&process.env(), &anchor)).await == Some(Ok(())) {
+            if process.run(Space::destroy_own_pickups(&process.env(), &anchor)).await
+                == Some(Ok(()))
+            {
                 break;
             }
             self.world().sleep(super::node::RETRY_DELAY).await;
         }
         self.crash();
+        self.machine().with_disk(std::mem::take);
         self.tell(format_args!("has left"));
         self.history().count("a device left for a journey");
         promises::revocation::check_left(self);

@@ -1,4 +1,4 @@
-//! Links and stores that stop being what they were when the space was made.
+//! Links, stores and pickups that stop being what they were when a device entered.
 
 use std::time::Duration;
 
@@ -6,7 +6,9 @@ use cranny_engine::Stage;
 use cranny_format::{enrolment::Role::Writer, limits::SLOW_LEASE};
 use cranny_sim::{Cluster, Node, simulate};
 
-use crate::script::{STALENESS, anchor, is_stored, play, secs, sees, setup, team, took, until};
+use crate::script::{
+    STALENESS, anchor, is_stored, play, revoke, secs, sees, setup, team, took, until,
+};
 
 /// Longer than both the read lease and the epoch lease of a small space.
 const SLOW: Duration = secs(6);
@@ -82,4 +84,44 @@ fn stores_that_have_grown_staler_raise_the_bound_before_a_cut_off_is_claimed() {
             assert!(stores.iter().any(|store| store.staleness >= ACTUAL), "{stores:?}");
         });
     }
+}
+
+#[test]
+fn a_backup_from_before_a_pickup_moved_works_until_its_device_leaves() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let (backup, before) = (laptop.snapshot(), anchor(&laptop));
+        let has_moved = || anchor(&laptop).ticket != before.ticket;
+        let phone = cluster.join_mine(&laptop, Writer).await;
+        cluster.settle().await;
+        revoke(&admin, &phone).await;
+        until(cluster, "the pickup moves", has_moved).await;
+        cluster.world().sleep(secs(60)).await;
+
+        laptop.crash();
+        laptop.restore(backup);
+        laptop.start();
+        laptop.opened().await.unwrap();
+        laptop.write("after", "from the backup").await.unwrap();
+        sees(cluster, &admin, "after").await;
+        until(cluster, "it moves again", has_moved).await;
+        laptop.travel().await.unwrap();
+        assert!((0..3).all(|home| !is_stored(cluster, before.ticket.share_name(home))));
+    });
+}
+
+#[test]
+fn a_backup_made_on_a_slow_link_raises_its_flag_again() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        save_slowly(cluster, &admin, &laptop).await;
+        let (backup, flag) = (laptop.snapshot(), anchor(&laptop).ticket.slow_flag().name);
+        laptop.machine().set_online(true);
+        until(cluster, "the flag is down", || !is_stored(cluster, flag)).await;
+        laptop.crash();
+        laptop.restore(backup);
+        laptop.start();
+        laptop.opened().await.unwrap();
+        assert!(is_stored(cluster, flag));
+    });
 }

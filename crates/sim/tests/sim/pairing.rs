@@ -54,7 +54,7 @@ fn travel_leaves_a_disk_that_opens_nothing_and_shortens_no_revocation() {
             traveller.write("notes.txt", "saved before the border").await.unwrap();
             let anchor = traveller.machine().with_disk(|disk| disk.anchor.clone()).unwrap();
             let process = traveller.machine().boot();
-            Space::destroy_pickup(&process.env(), &anchor).await.unwrap();
+            Space::destroy_own_pickups(&process.env(), &anchor).await.unwrap();
             assert_eq!(Space::open(process.env(), anchor).await.err(), Some(Error::PickupLost));
 
             let before = admin.space().status().epoch;
