@@ -8,6 +8,7 @@ use cranny_engine::{Batch, Change, Error, Event, InviteTerms, NewSpace, Space, T
 use cranny_format::{
     DeviceTag, DocPath,
     enrolment::{Profile, Role},
+    pickup::Anchor,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -16,6 +17,14 @@ use rand::RngExt;
 use crate::{Action, Process, StoreProfile, Verb, World, simulate};
 
 const STORES: usize = 5;
+/// The devices beyond these are enrolled and never run. Every running one keeps the whole roster,
+/// so memory would grow with the square of their number.
+const RUNNING_MAX: usize = 100;
+/// The same in a roster of more than [`LARGE_ROSTER`].
+const RUNNING_MAX_IN_LARGE: usize = 30;
+const LARGE_ROSTER: usize = 1000;
+/// How many saves pass between revocations.
+const SAVES_PER_REVOCATION: u32 = 8;
 const SAVES: u32 = 40;
 /// Long enough for every device to slow to its idle pace.
 const QUIET: Duration = Duration::from_secs(400);
@@ -30,6 +39,8 @@ pub enum Weather {
     Busy,
     /// As busy, and halfway every relay loses power.
     RelaysDie,
+    /// As busy, and every 16 seconds a device is revoked.
+    Revoking,
 }
 
 /// One point to measure.
@@ -54,7 +65,13 @@ pub(crate) struct Times {
 /// running device never did.
 pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
     simulate(seed, async |world| {
-        let mut devices = start(&world, conditions).await;
+        let is_large = conditions.devices > LARGE_ROSTER;
+        let running =
+            conditions.devices.min(if is_large { RUNNING_MAX_IN_LARGE } else { RUNNING_MAX });
+        let mut devices = start(&world, Conditions { devices: running, ..conditions }).await;
+        let founder = devices[running - 1].1.clone();
+        join_all((running..conditions.devices).map(|index| ask_to_join(&world, &founder, index)))
+            .await;
         let times = Arc::new(Mutex::new(Times::default()));
         devices.iter().for_each(|(process, space)| note_sightings(&world, process, space, &times));
         world.rule(Action::Stale, |request| request.verb == Verb::Get);
@@ -64,6 +81,13 @@ pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
             if conditions.weather == Weather::RelaysDie && index == SAVES / 2 {
                 let relays = devices.extract_if(.., |(_, space)| space.status().relaying);
                 relays.for_each(|(process, _)| process.machine().crash());
+            }
+            if conditions.weather == Weather::Revoking
+                && index % SAVES_PER_REVOCATION == 0
+                && devices.len() > 2
+            {
+                let (_, lost) = devices.remove(0);
+                founder.revoke(&[lost.device()], None).expect("the founder is an admin");
             }
             let (process, space) = &devices[rng.random_range(0..devices.len())];
             process.start(save(world.clone(), space.clone(), index, times.clone()));
@@ -79,12 +103,8 @@ pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
     })
 }
 
+/// Makes a space and runs all its devices. The founder comes last.
 pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process, Space)> {
-    let profile = |index: usize| Profile {
-        device: index.to_string(),
-        member: index.to_string(),
-        tag: DeviceTag((index as u64).to_le_bytes()),
-    };
     let new = NewSpace {
         stores: (0..STORES).map(|_| world.add_store(conditions.profile).spec()).collect(),
         lease: Duration::from_secs(2),
@@ -94,13 +114,10 @@ pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process
     let created = first.run(Space::create(first.env(), profile(0), new)).await;
     let (founder, _) = created.expect("nothing crashes yet").expect("the stores are up");
     keep_running(&first, &founder);
-    let joins = (1..conditions.devices).map(|index| {
-        let terms = InviteTerms { role: Role::Writer, mine: false, valid_for: 10 * QUIET };
-        let invite = founder.invite(terms).expect("the founder is an admin");
-        let process = world.add_machine().boot();
+    let join = async |index| {
+        let (process, anchor) = ask_to_join(world, &founder, index).await;
         let env = process.env();
-        let join = async move {
-            let anchor = Space::request_entry(&env, profile(index), invite).await?;
+        let open = async move {
             loop {
                 match Space::open(env.clone(), anchor.clone()).await {
                     Err(Error::Waiting(_)) => env.runtime.sleep(BUSY).await,
@@ -108,16 +125,30 @@ pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process
                 }
             }
         };
-        async move {
-            let space =
-                process.run(join).await.expect("nothing crashes yet").expect("the invite is good");
-            keep_running(&process, &space);
-            (process, space)
-        }
-    });
-    let mut devices = join_all(joins).await;
+        let space = process.run(open).await.expect("nothing crashes yet").expect("it is admitted");
+        keep_running(&process, &space);
+        (process, space)
+    };
+    let mut devices = join_all((1..conditions.devices).map(join)).await;
     devices.push((first, founder));
     devices
+}
+
+/// Has a new machine use an invite from the founder.
+async fn ask_to_join(world: &World, founder: &Space, index: usize) -> (Process, Anchor) {
+    let terms = InviteTerms { role: Role::Writer, mine: false, valid_for: 10 * QUIET };
+    let invite = founder.invite(terms).expect("the founder is an admin");
+    let process = world.add_machine().boot();
+    let env = process.env();
+    let asked =
+        process.run(async move { Space::request_entry(&env, profile(index), invite).await });
+    let anchor = asked.await.expect("nothing crashes yet").expect("the invite is good");
+    (process, anchor)
+}
+
+fn profile(index: usize) -> Profile {
+    let tag = DeviceTag((index as u64).to_le_bytes());
+    Profile { device: index.to_string(), member: index.to_string(), tag }
 }
 
 fn keep_running(process: &Process, space: &Space) {
