@@ -2,7 +2,8 @@
 //!
 //! A writer rings the epoch's bell before it puts a manifest. An idle device polls only that. When
 //! it changes, a device in a small space reads the logs itself. In a large space two relays read
-//! them for everyone, and any device takes over from one that stops.
+//! them for everyone, and any device takes over from one that stops. In between, a device reads
+//! them itself if relays would be too slow.
 
 mod backlog;
 mod bell;
@@ -66,10 +67,10 @@ struct Recent {
 #[derive(Default)]
 pub(crate) struct Listener {
     epoch: Option<EpochId>,
-    /// When this device learned of that epoch.
-    epoch_since: Duration,
-    /// Whether the older epochs' logs have been read since nobody could add to them.
-    drained: bool,
+    /// When this device learned of each epoch that it has listened in, until that is `drained`.
+    learned: BTreeMap<EpochId, Duration>,
+    /// The latest epoch whose ancestors' logs have been read since nobody could add to them.
+    drained: Option<EpochId>,
     bells: Bells,
     /// Set while some announced manifest may be unread. A sweep that starts later ends the watch.
     watch_until: Option<Duration>,
@@ -97,8 +98,9 @@ impl State {
         relayed.chain(single).map(|place| place.name).collect()
     }
 
-    fn uses_relays(&self) -> bool {
-        self.roster.devices.len().saturating_sub(self.standing.revoked.len()) > SMALL_SPACE_DEVICES
+    /// How many devices are not revoked.
+    fn headcount(&self) -> usize {
+        self.roster.devices.len().saturating_sub(self.standing.revoked.len())
     }
 }
 
@@ -114,7 +116,7 @@ impl Space {
         self.read_closings().await?;
         self.notice_epoch(listener);
         let (began, rang) = (self.now(), self.with_session(|session| session.tidings.rang_myself));
-        let relayed = self.with(State::uses_relays);
+        let relayed = self.uses_relays();
         if listener.watch_until.is_none() || !relayed {
             self.listen(listener).await?;
         }
@@ -124,7 +126,8 @@ impl Space {
             None => {
                 self.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
-                pace::idle_pause(began - listener.active_at.min(began), self.news_delay(), relayed)
+                let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
+                pace::idle_pause(began - listener.active_at.min(began), self.news_delay(), is_large)
             }
         };
         // Someone who has just saved is likely to get an answer soon.
@@ -143,6 +146,12 @@ impl Space {
         Ok(Next::Again)
     }
 
+    fn uses_relays(&self) -> bool {
+        let devices = self.with(State::headcount);
+        devices > SMALL_SPACE_DEVICES
+            && !pace::must_sweep(devices, self.staleness(), self.reach.lease_length())
+    }
+
     fn news_delay(&self) -> Duration {
         pace::delay(self.staleness(), self.reach.lease_length())
     }
@@ -159,15 +168,19 @@ impl Space {
         let alive_until = was_following.then(|| now + pace::relay_patience(self.news_delay()));
         *listener = Listener {
             epoch: Some(top),
-            epoch_since: now,
+            learned: std::mem::take(&mut listener.learned),
+            drained: listener.drained,
             lanes: std::array::from_fn(|_| Lane::awaited_until(alive_until)),
             backlog: std::mem::take(&mut listener.backlog),
             sampled_at: listener.sampled_at,
             strain: listener.strain,
             ..Listener::default()
         };
+        let open = self.with(|state| state.standing.open.clone());
+        listener.learned.retain(|epoch, _| open.contains(epoch));
+        listener.learned.insert(top, now);
         listener.watch(now, self.staleness());
-        if self.with(|state| state.standing.open.len() > 1) {
+        if open.len() > 1 {
             listener.watch_until =
                 listener.watch_until.max(Some(now + self.with(State::drain_time)));
         }
@@ -193,7 +206,7 @@ impl Space {
 
     /// Notes entries that have just been accepted or saved.
     pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
-        let (now, relayed) = (self.now(), self.with(State::uses_relays));
+        let (now, relayed) = (self.now(), self.uses_relays());
         self.with_session(|session| {
             let tidings = &mut session.tidings;
             for Verified { entry, manifest } in entries {
@@ -218,14 +231,15 @@ impl Space {
     /// The logs that a sweep must read. An older epoch's drop out once they can no longer grow.
     fn logs_to_sweep(&self, listener: &Listener) -> std::collections::BTreeSet<Log> {
         self.with(|state| {
-            let (mut logs, top) = (state.open_logs(), &state.standing.top);
-            let several = state.standing.open.len() > 1;
-            if listener.drained
-                && several
+            let mut logs = state.open_logs();
+            let drained = listener.drained.and_then(|epoch| state.epochs.records.get(&epoch));
+            if let Some(drained) = drained
+                && state.standing.open.len() > 1
                 && state.standing.tips.len() == 1
-                && !state.misses_a_device(top)
+                && !state.misses_a_device(drained)
             {
-                logs.retain(|(epoch, _)| *epoch == top.id());
+                let older = state.epochs.ancestors(drained.id());
+                logs.retain(|(epoch, _)| !older.contains(epoch));
             }
             logs
         })
@@ -250,7 +264,9 @@ impl Space {
     /// Records a sweep of every log that began at `began`, and returns whether it ends the watch.
     fn swept(&self, listener: &mut Listener, began: Duration) -> Result<bool> {
         listener.swept_at = Some(began);
-        listener.drained |= began >= listener.epoch_since + self.with(State::drain_time);
+        let drain_time = self.with(State::drain_time);
+        let drained = listener.learned.extract_if(.., |_, at| began >= *at + drain_time);
+        listener.drained = drained.map(|(epoch, _)| epoch).max().or(listener.drained);
         self.mark_covered(began.saturating_sub(self.staleness()))?;
         Ok(listener.watch_until.is_none_or(|until| began >= until))
     }

@@ -48,6 +48,17 @@ const SWEEP_TIME: Duration = millis(4_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
 
+/// The most staleness, and the lease of the slowest link, under which relays keep the promise.
+const RELAYED_STALENESS_MAX: Duration = millis(3_000);
+const RELAYED_LEASE_MAX: Duration = millis(2_500);
+/// Past this [`delay`] nothing keeps it, and relays are the cheaper way to be late. That covers the
+/// long lease which overload brings, when more sweeps would do harm.
+const DIRECT_DELAY_MAX: Duration = millis(25_000);
+/// A sweep takes two gets for each device, so this holds it to the 20 a second of a small space.
+const SWEEP_PAUSE_PER_DEVICE: Duration = millis(100);
+/// With more devices, such sweeps would be too far apart to beat a relay.
+const SWEEPING_DEVICES_MAX: usize = 150;
+
 /// The waits above allow for a link on which the read lease is this long.
 const ORDINARY_LEASE: Duration = millis(2_000);
 
@@ -56,10 +67,25 @@ pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
     staleness + 2 * lease.saturating_sub(ORDINARY_LEASE)
 }
 
+/// Whether a device reads the logs itself although its space is not small. Through a relay a write
+/// pays staleness and the link twice, and up to four times if the relay dies.
+pub(super) fn must_sweep(devices: usize, staleness: Duration, lease: Duration) -> bool {
+    let relays_are_late = staleness > RELAYED_STALENESS_MAX || lease > RELAYED_LEASE_MAX;
+    relays_are_late
+        && devices <= SWEEPING_DEVICES_MAX
+        && delay(staleness, lease) <= DIRECT_DELAY_MAX
+}
+
+/// The pause between such a device's sweeps. It is as long as the promise and their cost allow.
+pub(super) fn own_sweep_pause(devices: usize, delay: Duration) -> Duration {
+    let affordable = SWEEP_PAUSE_PER_DEVICE * devices as u32;
+    PROMISE.saturating_sub(delay + WAKING_TIME).max(affordable)
+}
+
 /// The pause between polls of the bell after `quiet` without news. It reaches its longest within
 /// five minutes.
-pub(super) fn idle_pause(quiet: Duration, delay: Duration, relayed: bool) -> Duration {
-    let fastest = if relayed { DIGEST_PAUSE } else { DIRECT_PAUSE };
+pub(super) fn idle_pause(quiet: Duration, delay: Duration, is_large: bool) -> Duration {
+    let fastest = if is_large { DIGEST_PAUSE } else { DIRECT_PAUSE };
     let slowest = PROMISE.saturating_sub(delay + WAKING_TIME).max(DIGEST_PAUSE);
     (quiet / 12).clamp(fastest, slowest)
 }

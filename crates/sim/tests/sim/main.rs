@@ -5,6 +5,7 @@ mod back_doors;
 mod bulk;
 mod credentials;
 mod drift;
+mod envelope;
 mod forks;
 mod hostile;
 mod links;
