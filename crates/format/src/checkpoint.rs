@@ -35,7 +35,8 @@ pub struct Closing {
     pub forked: Vector,
     /// The archive, oldest first. A closing adds one layer to those of the closings before it.
     pub layers: Vec<Layer>,
-    /// The length of each closed log that may still be stored.
+    /// The length of each log that may still be stored. Open ones are listed too, so that a later
+    /// closer knows of entries beyond one that a thief has erased.
     pub logs: BTreeMap<EpochId, Vector>,
     /// The closings that this one replaces.
     pub replaces: Vec<Hash>,

@@ -210,11 +210,13 @@ impl Space {
         Ok(Some(Record { author, head, time: manifest.time, seen_at: row.seen_at, facts, proof }))
     }
 
-    /// Adds the lengths of earlier closed logs: of all that may still be stored, and of as many
+    /// Adds the log lengths of earlier closings: of all that may still be stored, and of as many
     /// more as fit, in case a restored store brings them back.
     fn add_closed_logs(&self, closing: &mut Closing) -> Result<()> {
-        let (epochs, emptied) = self
-            .with(|state| (state.epochs.ancestors(closing.below), state.standing.emptied.clone()));
+        let (epochs, emptied) = self.with(|state| {
+            let epochs = &state.epochs.ancestors(closing.below) | &state.standing.open;
+            (epochs, state.standing.emptied.clone())
+        });
         let mut room = EMPTIED_LOGS_MAX;
         for epoch in epochs.into_iter().rev() {
             let stored: Vector =
@@ -252,14 +254,12 @@ impl Space {
 impl State {
     /// A closing of all that this device has applied, with no layers yet.
     fn blank_closing(&self, below: EpochId) -> Closing {
-        let closed = self.epochs.ancestors(below);
-        let logs = self.chains.cursors.iter().filter(|(epoch, _)| closed.contains(epoch));
         Closing {
             below,
             heads: self.chains.iter().map(|(device, chain)| (device, chain.head)).collect(),
             forked: self.chains.forks(),
             layers: Vec::new(),
-            logs: logs.map(|(epoch, lengths)| (*epoch, lengths.clone())).collect(),
+            logs: self.chains.cursors.clone(),
             replaces: self.archive.current.keys().copied().collect::<Vec<Hash>>(),
             retired: Vec::new(),
         }

@@ -395,3 +395,28 @@ fn a_store_that_is_restored_before_the_markers_go_is_swept_before_done() {
         assert_eq!(haul(cluster, loot).await.gains().count(), 0);
     });
 }
+
+#[test]
+fn an_admin_that_joins_late_deletes_what_lies_beyond_an_erased_entry() {
+    play(setup(), async |cluster| {
+        let (founder, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
+        let first = epoch(&writer);
+        founder.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "the keys change", || epoch(&writer) != first).await;
+        // These lie in the new epoch, and the closing of the old one archives them.
+        for path in ["one", "two", "three"] {
+            writer.write(path, "").await.unwrap();
+        }
+        let log = log_of(&writer);
+        cluster.world().sleep(secs(60)).await;
+        writer.crash();
+        founder.crash();
+        laptop.tamper(log[0], None).await;
+        assert!(is_stored(cluster, log[2]));
+
+        let admin = cluster.recover();
+        admin.opened().await.unwrap();
+        revoke(&admin, &laptop).await;
+        assert!(!is_stored(cluster, log[2]));
+    });
+}
