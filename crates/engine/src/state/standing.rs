@@ -259,6 +259,12 @@ impl State {
         if self.acting_admins().next().is_none() {
             return Err(Error::Waiting("no admin's device is left; use the recovery kit"));
         }
+        if !self.standing.is_clean() && self.role(self.me) == Role::Admin && !self.is_acting_admin()
+        {
+            return Err(Error::Waiting(
+                "this device becomes an admin when an earlier one changes the keys; if none can come online, use the recovery kit",
+            ));
+        }
         if !self.standing.is_clean() {
             return Err(Error::Waiting("an admin's device must come online to change the keys"));
         }
