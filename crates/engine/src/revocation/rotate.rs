@@ -289,6 +289,11 @@ impl Space {
         let served = self.with(|state| {
             state.local.last_rotation.0 + 1 >= number && state.local.last_rotation.1.contains(&to)
         });
+        // A clone of its sponsor may have enrolled it too, and welcomed it to an earlier open epoch.
+        let handed = self.with(|state| {
+            let open = state.open_records().map(|open| open.rotations.get(&self.me).copied());
+            open.map(Option::unwrap_or_default).fold(handed, u32::min)
+        });
         for missed in (handed.saturating_add(1)..number).rev().filter(|_| !served) {
             let name = self.keys.pair(&identity).grant(self.space, self.me, missed);
             let found = self

@@ -1,6 +1,7 @@
 //! Forked chains and unmerged epochs. Whatever one device has shown, all must come to show.
 
 use cranny_crack::Kind;
+use cranny_engine::InviteTerms;
 use cranny_engine::Stage;
 use cranny_format::{
     enrolment::Role::*,
@@ -245,5 +246,41 @@ fn a_paused_recovery_opens_no_epoch_to_a_device_whose_revocation_is_done() {
         recovered.opened().await.unwrap();
         let haul = haul(cluster, laptop.steal_keys().unwrap()).await;
         assert!(haul.gains().all(|served| served.kind != Kind::Commit));
+    });
+}
+
+#[test]
+fn the_next_rotation_reaches_a_device_that_two_clones_enrolled_in_different_epochs() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        let terms = InviteTerms { role: Writer, mine: true, valid_for: secs(3600) };
+        let invite = writer.space().invite(terms).unwrap();
+        let clone = twins(cluster, &writer).await;
+        let (old, log, end) = (epoch(&admin), log_of(&writer), log_end(cluster, &writer));
+        [&admin, &other].iter().for_each(|node| node.machine().pause());
+        let joiner = cluster.accept(invite);
+        let request = on(cluster, Action::Hold, (&joiner, Verb::Delete), |_| true);
+        cluster.world().sleep(2 * STALENESS).await;
+        writer.call(async |space| space.admit_waiting().await).await.unwrap();
+        joiner.opened().await.unwrap();
+        joiner.machine().pause();
+        writer.go_away();
+        // As if the clone had written over the first enrolment.
+        cluster.world().stores().iter().for_each(|store| store.poke(log[end], None));
+        cluster.world().sleep(STALENESS).await;
+
+        admin.machine().resume();
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the admin rotates", || epoch(&admin) != old).await;
+        cluster.world().sleep(STALENESS).await;
+        clone.call(async |space| space.admit_waiting().await).await.unwrap();
+        let knows_joiner = || admin.space().devices().iter().any(|it| it.id == joiner.id());
+        until(cluster, "the admin hears of it", knows_joiner).await;
+        clone.go_away();
+        admin.space().set_role(other.id(), Writer).unwrap();
+        admin.write("later", "").await.unwrap();
+        request.release();
+        [&joiner, &other].iter().for_each(|node| node.machine().resume());
+        sees(cluster, &joiner, "later").await;
     });
 }
