@@ -203,15 +203,22 @@ impl Space {
                 continue;
             }
             for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
-                match self.find_blob(&row, blob, true, Traffic::Move).await? {
-                    Some((from, plain))
-                        if self.with(|state| !state.standing.open.contains(&from)) =>
-                    {
-                        self.copy_blob(blob, plain).await?;
-                        old_copies.push(self.blob_sites(&self.stratum(from), blob));
-                    }
-                    None if row.complete.is_some() => drop(lost.insert(id)),
-                    _ => {}
+                let Some((from, plain)) = self.find_blob(&row, blob, true, Traffic::Move).await?
+                else {
+                    lost.extend(row.complete.is_some().then_some(id));
+                    continue;
+                };
+                // A copy in an open epoch may be what an interrupted forwarder left: short of
+                // pieces, and with the old ones still in place.
+                let closed: Vec<_> = self.with(|state| {
+                    let epochs = state.epochs.strata.keys().copied();
+                    let held = epochs.filter(|it| *it == from || state.may_hold(&row, *it));
+                    held.filter(|it| !state.standing.open.contains(it)).collect()
+                });
+                if !closed.is_empty() {
+                    self.copy_blob(blob, plain).await?;
+                    let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
+                    old_copies.extend(closed.into_iter().map(sites));
                 }
             }
         }

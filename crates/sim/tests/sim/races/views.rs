@@ -7,7 +7,7 @@ use cranny_format::{
     enrolment::Role::*,
     manifest::{Fact, LogEntry, Manifest},
 };
-use cranny_sim::{Action, Cluster, Node, Promise, Setup, Verb, simulate};
+use cranny_sim::{Action, Cluster, Node, Promise, Request, Setup, Verb, simulate};
 use futures::future::join_all;
 
 use crate::script::*;
@@ -74,18 +74,18 @@ fn r23_a_reader_copies_back_a_manifest_that_one_store_has() {
     });
 }
 
-/// A paused laptop has erased its last manifest, which only a paused reader has read.
-async fn erase_a_read_manifest(cluster: &Cluster) -> [Node; 3] {
+/// A paused laptop has erased the record of saving `draft`, which only a paused reader has read.
+async fn erase_a_read_manifest(cluster: &Cluster, draft: &[u8]) -> [Node; 3] {
     let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
     laptop.write("plan", "first draft").await.unwrap();
     sees(cluster, &admin, "plan").await;
     admin.machine().pause();
-    let last = laptop.write("plan", "second draft").await.unwrap();
+    let name = log_of(&laptop)[log_end(cluster, &laptop)];
+    let last = laptop.write("plan", draft).await.unwrap();
     until(cluster, "the reader has it", || {
         reader.entry("plan").is_some_and(|it| it.version == last)
     })
     .await;
-    let name = log_of(&laptop)[log_end(cluster, &laptop) - 1];
     reader.machine().pause();
     laptop.machine().pause();
     laptop.tamper(name, None).await;
@@ -98,7 +98,7 @@ async fn erase_a_read_manifest(cluster: &Cluster) -> [Node; 3] {
 
 /// The reader accepts a manifest that the thief then erases, and sleeps through the revocation.
 async fn sleep_with_an_erased_manifest(cluster: &Cluster) -> [Node; 2] {
-    let [admin, reader, laptop] = erase_a_read_manifest(cluster).await;
+    let [admin, reader, laptop] = erase_a_read_manifest(cluster, b"second draft").await;
     revoke(&admin, &laptop).await;
     assert_eq!(admin.read("plan").await.unwrap(), b"first draft");
     [admin, reader]
@@ -201,7 +201,7 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
 #[test]
 fn a_forwarder_records_a_copy_before_it_puts_one() {
     play(setup(), async |cluster| {
-        let [admin, reader, laptop] = erase_a_read_manifest(cluster).await;
+        let [admin, reader, laptop] = erase_a_read_manifest(cluster, b"second draft").await;
         // A change of role closes the epoch and moves nothing.
         admin.space().set_role(laptop.id(), ReadOnly).unwrap();
         cluster.world().sleep(secs(60)).await;
@@ -215,5 +215,34 @@ fn a_forwarder_records_a_copy_before_it_puts_one() {
         assert!(admin.space().heads().get(&reader.id()).copied() > before, "no move would find it");
         copy.release();
         revoke(&admin, &laptop).await;
+    });
+}
+
+#[test]
+fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
+    play(setup(), async |cluster| {
+        // It is too large for the spare reservation, so its own is erased with it.
+        let [admin, reader, laptop] = erase_a_read_manifest(cluster, &noise(3 << 19)).await;
+        let is_upload = |it: &&Request| {
+            (it.from, it.verb) == (laptop.machine().id(), Verb::Put) && is_content(it)
+        };
+        let names: Vec<_> = cluster.world().with_log(|log| {
+            log.iter()
+                .map(|exchange| &exchange.request)
+                .filter(is_upload)
+                .map(|it| it.name)
+                .collect()
+        });
+        let any_is_left = || names.iter().any(|name| is_stored(cluster, *name));
+        revoke(&admin, &laptop).await;
+        assert!(any_is_left(), "the move knew of the blobs");
+        let copy = on(cluster, Action::Hold, (&reader, Verb::Put), is_move);
+        reader.start();
+        caught(cluster, &copy, 3).await;
+        reader.crash();
+        copy.release();
+        cluster.world().sleep(2 * STALENESS).await;
+        reader.start();
+        until(cluster, "the old copies are deleted", || !any_is_left()).await;
     });
 }
