@@ -3,13 +3,15 @@
 //! The thief is given the best of luck: live keys taken before the revocation began, every copy of
 //! the disk that ever existed, and every answer that a stale store could give.
 
+use std::collections::BTreeSet;
+
 use cranny_crack::{Kind, Loot, Reach, Served};
-use cranny_engine::{Space, Stage, VersionRef};
+use cranny_engine::{Space, Stage, Traffic, VersionRef};
 use cranny_format::{DeviceId, Name, pickup::read_quorum};
 
 use super::demand;
 use crate::{
-    Exchange, Node, Verb, World,
+    Exchange, MachineId, Node, Verb, World,
     cluster::{history::History, thief::crack_at_once},
 };
 
@@ -169,8 +171,9 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     };
     let by_vandal =
         |write: &Exchange| history.strikes.iter().any(|it| it.from == write.request.from);
-    let follows_request =
-        history.cases.values().any(|case| case.asked_at.is_some_and(|at| at < put.at));
+    // A move deletes every other kind of name, and each log only as far as its closing saw.
+    let follows_request = served.kind == Kind::Log
+        && history.cases.values().any(|case| case.asked_at.is_some_and(|at| at < put.at));
     let overtook = |write: &Exchange| {
         write.request.verb == Verb::Delete && !by_vandal(write) && write.at <= put.at
     };
@@ -183,15 +186,18 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     // device put after its own revocation had begun.
     // Whoever copied the object last need not be the one whose record of it is gone.
     let puts = writes.iter().filter(|write| write.request.verb == Verb::Put);
-    let mut authors = puts.filter_map(|it| Some((history.devices.get(&it.request.from)?, it.at)));
+    let mut authors = puts
+        .filter_map(|it| Some((history.devices.get(&it.request.from)?, it.request.from, it.at)));
     let is_deletion = |write: &Exchange| {
         write.request.verb == Verb::Delete && !by_vandal(write) && write.at > put.at
     };
     let struck = history.harmful_strikes().next().is_some();
     let may_be_unrecorded = struck && writes.iter().any(by_vandal)
-        || authors.any(|(id, at)| {
+        || authors.any(|(id, from, at)| {
             // An author that still has its record deletes the object when it next runs.
-            let erased = struck && (history.may_forget(*id) || excuse == Excuse::UntilSweep);
+            let erased = struck
+                && (history.may_forget(*id)
+                    || excuse == Excuse::UntilSweep && was_erased(node.world(), &history, from));
             history.cloned.contains(id)
                 || history.ghosts.contains(id)
                 || history.is_disowned(*id, at)
@@ -213,6 +219,19 @@ fn may_have_pickup_back(world: &World, history: &History, device: DeviceId) -> b
         || history.strikes.iter().any(|strike| strike.pickups && strike.keys_of == device)
         || history.anchors[&device].len() > 1
             && (history.cloned.contains(&device) || history.harmful_strikes().next().is_some())
+}
+
+/// Whether a vandal has deleted or overwritten a record that this machine put.
+fn was_erased(world: &World, history: &History, author: MachineId) -> bool {
+    world.with_log(|log| {
+        let writes = || log.iter().map(|it| it.request).filter(|it| it.verb != Verb::Get);
+        let own = writes()
+            .filter(|it| (it.from, it.verb, it.traffic) == (author, Verb::Put, Traffic::Control));
+        let own: BTreeSet<_> = own.map(|it| it.name).collect();
+        writes().any(|it| {
+            own.contains(&it.name) && history.harmful_strikes().any(|strike| strike.from == it.from)
+        })
+    })
 }
 
 fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {

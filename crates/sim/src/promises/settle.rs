@@ -162,8 +162,17 @@ impl Cluster {
         let nodes = self.nodes();
         let runs = |id| nodes.iter().any(|node| node.device() == Some(id) && node.fate().is_none());
         let stopped = |id| nodes.iter().any(|node| node.device() == Some(id)) && !runs(id);
-        let devices = admin.space().devices().into_iter().map(|device| device.id);
-        devices.filter(|id| self.history().is_lost(*id) || stopped(*id)).collect()
+        // An admin whose join failed after its enrolment would be waited for for ever.
+        let is_joining = |node: &Node| node.device().is_none() && node.fate().is_none();
+        let never_ran =
+            |id| !nodes.iter().any(|node| node.device() == Some(id) || is_joining(node));
+        let mut devices = admin.space().devices();
+        devices.retain(|it| {
+            self.history().is_lost(it.id)
+                || stopped(it.id)
+                || it.role == Role::Admin && never_ran(it.id)
+        });
+        devices.iter().map(|device| device.id).collect()
     }
 
     fn needs_sweep(&self) -> bool {
