@@ -247,8 +247,10 @@ impl Space {
     /// Reads a log from this device's cursor, and says whether it may go on.
     async fn read_log(&self, log: Log, need: Need) -> Result<(Vec<Verified>, bool)> {
         let start = self.with(|state| state.chains.cursor(log.0, log.1));
-        // Without its high-water mark, a reader believes whichever entry a store shows it last.
-        let start = if self.keeps(Safeguard::HighWaterMark) { start } else { 0 };
+        // Without its high-water mark, a reader believes whichever entry of another device's a store
+        // shows it last.
+        let start =
+            if self.keeps(Safeguard::HighWaterMark) || log.1 == self.me { start } else { 0 };
         let (mut entries, mut next, mut bytes) = (Vec::new(), start, 0);
         // A device that has just started may be far behind. Among few logs, guessing costs little.
         let few = self.with(|state| state.roster.devices.len()) <= READ_AHEAD_MAX as usize;
