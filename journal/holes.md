@@ -35,6 +35,8 @@ requests makes a seed draw another run.
 | A restored admin could not finish a draft for a device whose enrolment it had lost. A destroyed store held `done` back after a half-finished sweep. | progress | The draft skips that device. Destroyed stores do not count. |
 | A link stayed readable after its sharer's `done`. Its record was only queued, but it was in the sharer's database, so the background duty put the copy. Nobody else ever heard of the link. | revocation | The first edition waits until the record is saved. |
 | The same by another keeper, which had read a record that landed in an old log after the drain. Found by reasoning from the last, and then scripted. | revocation | That keeper waits for the closing, and forwards the record first. |
+| A request to join that seemed to fail still landed, and the sponsor admitted keys that the joiner had thrown away. After pairing, that device silently never got the space. Found by the first 13 drawn runs of whole devices. | progress | The anchor is saved before the request, and says whether it has been sent. |
+| A rewritten archive left out what each device held, so a later admin's exposure report was too short. Found by reading. | exposure | The rewrite restates it. |
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 
 ## Choices

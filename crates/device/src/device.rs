@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use cranny_engine::{Connector, Env, Runtime, Space};
 use cranny_folder::Folder;
-use cranny_format::enrolment::Profile;
+use cranny_format::{DeviceTag, enrolment::Profile};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
 use tokio::sync::Notify;
 
 use crate::{Error, Home, Result, Session, Slot, SlotDisk, SlotId, resolve};
@@ -67,7 +68,7 @@ impl Device {
 
     /// Names the device and its owner.
     pub fn init(&self, device: &str, member: &str) -> Result<()> {
-        self.0.home.init(device, member)
+        self.0.home.init(device, member, DeviceTag::random(&mut self.rng()))
     }
 
     /// The home directory.
@@ -180,6 +181,11 @@ impl Device {
 
     pub(crate) fn ties_turn(&self) -> &tokio::sync::Mutex<()> {
         &self.0.ties_turn
+    }
+
+    /// A generator seeded by the runtime, so that a simulated run replays.
+    pub(crate) fn rng(&self) -> StdRng {
+        self.options().runtime.rng()
     }
 
     pub(crate) fn changed(&self) -> &Notify {

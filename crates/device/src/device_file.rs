@@ -14,6 +14,7 @@ use cranny_format::{
     FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
     envelope::Place, keys::Secret, pickup::Anchor,
 };
+use rand::{RngExt, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -85,8 +86,8 @@ impl DeviceFile {
 
 impl SlotId {
     /// Draws an id. Ids are never reused, so no slot can meet another's database.
-    fn random() -> Self {
-        Self(rand::random())
+    fn random(rng: &mut StdRng) -> Self {
+        Self(rng.random())
     }
 }
 
@@ -98,9 +99,9 @@ impl fmt::Display for SlotId {
 
 impl Slot {
     /// A slot that has no anchor yet. It reaches the disk with its first anchor.
-    pub(crate) fn new(folder: PathBuf, selection: Selection) -> Self {
+    pub(crate) fn new(folder: PathBuf, selection: Selection, rng: &mut StdRng) -> Self {
         Self {
-            id: SlotId::random(),
+            id: SlotId::random(rng),
             state: SlotState::Revoked,
             first_selection: Some(selection),
             invite: None,

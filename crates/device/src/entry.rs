@@ -88,8 +88,10 @@ impl Device {
         slot.invite = Some(fingerprint(&invite));
         let (env, _) = self.env(&slot);
         let requested = Space::request_entry(&env, self.profile()?, invite);
-        self.in_turn(slot.id, requested).await?;
+        let requested = self.in_turn(slot.id, requested).await;
+        // The slot may have its anchor even if the request failed.
         self.changed().notify_waiters();
+        requested?;
         self.slot(slot.id)
     }
 
@@ -111,14 +113,14 @@ impl Device {
             self.forget(old.id).await?;
         }
         std::fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
-        Ok(Slot::new(folder, selection))
+        Ok(Slot::new(folder, selection, &mut self.rng()))
     }
 
     /// A device that is revoked from all its spaces comes back as a new one.
     pub(crate) fn renew_tag_if_out(&self) -> Result<()> {
         self.home().update(|file| {
             if !file.slots.is_empty() && file.slots.values().all(|slot| slot.anchor().is_none()) {
-                file.profile.tag = DeviceTag::random(&mut rand::rng());
+                file.profile.tag = DeviceTag::random(&mut self.rng());
             }
         })
     }

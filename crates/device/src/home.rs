@@ -73,8 +73,7 @@ impl Home {
     }
 
     /// Names the device. Its spaces know it by that name, so it can change only while it has none.
-    pub fn init(&self, device: &str, member: &str) -> Result<()> {
-        let tag = DeviceTag::random(&mut rand::rng());
+    pub fn init(&self, device: &str, member: &str, tag: DeviceTag) -> Result<()> {
         let profile = Profile { device: device.to_owned(), member: member.to_owned(), tag };
         let mut contents = self.contents.lock();
         if let Contents::Unnamed = *contents {

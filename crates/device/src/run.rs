@@ -54,6 +54,7 @@ impl Device {
                 tasks.push(self.spawn(self.clone().keep_running(slot.clone(), observe.clone())));
             }
             tokio::select! {
+                biased;
                 Some(id) = tasks.next() => drop(running.remove(&id)),
                 () = changed => {}
             }
@@ -87,6 +88,7 @@ impl Device {
             }
             let stuck = !error.is_transient() && !asked_for;
             tokio::select! {
+                biased;
                 () = self.options().runtime.sleep(if stuck { STUCK_WAIT } else { wait }) => {}
                 () = self.changed().notified(), if stuck => {}
             }

@@ -12,6 +12,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::{
     DeviceId, FormatError, SpaceId, StoreId,
     code::Invite,
+    enrolment::Profile,
     envelope::{Place, unwrap_with, wrap_with},
     epoch::StoreSpec,
     keys::{MemberKey, Secret},
@@ -31,6 +32,8 @@ pub struct Anchor {
     pub homes: Vec<StoreSpec>,
     /// The invite, until the sponsor has answered it.
     pub joining: Option<Invite>,
+    /// The names for its request to join, until the stores have acknowledged that.
+    pub unsent: Option<Profile>,
 }
 
 /// The names of one pickup. It lets its holder delete the pickup, and not open it.

@@ -84,9 +84,9 @@ impl Meeting {
     /// Makes a code that names the first of `session`'s home stores to answer.
     pub async fn new(device: &Device, session: &Session) -> Result<Self> {
         let trials = device.homes(session)?.into_iter().map(|store| {
-            let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
+            let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
             let code =
-                PairCode { secret: Secret::random(&mut rand::rng()), signer: keys.id(), store };
+                PairCode { secret: Secret::random(&mut device.rng()), signer: keys.id(), store };
             let meeting =
                 Self { device: device.clone(), mailbox: code.mailbox(device), code, keys };
             Box::pin(async { meeting.caller().await.map(|_| meeting) })
@@ -132,13 +132,14 @@ impl Meeting {
         };
         let reply = Reply {
             profile: self.device.profile()?,
-            tie: Secret::random(&mut rand::rng()),
+            tie: Secret::random(&mut self.device.rng()),
             carrier: carrier.space.id(),
             offers: lacking.iter().map(offer).collect::<Result<_>>()?,
         };
         let place = self.code.reply();
         let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
-        let wrapped = wrap(&caller.key, place.name, &signed, &mut rand::rng()).map_err(garbled)?;
+        let wrapped =
+            wrap(&caller.key, place.name, &signed, &mut self.device.rng()).map_err(garbled)?;
         self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
         let tie = Tie::new(reply.tie, Side::Old, tag, landing, reply.offers);
         self.device.add_tie(carrier, tie).await?;
@@ -161,7 +162,7 @@ impl Greeting {
     /// Answers a code.
     pub async fn send(device: &Device, code: PairCode) -> Result<Self> {
         device.renew_tag_if_out()?;
-        let keys = DeviceKeys::new(Secret::random(&mut rand::rng()));
+        let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
         let slots = device.slots()?;
         let spaces =
             slots.iter().filter(|slot| !slot.is_joining()).filter_map(Slot::space).collect();

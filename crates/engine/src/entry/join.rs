@@ -28,9 +28,10 @@ use crate::{
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
 impl Space {
-    /// Makes this device's pickup, asks the invite's sponsor for entry, and saves the anchor.
+    /// Makes this device's pickup, saves the anchor, and asks the invite's sponsor for entry.
     ///
-    /// [`Self::open`] then fails with [`Error::Waiting`] until the sponsor has answered.
+    /// [`Self::open`] then fails with [`Error::Waiting`] until the sponsor has answered. If this
+    /// fails after it has saved the anchor, [`Self::open`] asks again.
     pub async fn request_entry(env: &Env, profile: Profile, invite: Invite) -> Result<Anchor> {
         if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
             return Err(Error::Invalid(
@@ -44,13 +45,11 @@ impl Space {
         let lease = suitable_lease(&reach, &invite.homes, invite.lease).await?;
         let mut anchor =
             make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease, false).await?;
-        let place = invite.request();
-        let sealed = place.seal(&request(&keys, profile, &anchor, Some(invite.sponsor)), &mut rng);
-        // If this device died between these two steps, the other order would wait for ever.
-        reach.put_quorum(&anchor.ticket.homes, place.name, sealed).await?;
-        anchor.joining = Some(invite);
+        // A request that seems to have failed may still land and spend the invite, so the keys in it
+        // must be on the disk first.
+        (anchor.joining, anchor.unsent) = (Some(invite), Some(profile));
         env.disk.save_anchor(&anchor)?;
-        Ok(anchor)
+        send_request(env, &reach, &keys, anchor).await
     }
 
     /// Fetches this device's pickup and opens its database. It does not catch up.
@@ -65,8 +64,10 @@ impl Space {
             return Self::assemble(reach, anchor.space, keys, db, false);
         };
         let answer = read_answer(&reach, invite, &keys).await?;
-        let answer =
-            answer.ok_or(Error::Waiting("the inviter's device has not admitted this one yet"))?;
+        let Some(answer) = answer else {
+            send_request(&env, &reach, &keys, anchor).await?;
+            return Err(Error::Waiting("the inviter's device has not admitted this one yet"));
+        };
         let db = env.disk.open(&keys.database_key())?;
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();
         if fresh {
@@ -78,11 +79,28 @@ impl Space {
                 tips.iter().flat_map(|tip| &tip.stratum.excluded).copied().collect();
             Self::initialise(&db, &local, tips, wall)?;
         }
-        reach.set_anchor(Anchor { joining: None, ..anchor.clone() })?;
+        reach.set_anchor(Anchor { joining: None, unsent: None, ..anchor.clone() })?;
         let space = Self::assemble(reach, anchor.space, keys, db, fresh)?;
         space.reach.spawn(spend_invite(space.clone(), invite.clone(), answer));
         Ok(space)
     }
+}
+
+/// Puts the request to join, unless the anchor says that it has been put.
+async fn send_request(
+    env: &Env,
+    reach: &Reach,
+    keys: &DeviceKeys,
+    mut anchor: Anchor,
+) -> Result<Anchor> {
+    if let (Some(profile), Some(invite)) = (anchor.unsent.take(), &anchor.joining) {
+        let (place, request) =
+            (invite.request(), request(keys, profile, &anchor, Some(invite.sponsor)));
+        let sealed = place.seal(&request, &mut env.runtime.rng());
+        reach.put_quorum(&anchor.ticket.homes, place.name, sealed).await?;
+        env.disk.save_anchor(&anchor)?;
+    }
+    Ok(anchor)
 }
 
 /// The sponsor's answer to this device, if there is one and the invite is still good.

@@ -86,7 +86,7 @@ pub(super) async fn make_pickup(
         let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
         let Some((_, error)) = failed.first() else {
             let homes = homes.to_vec();
-            return Ok(Anchor { space, unwrap_key, ticket, homes, joining: None });
+            return Ok(Anchor { space, unwrap_key, ticket, homes, joining: None, unsent: None });
         };
         // A failed put may land after a deletion, so this ticket must never reach the disk.
         usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));

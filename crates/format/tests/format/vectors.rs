@@ -107,7 +107,8 @@ fn pickup() {
 #[test]
 fn anchor_and_ticket() {
     let (unwrap_key, homes, joining) = (secret("unwrap"), vec![store()], Some(invite()));
-    let anchor = Anchor { space: space(), unwrap_key, ticket: ticket(), homes, joining };
+    let unsent = Some(profile());
+    let anchor = Anchor { space: space(), unwrap_key, ticket: ticket(), homes, joining, unsent };
     assert_eq!(thaw_plain("anchor", &anchor), anchor);
 
     let sealed: SealedTicket = thaw_plain("sealed-ticket", &sealed_ticket());

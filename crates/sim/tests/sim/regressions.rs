@@ -2,7 +2,7 @@
 //! kept as a script that forces the order.
 
 use cranny_crack::Vandalism;
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{InviteTerms, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -276,5 +276,25 @@ fn a_rewritten_archive_says_what_each_device_held() {
         revoke(&admin, &laptop).await;
         assert!(took(cluster, "the archive was rewritten"));
         assert_eq!(cluster.join(&admin, Admin).await.space().held_by(laptop.id()).unwrap(), held);
+    });
+}
+
+#[test]
+fn a_request_to_join_that_lands_after_it_failed_admits_the_device_that_made_it() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        let terms = InviteTerms { role: Writer, mine: true, valid_for: secs(3600) };
+        let invite = admin.space().invite(terms).unwrap();
+        let is_request = named([invite.request().name]);
+        let late =
+            cluster.world().rule(Action::Late, move |it| it.verb == Verb::Put && is_request(it));
+        let joiner = cluster.accept(invite);
+        caught(cluster, &late, 3).await;
+        joiner.machine().set_online(false);
+        late.release();
+        until(cluster, "an enrolment", || admin.space().devices().len() == 2).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        joiner.machine().set_online(true);
+        joiner.opened().await.unwrap();
     });
 }

@@ -1,0 +1,27 @@
+//! Drawn runs of pairing, and of one revocation for all spaces.
+//!
+//! These are whole devices, with real device files and databases, on the simulator's stores, network
+//! and clock. `CRANNY_SEEDS=100..5000` runs other seeds, and `NARRATE=1` prints each step.
+
+mod checks;
+mod computer;
+mod story;
+
+use std::{env, ops::Range, panic::catch_unwind};
+
+const SEEDS: Range<u64> = 0..12;
+
+#[test]
+fn paired_devices_share_their_spaces_and_one_revocation_covers_them_all() {
+    let chosen = env::var("CRANNY_SEEDS").ok().map(|text| {
+        let (first, end) = text.split_once("..").expect("seeds are given as in 0..100");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let fails = |seed: &u64| catch_unwind(|| story::run(*seed)).is_err();
+    assert_eq!(Vec::from_iter(chosen.unwrap_or(SEEDS).filter(fails)), [0; 0], "these seeds fail");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(story::run(SEEDS.end), story::run(SEEDS.end));
+}
