@@ -50,7 +50,7 @@ pub struct Served {
 pub enum Kind {
     /// A share of a pickup, the device's own or another's.
     Share,
-    /// A revocation notice.
+    /// A revocation notice, or a pickup's slow flag. Neither has any content.
     Notice,
     /// A request to join, or its answer.
     Entry,
@@ -62,7 +62,7 @@ pub enum Kind {
     Commit,
     /// An entry in a device's log.
     Log,
-    /// A bell, a relay's board or a digest.
+    /// A bell, a relay's board, a digest, or another of an epoch's hints.
     News,
     /// An epoch's marker.
     Marker,

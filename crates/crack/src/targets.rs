@@ -103,7 +103,7 @@ impl Loot {
             let shares = 0..ticket.homes.len();
             targets
                 .extend(shares.map(|at| Target::Share(ticket.share(at, &self.anchor.unwrap_key))));
-            targets.push(Target::Notice(ticket.notice()));
+            targets.extend([ticket.notice(), ticket.slow_flag()].map(Target::Notice));
         }
         // An answer cannot be opened before the pickup, and each name is asked for once.
         for invite in self.invites.iter().filter(|_| self.root.is_some()) {
@@ -117,7 +117,7 @@ impl Loot {
         for key in self.keys.values() {
             targets.push(Target::Commit(key.commit()));
             targets.push(Target::Marker(key.marker()));
-            targets.push(Target::Bell(key.bell()));
+            targets.extend([key.bell(), key.slow_flag()].map(Target::Bell));
             targets.push(Target::Rivals(key.rivals()));
             targets.push(Target::Log(key.spare_closing()));
             for lane in 0..LANES {
