@@ -37,6 +37,9 @@ requests makes a seed draw another run.
 | The same by another keeper, which had read a record that landed in an old log after the drain. Found by reasoning from the last, and then scripted. | revocation | That keeper waits for the closing, and forwards the record first. |
 | A request to join that seemed to fail still landed, and the sponsor admitted keys that the joiner had thrown away. After pairing, that device silently never got the space. Found by the first 13 drawn runs of whole devices. | progress | The anchor is saved before the request, and says whether it has been sent. |
 | A rewritten archive left out what each device held, so a later admin's exposure report was too short. Found by reading. | exposure | The rewrite restates it. |
+| A move put blobs under an epoch that had missed a joiner, which then called them lost. | retention | A device that no epoch has granted to waits while a move is due. |
+| A reader knew of a revoked device whose enrolment a vandal had erased. It waited for a clean epoch to forward the very manifests that would have told the admin. | progress | A copy may go to an unclean epoch whose holders could read it anyway. |
+| A vandal destroyed the archive while the only remaining admin slept. That admin never applied anything after the gap, and said nothing. | views | It says so, and a member that has the archive can be made an admin and rewrite it. |
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 
 ## Choices
@@ -67,6 +70,12 @@ grant: `a_missed_device_hears_an_admin_that_never_read_the_first_of_two_appointm
 issuer always has its parents' records, so whatever each commit repeats reaches every later admin.
 Repeating whole commits would double the size at each open epoch. An appointment has only the admins
 and the counts, and it takes the epoch keys out of the introduction too.
+
+**An archive that only writers have.** A writer could restate it unasked, but readers would have to
+take a writer's word for other devices' heads and authorship, and a stolen writer could then hide an
+enrolment. Keeping every signed manifest until all admins have read a closing doubles each database
+while an admin sleeps, and joiners have none to keep. Promotion needs no new trust or format, and it
+costs a manual step after a rare attack.
 
 **The crash was a red herring.** The link's failure was filed as a crash in the middle of `share`. The
 narration showed that `share` had failed 1.2 s before the put, on an outage. The crash only kept the

@@ -16,7 +16,10 @@ use crate::{
     blobs::Transfer,
     content::{self, Item, Wanted},
     logs::Draft,
-    state::catalogue::{VersionRow, file_info},
+    state::{
+        State, Update,
+        catalogue::{VersionRow, file_info},
+    },
     tables::{self, Table},
 };
 
@@ -83,7 +86,7 @@ impl Space {
         let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
         facts.extend(reservation);
         self.hold_clean_epoch().await?;
-        let commit = |_: &mut _, update: &mut crate::state::Update| {
+        let commit = |_: &mut _, update: &mut Update| {
             update.tx.batch.append(&mut remember(&outcomes));
             Ok(())
         };
@@ -108,7 +111,12 @@ impl Space {
         let loaded =
             content::load(&self.runtime(), &self.content_key(), &Transfer::new(self), wanted).await;
         for (result, loaded) in results.iter_mut().filter(|result| result.is_ok()).zip(loaded) {
-            *result = loaded;
+            *result = loaded.map_err(|error| match error {
+                Error::Missing if self.with(State::may_be_left_behind) => Error::Waiting(
+                    "the content is moving under new keys, which an admin's device must hand over",
+                ),
+                error => error,
+            });
         }
         results
     }
@@ -169,6 +177,14 @@ impl Space {
                 .retain(|chunk: &cranny_format::document::Chunk| !s.damaged.contains(&chunk.upload))
         });
         Ok(chunks)
+    }
+}
+
+impl State {
+    /// Whether a move may be putting blobs under a later epoch, whose issuer had not heard of this
+    /// device. Every issuer has heard of one that the newest epoch granted to.
+    fn may_be_left_behind(&self) -> bool {
+        self.owes_move() && !self.standing.top.recipients.contains(&self.me)
     }
 }
 

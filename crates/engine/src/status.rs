@@ -7,12 +7,21 @@ use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::J
 use crate::{
     DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
     space::Session,
-    state::{State, roster::Device},
+    state::{
+        State,
+        chains::{ManifestId, ManifestRow},
+        roster::Device,
+    },
+    tables::{self, Table},
     upkeep::Duty,
 };
 
 /// Every device sees a saved write within this long.
 pub(crate) const PROMISE: Duration = Duration::from_secs(30);
+/// A gap that any running device can fill is filled well within this.
+const GAP_PATIENCE_SECONDS: u64 = 300;
+/// Each costs a signature check, and the status must stay quick.
+const GAPS_EXAMINED_MAX: usize = 64;
 
 impl Space {
     /// The space at a glance.
@@ -32,6 +41,9 @@ impl Space {
         }
         if session.stores_went_back {
             warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
+        }
+        if self.has_lost_history(&state) {
+            warnings.push("some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there".into());
         }
         warnings.sort();
         warnings.dedup();
@@ -101,6 +113,19 @@ impl Space {
         let known =
             state.standing.revoked.contains(&device) || state.local.intents.contains_key(&device);
         known.then(|| revocation(&state, &self.session.lock(), device))
+    }
+
+    /// Whether manifests have long waited for earlier ones. A thief can destroy the archive before
+    /// any remaining admin has read it, and only an admin can write it anew.
+    fn has_lost_history(&self, state: &State) -> bool {
+        let is_stuck = |id: &ManifestId| {
+            let row: ManifestRow = tables::get(&*self.db, &Table::Manifest.key(*id)).ok()??;
+            let manifest = row.signed.open(self.space, &state.identity(id.0)?).ok()?;
+            // A thief can leave gaps in its own chain, which no repair would fill.
+            let counts = manifest.closing.is_some() || !state.standing.revoked.contains(&id.0);
+            Some(counts && row.seen_at + GAP_PATIENCE_SECONDS < self.wall())
+        };
+        state.chains.waiting.iter().take(GAPS_EXAMINED_MAX).any(|id| is_stuck(id) == Some(true))
     }
 
     fn move_progress(&self, state: &State) -> Option<MoveProgress> {

@@ -1,7 +1,7 @@
 //! Putting a blob's pieces on their stores.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -20,7 +20,7 @@ use crate::{
     Error, Result, Space, Traffic,
     content::offload,
     logs::EpochLease,
-    state::uploads::UploadRow,
+    state::{State, uploads::UploadRow},
     tables::{self, Table},
     upkeep::litter::{Litter, When},
 };
@@ -121,13 +121,14 @@ impl Space {
     /// Stores a blob of an earlier upload under the newest epoch. That is recorded first, since
     /// nobody would know to delete a copy whose maker failed halfway.
     pub(crate) async fn copy_blob(&self, blob: BlobId, plain: Bytes) -> Result<()> {
-        let epoch = self.hold_clean_epoch().await?.epoch.id();
         let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
-        match row.is_some_and(|row| row.epochs.contains(&epoch)) {
+        let recorded = row.map(|row| row.epochs).unwrap_or_default();
+        let epoch = self.hold_epoch_to_copy(&recorded).await?.epoch.id();
+        match recorded.contains(&epoch) {
             true => self.flush().await?,
             false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
         }
-        let lease = self.hold_clean_epoch().await?;
+        let lease = self.hold_epoch_to_copy(&recorded).await?;
         if lease.epoch.id() == epoch {
             let sealed = self.seal_blob(&lease, blob, plain).await;
             if self.spread_blob(&lease, sealed, Traffic::Move).await? {
@@ -135,6 +136,21 @@ impl Space {
             }
         }
         Err(Error::Waiting("the keys changed during a repair"))
+    }
+
+    /// Returns a lease on an epoch in which a blob of the `recorded` epochs is no more exposed than it
+    /// was. That need not be clean: the admins may learn that it is not only from the manifests that
+    /// wait for this copy, and their next move takes the copy along.
+    async fn hold_epoch_to_copy(&self, recorded: &BTreeSet<EpochId>) -> Result<EpochLease> {
+        let lease = self.hold_epoch().await?;
+        let exposes_nothing = self.with(|State { standing, epochs, .. }| {
+            let (top, below) = (lease.epoch.id(), epochs.ancestors(lease.epoch.id()));
+            !standing.frozen
+                && standing.top_is_vouched
+                && !standing.revoked.contains(&self.me)
+                && recorded.iter().any(|epoch| *epoch == top || below.contains(epoch))
+        });
+        if exposes_nothing { Ok(lease) } else { self.hold_clean_epoch().await }
     }
 
     /// Arranges to delete what failed puts left in other epochs, of which no record will tell.

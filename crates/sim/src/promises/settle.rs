@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Error, Stage, Status};
+use cranny_engine::{Error, Space, Stage, Status};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -139,6 +139,7 @@ impl Cluster {
         };
         let members: Vec<Node> =
             open.iter().copied().filter(|node| !is_out(node)).cloned().collect();
+        recover_history(admin, &members).await.map_err(|error| error.to_string())?;
         for member in &members {
             let space = member.try_space().ok_or("a member has stopped")?;
             let status = space.status();
@@ -189,6 +190,20 @@ impl Cluster {
             revocation::check_keys_open_nothing(witness, device, Excuse::None);
         }
     }
+}
+
+/// If a device says that records are gone, does as it asks: makes the member that has read the most
+/// an admin, and runs `check --repair` there.
+async fn recover_history(admin: &Node, members: &[Node]) -> cranny_engine::Result<()> {
+    let spaces = members.iter().filter_map(|node| Some((node, node.try_space()?)));
+    let asks = |(_, space): (&Node, Space)| {
+        space.status().warnings.iter().any(|warning| warning.contains("cranny role"))
+    };
+    let best_read = spaces.clone().max_by_key(|(_, space)| space.heads().values().sum::<u64>());
+    let Some((donor, _)) = best_read.filter(|_| spaces.clone().any(asks)) else { return Ok(()) };
+    admin.history().count("lost history was asked for");
+    admin.call(async |space| space.set_role(donor.id(), Role::Admin)).await?;
+    donor.call(async |space| space.check(true).await.map(drop)).await
 }
 
 /// Runs `check --repair` on an admin, as the manual says to after a store has lost its disk.

@@ -2,7 +2,7 @@
 //! kept as a script that forces the order.
 
 use cranny_crack::Vandalism;
-use cranny_engine::{InviteTerms, Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -296,5 +296,78 @@ fn a_request_to_join_that_lands_after_it_failed_admits_the_device_that_made_it()
         cluster.world().sleep(2 * STALENESS).await;
         joiner.machine().set_online(true);
         joiner.opened().await.unwrap();
+    });
+}
+
+#[test]
+fn a_missed_device_waits_for_content_that_has_moved_out_of_its_reach() {
+    play(setup(), async |cluster| {
+        let (admin, [deputy, sponsor, laptop]) = team(cluster, [Writer; 3]).await;
+        let plan = admin.write("plan", "secret").await.unwrap();
+        deputy.crash();
+        let stalled = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), is_move);
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a move", || admin.space().status().moving.is_some()).await;
+        let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
+        admin.start_idle();
+        admin.opened().await.unwrap();
+        let grant = named(grants(&admin, &joiner));
+        let ungranted = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), grant);
+        admin.start();
+        stalled.release();
+        cluster.world().sleep(secs(60)).await;
+        let early = joiner.call(async |space| space.read(plan).await).await;
+        assert!(early.as_ref().is_err_and(Error::is_transient), "{early:?}");
+        ungranted.release();
+        assert_eq!(joiner.read("plan").await.unwrap(), b"secret");
+    });
+}
+
+#[test]
+fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
+    play(setup(), async |cluster| {
+        let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        laptop.mark_stolen();
+        let log = log_of(&laptop);
+        laptop.write("planted", "by the thief").await.unwrap();
+        let accomplice = cluster.join_mine(&laptop, Writer).await;
+        reader.sync().await.unwrap();
+        let end = log_end(cluster, &laptop);
+        laptop.go_away();
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        admin.reach(&accomplice, Stage::Done).await;
+        reader.write("news", "").await.unwrap();
+    });
+}
+
+#[test]
+fn a_writer_that_is_made_an_admin_brings_back_an_archive_that_no_admin_has_read() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        sleeper.crash();
+        writer.write("archived", "").await.unwrap();
+        revoke(&laptop, &other).await;
+        writer.write("later", "").await.unwrap();
+        laptop.go_away();
+        laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        revoke(&sleeper, &laptop).await;
+        let asks = || sleeper.space().status().warnings.iter().any(|it| it.contains("cranny role"));
+        until(cluster, "the admin says what to do", asks).await;
+
+        sleeper.space().set_role(writer.id(), Admin).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        writer.insist(async |space| space.check(true).await).await.unwrap();
+        sees(cluster, &sleeper, "archived").await;
+        sees(cluster, &sleeper, "later").await;
+        assert!(!asks());
     });
 }
