@@ -19,11 +19,12 @@ progress through one more plain store. No machine takes commands from another.
 - At about 700 devices, home stores ran out of descriptors. Bursts of log reads left hundreds of
   idle connections a device. Clients now close the surplus after a second, and the server asks
   clients to hang up when it is crowded.
-- A join request could outlive its deletion. Sponsors now delete it a second time.
-- A machine that is short of CPU falls into an overload that does not end. That is open, and
-  described in `docs/performance.md`.
+- A join request could outlive its deletion. Joiners now delete it a second time.
+- A machine that is short of CPU fell into an overload that did not end, as relays piled up.
 
 **Wrong guesses.** The checker was corrected five times after it flagged a run, each time for
 something that the promises allow: the notice, objects that the thief already had, a sibling's
 notice, a get that a frozen store answered late, and pickup shares that a stolen admin can name and
 not open. The storm was expected to fit one 32-core machine, and does not.
+
+[A second reading](independent-check.md) found what this check could not see.

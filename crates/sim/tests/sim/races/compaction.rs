@@ -62,6 +62,8 @@ fn r28_a_large_upload_outlasts_two_rotations() {
         sees(cluster, &admin, "film").await;
         assert_eq!(admin.read("film").await.unwrap(), film);
         cluster.world().sleep(secs(60)).await;
+        let control = haul(cluster, writer.steal_keys().unwrap()).await;
+        assert_eq!(control.documents.len(), 1, "the cracker can read it with present keys");
         let report = haul(cluster, second.steal_keys().unwrap()).await;
         assert_eq!(report.gains().next(), None, "the writer deletes its late puts");
     });

@@ -1,0 +1,48 @@
+# What the checks could not see
+
+The replay checker and the simulator both passed for hours while proving less than the docs said.
+This is what a second reading found. [Promises](../docs/promises.md) describes the check as it is.
+
+## A flag that the record could not explain
+
+A 2,000-device storm counted one `false_done`, for an object of unknown kind. Only the cracker knew
+what a name was for, and it had been stopped before it reported.
+
+The record was gone, so the cause rests on a count and a reproduction. An admin's keys open every
+ticket, and so name every device's notice. One revocation follows the admin's theft in that trace, so
+exactly one notice is new to its thief. With 300 devices (`trace storm --seed 102 --devices 300
+--stores 20 --seconds 130`), that thief was served 885 shares that it could not open, three notices
+that it had, its own notice, that one, and nothing else.
+
+Two ways to keep every object identified:
+
+| option | cost |
+|---|---|
+| Record each name's kind before asking | Millions of lines for one cracker in a large space. |
+| Stop asking, wait for the replies in flight, and report those that failed too | One line a run. Chosen. |
+
+The checker had also excused any control object that the thief already had. That made a leftover log
+entry harmless only because this thief had been thorough, so it now counts.
+
+## Traces that did nothing
+
+`compact-away` and `faults` freed 0 bytes. Nothing is garbage until every device has published a
+view, and none did within a trace's three minutes. `compact-away` now has them do so, and
+`compact-faults` frees 3 to 7 MB over 69 compactions while nodes fail.
+
+## Faults that no replay had
+
+Both of these were inside an excuse of the simulator's, so no seed could have found them.
+
+| fault | what happened | fix |
+|---|---|---|
+| A store is restored from a backup during a move (`lost-disks`, seeds 202 and 5001). | The move then deleted the marker that would have shown it. `done` was false for good, and a thief read 311 versions. | bda264f: before `done`, ask each store for one deleted name of each piece. |
+| A device is restored from a backup made before it moved its pickup. | It could never open again. Revoking any admin or sibling was enough. | eb5c6c5: the old shares stay, since a revoker deletes every announced pickup anyway. |
+
+## Excuses wider than their limits
+
+The simulator excused any slow put for ever, and every undeleted object once a run had a vandal or a
+clone anywhere. The guess was that narrowing them would fail many seeds. It failed 3 of 3,000, and no
+saved write was lost without the excuse for a device that saves while it is being revoked. Larger
+sweeps under the narrow excuses then found both real faults and a few cases cut too close, which
+were given back one by one.
