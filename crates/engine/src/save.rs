@@ -133,6 +133,8 @@ impl Space {
     }
 
     fn content_of(&self, version: VersionRef) -> Result<Content> {
+        // A revoked device's database is gone, which says nothing about the version.
+        self.reach.check_running()?;
         let content = self.version_row(version)?.content().cloned();
         content.ok_or_else(|| {
             Error::Invalid("that version is not a file, or is no longer kept".into())

@@ -50,6 +50,7 @@ async fn main() -> Result<()> {
         events.recv().await;
     }
     let refusal = laptop.read(version).await.expect_err("the revocation is done");
+    assert_eq!(refusal, Error::Revoked);
     println!("After its revocation, the laptop is told: {refusal}.");
     assert_eq!(desk.read(version).await?, b"Meet at noon.");
     desk.close().await;
