@@ -75,7 +75,7 @@ impl Ignores {
 
 fn compile(rules: &str) -> Result<Gitignore, ignore::Error> {
     let mut builder = GitignoreBuilder::new(".");
-    for line in rules.trim_start_matches('\u{feff}').lines() {
+    for line in rules.trim_start_matches('\u{feff}').split(['\n', '\r']) {
         builder.add_line(None, line)?;
     }
     builder.build()
@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn own_rules_outrank_the_defaults() {
-        let ignores = Ignores(Some(compile("build/\n!*~").unwrap()));
+        let ignores = Ignores(Some(compile("\u{feff}build/\r!*~\r\n").unwrap()));
         assert!(ignores.covers("a/build/out.o", false));
         assert!(!ignores.covers("a/build", false));
         assert!(!ignores.covers("a.txt~", false));
