@@ -70,8 +70,14 @@ impl Space {
                     state.archive.discard_unread(update, hash);
                     Ok(())
                 }
+                // No admin is left that would replace it. Waiting would leave the thief in for good.
+                Err(Error::Missing) if state.is_last_admin() || state.is_astray(closing.below) => {
+                    update.rare.push("a destroyed archive was given up");
+                    state.archive.discard_unread(update, hash);
+                    Ok(())
+                }
                 Err(Error::Missing) => {
-                    Err(Error::Waiting("the space's archive is not readable yet"))
+                    Err(Error::Waiting("the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one"))
                 }
                 Err(error) => Err(error),
             })?;

@@ -229,6 +229,19 @@ impl State {
         self.role(self.me) == Role::Admin && self.acting_admins().any(|admin| admin == self.me)
     }
 
+    /// Whether this device is an admin, and every other is revoked or is to be at its user's request.
+    pub fn is_last_admin(&self) -> bool {
+        self.acting_admins().filter(|admin| !self.local.intents.contains_key(admin)).eq([self.me])
+    }
+
+    /// Whether an epoch lies on a branch that no trusted epoch follows.
+    pub fn is_astray(&self, epoch: EpochId) -> bool {
+        let follows = |tip: &Arc<Epoch>| {
+            tip.id() == epoch || self.epochs.ancestors(tip.id()).contains(&epoch)
+        };
+        !self.standing.frozen && !self.standing.trusted.iter().any(follows)
+    }
+
     /// The unrevoked admins of the epoch to write in, and those that a trusted epoch beside it has
     /// appointed. They may be the only ones left to merge the two.
     pub fn acting_admins(&self) -> impl Iterator<Item = DeviceId> + '_ {

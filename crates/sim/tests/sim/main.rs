@@ -18,4 +18,5 @@ mod regressions;
 mod script;
 mod seeds;
 mod signpost;
+mod vandals;
 mod world;

@@ -1,0 +1,84 @@
+//! A thief erases records that only some devices have read.
+
+use cranny_crack::Vandalism;
+use cranny_engine::Stage;
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Cluster, Node, Verb};
+
+use crate::script::*;
+
+#[test]
+fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
+    play(setup(), async |cluster| {
+        let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        laptop.mark_stolen();
+        let log = log_of(&laptop);
+        laptop.write("planted", "by the thief").await.unwrap();
+        let accomplice = cluster.join_mine(&laptop, Writer).await;
+        reader.sync().await.unwrap();
+        let end = log_end(cluster, &laptop);
+        laptop.go_away();
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        admin.reach(&accomplice, Stage::Done).await;
+        reader.write("news", "").await.unwrap();
+    });
+}
+
+#[test]
+fn a_writer_that_is_made_an_admin_brings_back_an_archive_that_no_admin_has_read() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        sleeper.crash();
+        writer.write("archived", "").await.unwrap();
+        revoke(&laptop, &other).await;
+        writer.write("later", "").await.unwrap();
+        laptop.go_away();
+        laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        revoke(&sleeper, &laptop).await;
+        assert_promotion_mends(cluster, &sleeper, &writer).await;
+    });
+}
+
+#[test]
+fn the_last_admin_goes_on_without_a_closing_whose_pages_are_gone() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        sleeper.crash();
+        writer.write("archived", "").await.unwrap();
+        let pages = on(cluster, Action::Watch, (&laptop, Verb::Put), is_content);
+        revoke(&laptop, &other).await;
+        writer.write("later", "").await.unwrap();
+        laptop.go_away();
+        for put in pages.caught() {
+            laptop.tamper(put.name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        cluster.world().sleep(secs(120)).await;
+        assert!(!sleeper.space().is_caught_up(), "another admin may yet write the archive anew");
+        revoke(&sleeper, &laptop).await;
+        assert_promotion_mends(cluster, &sleeper, &writer).await;
+    });
+}
+
+/// Demands that an admin asks for lost history, and gets it by doing as it says.
+async fn assert_promotion_mends(cluster: &Cluster, sleeper: &Node, writer: &Node) {
+    let asks = || sleeper.space().status().warnings.iter().any(|it| it.contains("cranny role"));
+    until(cluster, "the admin says what to do", asks).await;
+
+    sleeper.space().set_role(writer.id(), Admin).unwrap();
+    cluster.world().sleep(secs(60)).await;
+    writer.insist(async |space| space.check(true).await).await.unwrap();
+    sees(cluster, sleeper, "archived").await;
+    sees(cluster, sleeper, "later").await;
+    assert!(!asks());
+}
