@@ -42,6 +42,8 @@ pub(crate) struct History {
     pub listed_revoked: BTreeSet<DeviceId>,
     /// The links that sharers were given, until a device reports them ended.
     pub links: BTreeMap<LinkId, (DocId, Link)>,
+    /// The devices at which a drawn run has asked for a compaction.
+    pub compactors: BTreeSet<DeviceId>,
     pub strikes: Vec<Strike>,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,

@@ -56,6 +56,7 @@ impl Watch {
             if from == due
                 || !node.state().tended
                 || node.is_leaving()
+                || came_too_late(node)
                 || may_have_lost_pickup(node)
             {
                 continue;
@@ -74,6 +75,14 @@ impl Watch {
         }
         cluster.history().saved.get(due).map(|(at, _)| *at + SEEN_WITHIN - now)
     }
+}
+
+/// Whether a device came in through one whose revocation had been asked for. It goes with that one.
+pub(super) fn came_too_late(node: &Node) -> bool {
+    let (device, entered_at, history) = (node.id(), node.state().entered_at, node.history());
+    let mut asked =
+        history.cases.iter().filter(|(_, case)| case.asked_at.is_some_and(|at| at < entered_at));
+    !history.copied.contains(&device) && asked.any(|(lost, _)| history.descends_from(device, *lost))
 }
 
 /// Checks that a device that has settled holds every saved write.

@@ -60,7 +60,14 @@ pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
 /// somebody has read it, the check of views demands that all do.
 pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
     let write = &history.writes[&version];
+    // A clone's compaction drops what its own write superseded, and that write may be overwritten.
+    let is_dropped_for = |later: &VersionRef| {
+        let later = &history.writes[later];
+        history.is_by_clone(later) && history.compactors.contains(&later.author)
+    };
     history.is_by_clone(write)
+        || !history.cloned.is_empty() && history.descendants(version).iter().any(is_dropped_for)
+        || write.saved_at.is_none() && history.copied.contains(&write.author)
         || history.ghosts.contains(&write.author)
         || history.may_forget(write.author) && may_be_erased(history, version)
 }

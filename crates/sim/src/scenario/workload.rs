@@ -76,6 +76,7 @@ impl Run {
             }
             Work::Sync => self.attempt(async move { node.sync().await }),
             Work::Compact => {
+                node.history().compactors.insert(node.id());
                 self.attempt(async move { node.call(async |space| space.compact().await).await });
             }
             Work::Link => {
