@@ -13,6 +13,16 @@ requests makes a seed draw another run.
 | A thief could delete the archive before it moved. No device could join again, and the kit recovered nothing. | delivery | An admin reads the archive before a move counts as finished, and restates its own database if any is gone. |
 | A thief who kept putting objects at old names failed every read-back, and held `done` up for ever. | progress | An object served again is deleted beside a fresh name that no thief knows. If that one goes, the store does delete. |
 | A grant reached two stores, and one of them lost its disk. The kit asked that one and the third, and recovered an old state. | delivery | The kit asks every store before it concludes that something is absent. |
+| An admin began to delete logs while its closing was still only on its own disk. | delivery | A move first saves what is queued. |
+| A revoked device whose cut-off was slow went on saving after the closing. | delivery | The drain also waits for the cut-off, and S more. |
+| With two stores, an abandoned rotation left a grant on one. A sleeper that asked the other kept a lease on an emptied epoch. | revocation | The next rotation completes it. |
+| Concurrent epochs had no home store in common, and one side never found the grant that merged them. | views | The merging admin copies its earlier grants across. |
+| A paused recovery committed an epoch for a device whose revocation was done. | revocation | The kit abandons a draft once a revocation has drained. |
+| A joiner that a rotation missed saw nothing until an admin came online. | delivery | Any device that holds the key hands it over. |
+| One store was out and another served a corrupt copy, so a restored device took that for the end of its log. | views | After a corrupt copy, every other store must answer. |
+| With a store out, a moved blob looked unreachable, and its reader never looked for the new epoch. | delivery | The failure is followed by a look for grants. |
+| Stores kept the last boards of different dead relays. Each change of term looked like news, and nobody took over. | delivery | A board counts only if it is later than all seen. |
+| A clone overwrote the log entry of a closing, and the kit recovered an empty space. | delivery | The entry has a spare copy. |
 | The kit never looked for its own grants, so it worked once. | progress | Every walk of grants includes the kit. |
 | An interrupted admin committed a draft whose grant a revoked device held, after that device's `done`. | revocation | An overtaken draft is abandoned, and its number skipped. |
 | A writer paused between its ring and its put went on to put under the old key. So did a late marker or ring. | revocation | The epoch is checked again just before each. |

@@ -23,8 +23,13 @@ impl Space {
         let mut everywhere = false;
         loop {
             let last = everywhere && self.now() >= deadline;
-            if let Some((_, plain)) = self.find_blob(row, blob, last, Traffic::Content).await? {
-                return Ok(plain);
+            let top = self.top().id();
+            match self.find_blob(row, blob, last, Traffic::Content).await {
+                Ok(Some((_, plain))) => return Ok(plain),
+                Ok(None) => {}
+                // The store that is out may only hide that the blob has moved to an epoch not yet known.
+                Err(_) if self.hold_epoch().await?.epoch.id() != top => continue,
+                Err(error) => return Err(error),
             }
             if last {
                 self.with_session(|session| session.damaged.insert(blob.upload));

@@ -9,6 +9,7 @@ use std::{
 
 use cranny_format::{
     DeviceId, Signed, SpaceId, StoreId,
+    enrolment::Role,
     envelope::unwrap,
     epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
@@ -186,13 +187,18 @@ impl State {
         let mut leads = BTreeSet::new();
         for &issuer in issuers.filter(|issuer| !self.standing.silenced.contains(&issuer.id())) {
             let count = counts.get(&issuer.id()).copied().unwrap_or(0);
-            // A clone of this admin may have used the same number. Reading its own grant back during
-            // the drain turns the other epoch up, so that the two are merged and not split.
-            let draining = self.standing.top.issuer == self.me && self.standing.open.len() > 1;
-            let number =
-                if issuer.id() == self.me && draining { count } else { count.saturating_add(1) };
-            let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());
-            leads.extend(homes.map(|homes| Lead { issuer, number, homes }));
+            // A clone of the issuer may have used the same number. Reading the grant again during the
+            // drain turns the other epoch up, so that the two are merged and not split.
+            let draining = self.standing.top.issuer == issuer.id() && self.standing.open.len() > 1;
+            let looks_again = self.standing.top.recipients.contains(&self.me)
+                && (self.role(self.me) == Role::Admin || self.chains.get(issuer.id()).forked > 0);
+            for number in [count.saturating_add(1)]
+                .into_iter()
+                .chain((draining && looks_again).then_some(count))
+            {
+                let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());
+                leads.extend(homes.map(|homes| Lead { issuer, number, homes }));
+            }
         }
         leads
     }

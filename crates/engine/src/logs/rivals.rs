@@ -1,18 +1,21 @@
-//! Rivals: telling admins of a concurrent epoch that none of them was granted.
+//! Rivals: telling devices of an open epoch that they were not granted.
 //!
-//! An admin that was appointed while another rotation ran has no grant of that rotation, and a
-//! cloned admin overwrites its twin's grants. If the issuer is then lost, only ordinary devices
-//! hold both branches, and what they save in one never reaches an admin in the other. So a device
-//! that sees branches stay unmerged hands their keys to the admins of each.
+//! A device that joined while a rotation ran has no grant of it, and a cloned admin overwrites its
+//! twin's grants. An admin normally mends that with another rotation. But it may be offline or
+//! lost, or be the very device that was missed. So a device that sees the gap stay open hands the
+//! keys over itself.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_format::{
     DeviceId,
     envelope::{unwrap, wrap},
-    epoch::{Epoch, Rival},
-    keys::Identity,
+    epoch::{Epoch, EpochId, Rival},
 };
 
 use super::grants::open_commit;
@@ -27,88 +30,106 @@ use crate::{
     },
 };
 
-/// How long, beyond 2S, admins that seem to hold every branch get to merge them.
-const MERGE_PATIENCE: Duration = Duration::from_secs(4);
+/// How long, beyond S, an admin gets to close the gap with a rotation.
+const ROTATION_PATIENCE: Duration = Duration::from_secs(4);
 
-/// How often the admins are told again. Another device's note, or a thief, may replace this one's.
+/// How often devices are told again. Another device's note, or a thief, may replace this one's.
 const REPEAT_PAUSE: Duration = Duration::from_secs(60);
 
+/// Finding the gaps takes a pass over the roster, so it is not done at every change.
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
+
+/// The most devices in one note, which keeps it small. Admins come first, and can reach the rest.
+const TOLD_MAX: usize = 64;
+
+/// Devices, each with the epochs to tell it of, lowest first.
+type Untold = Vec<(DeviceId, Vec<Arc<Epoch>>)>;
+
 impl State {
-    /// The open epochs that `tip` does not follow and whose keys `admin` may have, lowest first.
-    fn rivals(&self, tip: &Epoch, admin: DeviceId) -> Vec<Arc<Epoch>> {
-        let known: BTreeSet<_> = tip.strata().map(|stratum| stratum.id).collect();
-        let is_rival = |epoch: &&Arc<Epoch>| {
-            !known.contains(&epoch.id())
-                && !epoch.stratum.excluded.contains(&admin)
-                && !self.standing.silenced.contains(&epoch.issuer)
-        };
-        self.open_records().filter(is_rival).cloned().collect()
+    /// The devices that may be in `epoch` and not know of some other open one.
+    fn untold(&self, epoch: &Epoch) -> Untold {
+        let known: BTreeSet<_> = epoch.strata().map(|stratum| stratum.id).collect();
+        let is_admin = |device: &DeviceId| epoch.admins.iter().any(|admin| admin.id() == *device);
+        let is_tip = self.standing.tips.iter().any(|tip| tip.id() == epoch.id());
+        let mut untold = BTreeMap::<_, Vec<_>>::new();
+        for other in self.open_records().filter(|other| !known.contains(&other.id())) {
+            // A clone may have overwritten the grant that an admin seems to hold.
+            let lacks =
+                |device: &DeviceId| is_tip && is_admin(device) || !self.holds(*device, other);
+            let mut lacking = Vec::from_iter(self.active().filter(lacks));
+            lacking.retain(|device| *device != self.me && self.is_last_in(*device, epoch));
+            if lacking.is_empty() || self.standing.silenced.contains(&other.issuer) {
+                continue;
+            }
+            // Where admins contest each other, the epoch's own revocations may not count yet.
+            let shut_out = &self.roster.revoked_by(&other.revocations) | &other.stratum.excluded;
+            for device in lacking.into_iter().filter(|device| !shut_out.contains(device)) {
+                untold.entry((!is_admin(&device), device)).or_default().push(other.clone());
+            }
+        }
+        untold.into_iter().take(TOLD_MAX).map(|((_, device), epochs)| (device, epochs)).collect()
     }
 
-    /// The other admins of `tip` that have not been revoked, each with the epochs to tell it of.
-    fn untold(&self, tip: &Epoch) -> Vec<(DeviceId, Vec<Arc<Epoch>>)> {
-        let admins = tip.admins.iter().map(Identity::id);
-        let admins = admins.filter(|id| *id != self.me && !self.standing.revoked.contains(id));
-        admins.map(|id| (id, self.rivals(tip, id))).filter(|(_, all)| !all.is_empty()).collect()
+    /// Whether a device holds `epoch`, and none that follows it.
+    fn is_last_in(&self, device: DeviceId, epoch: &Epoch) -> bool {
+        let follows = |later: &&Arc<Epoch>| later.ancestors.iter().any(|it| it.id == epoch.id());
+        self.holds(device, epoch)
+            && !self.open_records().filter(follows).any(|later| self.holds(device, later))
     }
 }
 
 impl Space {
-    /// Tells the admins of each unmerged branch about the others.
+    /// Tells the devices in each open epoch of the others that they lack.
     pub(crate) async fn tell_of_rivals(&self) -> Result<Next> {
-        if self.with(|state| state.standing.tips.len() == 1) || !self.is_caught_up() {
+        if self.with(|state| state.standing.open.len() == 1) || !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let mut soonest = REPEAT_PAUSE;
-        for tip in self.with(|state| state.standing.trusted.clone()) {
-            let (untold, left_out) = self.with(|state| {
-                let untold = state.untold(&tip);
-                let lacks = |(admin, rivals): &(_, Vec<Arc<Epoch>>)| {
-                    rivals.iter().any(|rival| !state.holds(*admin, rival))
-                };
-                let left_out = untold.iter().any(lacks);
-                (untold, left_out)
-            });
+        self.clock().sleep(LOOK_PAUSE).await;
+        let mut next = Next::Idle;
+        for epoch in self.with(|state| Vec::from_iter(state.open_records().cloned())) {
+            let untold = self.with(|state| state.untold(&epoch));
             let Some(newest) = untold.iter().flat_map(|(_, all)| all).map(|it| it.id()).max()
             else {
                 continue;
             };
-            let patience =
-                if left_out { Duration::ZERO } else { 2 * self.staleness() + MERGE_PATIENCE };
-            let pair = (tip.id(), newest);
-            let turn = self.now() + patience + self.turn_in_crowd(tip.id());
-            let due = self.with_session(|session| *session.rivals_due.entry(pair).or_insert(turn));
-            if self.now() < due {
-                soonest = soonest.min(due.saturating_sub(self.now()));
-                continue;
+            next = Next::Again;
+            let pair: (EpochId, EpochId) = (epoch.id(), newest);
+            let turn =
+                self.now() + self.staleness() + ROTATION_PATIENCE + self.turn_in_crowd(newest);
+            if self.now()
+                >= self.with_session(|session| *session.rivals_due.entry(pair).or_insert(turn))
+            {
+                self.put_rivals(&epoch, untold).await?;
+                self.with_session(|session| {
+                    session.rivals_due.insert(pair, self.now() + REPEAT_PAUSE)
+                });
             }
-            self.put_rivals(&tip, untold).await?;
-            self.with_session(|session| session.rivals_due.insert(pair, self.now() + REPEAT_PAUSE));
         }
-        Ok(Next::After(soonest))
+        Ok(next)
     }
 
-    async fn put_rivals(
-        &self,
-        tip: &Epoch,
-        untold: Vec<(DeviceId, Vec<Arc<Epoch>>)>,
-    ) -> Result<()> {
-        let (place, stratum, mut rng) = (tip.stratum.key.rivals(), &tip.stratum, self.rng());
+    async fn put_rivals(&self, epoch: &Epoch, untold: Untold) -> Result<()> {
+        let (place, stratum, mut rng) = (epoch.stratum.key.rivals(), &epoch.stratum, self.rng());
         let mut notes = Vec::new();
-        for (admin, epochs) in untold {
-            let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(admin))?
+        for (device, epochs) in untold {
+            let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))?
             else {
                 continue;
             };
             let rivals: Vec<_> = epochs.iter().map(|epoch| Rival::of(epoch)).collect();
             let wrapped = wrap(&papers.enrolment.wrap_key, place.name, &rivals, &mut rng);
-            notes.extend(wrapped.ok().map(|bytes| (admin, bytes)));
+            notes.extend(wrapped.ok().map(|bytes| (device, bytes)));
         }
-        self.hold_epoch().await?;
-        if !self.with(|state| state.standing.tips.iter().any(|it| it.id() == tip.id())) {
+        // Nothing may be put in an epoch that is being cleared, nor for a device revoked meanwhile.
+        self.recheck_epoch().await?;
+        self.look_for_closings().await?;
+        let still: BTreeSet<_> =
+            self.with(|state| state.untold(epoch).into_iter().map(|(id, _)| id).collect());
+        notes.retain(|(device, _)| still.contains(device));
+        if notes.is_empty() || !self.with(|state| state.is_unclosed(epoch.id())) {
             return Ok(());
         }
-        self.reach.rare("a device told the admins of a rival epoch");
+        self.reach.rare("a device told others of an epoch that they lacked");
         self.update(|_, update| {
             for name in [place.name, stratum.key.bell().name] {
                 let (stores, when) = (stratum.homes.clone(), When::Emptied(stratum.id));
@@ -120,11 +141,17 @@ impl Space {
         self.put_ring(stratum).await
     }
 
-    /// Adopts the epochs that this admin has been told of, and returns whether any is new.
+    /// Adopts the epochs that this device has been told of, and returns whether any is new.
     pub(super) async fn read_rivals(&self) -> Result<bool> {
         let names_me = |tip: &&Arc<Epoch>| tip.admins.iter().any(|admin| admin.id() == self.me);
         let own_tip = self.with(|state| state.standing.trusted.iter().rfind(names_me).cloned());
-        let Some(top) = own_tip else { return Ok(false) };
+        // Others look only when the bell says to, since in a large space they are many.
+        let is_rung = |top: &Arc<Epoch>| {
+            self.with_session(|session| session.tidings.superseded) == Some(top.id())
+        };
+        let Some(top) = own_tip.or_else(|| Some(self.top()).filter(is_rung)) else {
+            return Ok(false);
+        };
         let place = top.stratum.key.rivals();
         let open = |bytes| place.open::<Vec<(DeviceId, Bytes)>>(bytes).ok();
         let found = self
@@ -157,7 +184,7 @@ impl Space {
         let mut found =
             self.reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
         let Some(epoch) = found.values.pop() else { return Ok(false) };
-        self.reach.rare("an admin was told of a rival epoch");
+        self.reach.rare("a device was told of an epoch that it lacked");
         self.update(|state, update| state.adopt(update, epoch)).map(|()| true)
     }
 }

@@ -150,6 +150,8 @@ impl Space {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
         let (bells, rings) = self.read_bell(&self.stratum(epoch)).await?;
         let now = self.now();
+        let superseded = rings.iter().any(|ring| ring.superseded);
+        self.with_session(|session| session.tidings.superseded = superseded.then_some(epoch));
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         if rings.iter().any(|ring| ring.superseded) && listener.watch_until.is_some()
             || changed && listener.watch_until.is_none()

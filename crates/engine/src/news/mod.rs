@@ -52,6 +52,8 @@ pub(crate) struct Tidings {
     recent_count: u64,
     /// When the latest entry that calls for a ring was accepted.
     loud_at: Option<Duration>,
+    /// The latest epoch whose bell has said that another follows it, or lies beside it.
+    pub superseded: Option<EpochId>,
     pub relaying: bool,
 }
 

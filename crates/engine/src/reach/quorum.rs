@@ -196,7 +196,11 @@ impl Reach {
             let mut others = self.existing(homes);
             others.retain(|id| !result.lacking.contains(id) && (forged || !self.is_shunned(*id)));
             for store in others {
-                let Ok(Some(bytes)) = ask(store).await else { continue };
+                let bytes = match ask(store).await {
+                    Ok(Some(bytes)) => bytes,
+                    Err(error) if forged => return Err(error),
+                    _ => continue,
+                };
                 if let Some(value) = open(bytes.clone()) {
                     (result.values, result.bytes, result.holders) =
                         (vec![value], bytes, vec![store]);

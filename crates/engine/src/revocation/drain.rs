@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cranny_format::{Signed, epoch::Epoch};
+use cranny_format::{
+    Signed,
+    epoch::{Epoch, EpochId},
+};
 
 use crate::{Result, Safeguard, Space, Traffic, reach::Need, state::State, upkeep::Next};
 
@@ -48,6 +51,7 @@ impl Space {
         let drain_time = || {
             if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
         };
+        let last_saves = self.last_saves_left();
         let (mut ready, mut soonest) = (None, None::<Duration>);
         for epoch in epochs {
             if !self.with_session(|s| s.noticed.contains_key(&("drain", epoch.id())))
@@ -61,6 +65,9 @@ impl Space {
             }
         }
         let Some(epoch) = ready else { return Ok(Next::After(soonest.unwrap_or(TAKEOVER_STEP))) };
+        if let Some(left) = last_saves {
+            return Ok(Next::After(left));
+        }
 
         self.settle().await?;
         let waited = self.waited("drain", epoch.id());
@@ -82,6 +89,23 @@ impl Space {
             self.write_closing(epoch.id()).await?;
         }
         Ok(Next::Again)
+    }
+
+    /// How long until the last write of a revoked device must show. It gets no grant, so only its
+    /// cut-off stops it. That is normally over well within the drain.
+    fn last_saves_left(&self) -> Option<Duration> {
+        let (work, anywhere) = ("last saves", EpochId::default());
+        let saves_on = |state: &State| {
+            state.cuts_owed().into_iter().any(|id| !state.cut_reaches(id, |cut| cut.quorum))
+        };
+        if !self.keeps(Safeguard::Drain) {
+            return None;
+        }
+        if self.with(saves_on) {
+            self.with_session(|session| session.noticed.remove(&(work, anywhere)));
+            return Some(TAKEOVER_STEP);
+        }
+        self.wait_left(self.staleness(), work, anywhere)
     }
 
     /// Makes sure that every home store has an epoch's commit, and its grants if they are this

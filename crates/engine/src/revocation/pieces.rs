@@ -67,6 +67,8 @@ impl Space {
         pieces: &[u16],
         finished: &Mutex<Vec<u16>>,
     ) -> Result<()> {
+        // If the closing is this device's own, the logs must not go before the stores have it.
+        self.flush().await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
         let recipes = self.recipes_for(job, pieces).await?;

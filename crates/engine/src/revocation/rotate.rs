@@ -286,6 +286,7 @@ impl Space {
             warden: self.with(|state| state.local.warden.clone()).filter(|_| is_admin),
         };
         let mut grants = vec![Grant { to, number, offer: Some(offer) }];
+        let mut objects = self.grants_astray(&identity, number, places).await?;
         let served = self.with(|state| {
             state.local.last_rotation.0 + 1 >= number && state.local.last_rotation.1.contains(&to)
         });
@@ -303,9 +304,12 @@ impl Space {
             if found.values.is_empty() {
                 self.reach.rare("a rotation had missed a device");
                 grants.push(Grant { to, number: missed, offer: None });
+            } else if found.holders.len() < write_quorum(self.top().stratum.homes.len()) {
+                // An abandoned rotation may have put it on a store that the device does not ask.
+                objects.push((name, found.bytes));
             }
         }
-        let mut objects = self.grants_astray(&identity, number, places).await?;
+
         if identity != *kit && !self.with(|state| state.is_heard_by(to, epoch)) {
             objects.extend(self.introduction(epoch, to, &wrap_key)?);
         }

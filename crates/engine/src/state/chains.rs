@@ -159,11 +159,6 @@ impl Chains {
         }
     }
 
-    /// Whether a manifest was published again, in an entry that no clone can have overwritten.
-    pub fn is_carried(&self, row: &ManifestRow) -> bool {
-        row.carrier.is_some_and(|(carrier, sequence)| sequence > self.get(carrier).forked)
-    }
-
     /// Has every manifest of a device up to `sequence` published again, unless one has been.
     pub fn note_fork(&mut self, update: &mut Update, device: DeviceId, sequence: u64) {
         self.edit(&mut update.tx, device, |chain| chain.forked = sequence.max(chain.forked));

@@ -80,9 +80,9 @@ impl State {
             let mine = self.chains.get(device);
             let forked_in = |closing: &Closing| closing.forked.get(&device).copied().unwrap_or(0);
             let closings = || self.archive.current.values();
-            if mine.forked.max(forked_in(closing))
-                > closings().map(|it| forked_in(it)).fold(0, u64::max)
-            {
+            // A rewritten archive holds every chain, and is not read again for a fork that is old.
+            let old = closings().map(|it| forked_in(it)).filter(|_| !closing.retired.is_empty());
+            if mine.forked.max(forked_in(closing)) > old.fold(0, u64::max) {
                 comparison.from.insert(device, 0);
             } else if theirs.sequence > mine.head.sequence && mine.head.sequence > 0 {
                 let latest = latest_trace(db, device, mine.archived)?;
@@ -164,7 +164,7 @@ impl State {
         // Up to a fork, or below an earlier closing, the closer's head does not say what it read.
         let sure_from = chain.forked.max(chain.archived).saturating_add(1);
         let closer_has = |row: ManifestRow| {
-            let carrier = row.carrier.filter(|_| self.chains.is_carried(&row));
+            let carrier = self.sound_carrier(&row);
             carrier.is_some_and(|(carrier, sequence)| sequence <= closed(carrier))
         };
         let waiting = self.chains.waiting.iter().filter(|(author, ..)| *author == device);
@@ -211,7 +211,15 @@ impl State {
                 || self.standing.top.recipients.contains(&carrier)
                 || self.forebears(carrier).iter().skip(1).all(|it| self.chains.get(*it).forked == 0)
         };
-        self.chains.is_carried(row) && row.carrier.is_some_and(|(carrier, _)| is_known(carrier))
+        self.sound_carrier(row).is_some_and(|(carrier, _)| is_known(carrier))
+    }
+
+    /// The manifest that published another again, unless a clone can have overwritten its entry.
+    fn sound_carrier(&self, row: &ManifestRow) -> Option<(DeviceId, u64)> {
+        row.carrier.filter(|(carrier, sequence)| {
+            let forked = self.chains.get(*carrier).forked;
+            forked == 0 || *carrier == self.me && *sequence > forked
+        })
     }
 }
 

@@ -45,6 +45,10 @@ impl Litter {
         let mut times = 1;
         if let Ok(Some((old, before))) = update.tx.get::<Row>(&key) {
             times += before;
+            // That a put was late says nothing new of an object that is already known to be unneeded.
+            if matches!(self.when, When::Emptied(_)) && matches!(old.when, When::Saved(_)) {
+                self.when = old.when;
+            }
             self.stores.extend(old.stores);
             self.stores.sort();
             self.stores.dedup();

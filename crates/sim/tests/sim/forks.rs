@@ -2,12 +2,12 @@
 
 use cranny_crack::Kind;
 use cranny_engine::InviteTerms;
-use cranny_engine::Stage;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -282,5 +282,126 @@ fn the_next_rotation_reaches_a_device_that_two_clones_enrolled_in_different_epoc
         request.release();
         [&joiner, &other].iter().for_each(|node| node.machine().resume());
         sees(cluster, &joiner, "later").await;
+    });
+}
+
+#[test]
+fn a_joiner_that_a_rotation_missed_reads_on_with_no_admin_online() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        let begin = || admin.space().set_role(other.id(), ReadOnly);
+        let (grant, new) = hold_rotation(cluster, &admin, &other, begin).await;
+        let joiner = cluster.join_mine(&writer, Writer).await;
+        let commit = on(cluster, Action::Watch, (&admin, Verb::Put), named([new.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        admin.crash();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        writer.write("plan", "").await.unwrap();
+        sees(cluster, &joiner, "plan").await;
+    });
+}
+
+#[test]
+fn a_grant_that_an_abandoned_rotation_left_on_one_store_is_completed() {
+    for store in [0, 1] {
+        play(Setup { stores: 2, ..setup() }, async |cluster| {
+            let (ana, [ben, laptop, sleeper]) = team(cluster, [Admin, Writer, Writer]).await;
+            sleeper.crash();
+            let grant = named(grants(&ben, &sleeper));
+            let half = on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), move |it| {
+                it.store == store && grant(it)
+            });
+            ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+            caught(cluster, &half, 1).await;
+            cluster.world().sleep(secs(1)).await;
+            ben.crash();
+            half.release();
+            revoke(&ana, &laptop).await;
+            ben.start();
+            until(cluster, "it starts anew", || {
+                took(cluster, "an overtaken rotation was abandoned")
+            })
+            .await;
+            cluster.world().sleep(secs(5)).await;
+            let first = grants(&ben, &sleeper)[0];
+            assert!(cluster.world().stores().iter().all(|store| store.peek(first).is_some()));
+        });
+    }
+}
+
+#[test]
+fn no_log_is_deleted_before_its_closing_is_saved() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.write("plan", "secret").await.unwrap();
+        let (old_log, first) = (log_of(&admin), epoch(&admin));
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        let pages = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        caught(cluster, &pages, 1).await;
+        let closing =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named(log_of(&admin)));
+        cluster.world().sleep(secs(20)).await;
+        assert!(is_stored(cluster, old_log[0]));
+        closing.release();
+    });
+}
+
+#[test]
+fn the_closing_waits_for_the_last_saves_of_a_device_whose_cut_off_is_slow() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let slow =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), named(shares(&laptop)));
+        let notice = on(
+            cluster,
+            Action::Fail(Unreachable),
+            (&admin, Verb::Put),
+            named([anchor(&laptop).ticket.notice().name]),
+        );
+        laptop.start_idle();
+        laptop.opened().await.unwrap();
+        laptop.sync().await.unwrap();
+        admin.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(20)).await;
+        laptop.write("last", "").await.unwrap();
+        [slow, notice].iter().for_each(Rule::release);
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(admin.entry("last").is_some());
+    });
+}
+
+#[test]
+fn a_restored_device_does_not_take_a_corrupt_copy_for_the_end_of_its_log() {
+    play(setup(), async |cluster| {
+        let (_, [writer]) = team(cluster, [Writer]).await;
+        let backup = writer.snapshot();
+        writer.write("first", "").await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        let entry = log_of(&writer)[log_end(cluster, &writer) - 1];
+        cluster.store(2).poke(entry, None);
+        cluster.store(0).corrupt(entry);
+        cluster.store(1).stop();
+        writer.restore(backup);
+        cluster.world().sleep(STALENESS).await;
+        writer.start();
+        writer.opened().await.unwrap();
+        writer.write("second", "").await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_moved_blob_is_found_while_a_store_is_out() {
+    play(Setup { stores: 5, ..setup() }, async |cluster| {
+        let (admin, [laptop, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        let version = admin.write("plan", "secret").await.unwrap();
+        sees(cluster, &reader, "plan").await;
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        revoke(&admin, &laptop).await;
+        cluster.store(4).stop();
+        let read = reader.call(async |space| space.read(version).await).await;
+        assert_eq!(read.unwrap(), b"secret");
     });
 }

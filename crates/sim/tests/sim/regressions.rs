@@ -313,6 +313,9 @@ fn a_missed_device_waits_for_content_that_has_moved_out_of_its_reach() {
         admin.opened().await.unwrap();
         let grant = named(grants(&admin, &joiner));
         let ungranted = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), grant);
+        // Nor may another device hand it the keys.
+        let note = named([epoch_key(&joiner).rivals().name]);
+        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         admin.start();
         stalled.release();
         cluster.world().sleep(secs(60)).await;
