@@ -53,18 +53,30 @@ impl Archive {
     pub fn note(&mut self, update: &mut Update, hash: Hash, closing: &Closing) -> Result<()> {
         let read = update.tx.get::<Vector>(&Table::ClosingHeads.key(hash))?.is_some();
         let mut known = self.current.values().chain(self.unread.values());
-        if !read && !known.any(|newer| newer.replaces.contains(&hash)) {
-            closing.replaces.iter().for_each(|replaced| self.discard_unread(update, *replaced));
+        if !read && !known.any(|newer| replaces(newer, hash, closing)) {
+            self.discard_replaced(update, closing);
             update.tx.put(Table::NewClosing.key(hash), &(hash, closing));
             self.unread.insert(hash, Arc::new(closing.clone()));
         }
         Ok(())
     }
 
+    fn discard_replaced(&mut self, update: &mut Update, closing: &Closing) {
+        for (hash, _) in self.unread.extract_if(.., |hash, old| replaces(closing, *hash, old)) {
+            update.tx.remove(Table::NewClosing.key(hash));
+        }
+    }
+
     pub fn discard_unread(&mut self, update: &mut Update, hash: Hash) {
         self.unread.remove(&hash);
         update.tx.remove(Table::NewClosing.key(hash));
     }
+}
+
+/// Whether `closing` takes the place of `old`, whose manifest has this hash. An admin that was held
+/// up may close less than one that it has read meanwhile, and that must not reopen anything.
+fn replaces(closing: &Closing, hash: Hash, old: &Closing) -> bool {
+    closing.replaces.contains(&hash) && old.below <= closing.below
 }
 
 /// Keeps a manifest that bears on membership. Only its author's signature can stand for it in an
@@ -153,14 +165,10 @@ impl State {
             raise(&mut lengths, logs);
             update.tx.put(key, &lengths);
         }
-        for replaced in &closing.replaces {
-            self.archive.discard_unread(update, *replaced);
-            self.archive.current.remove(replaced);
-            update.tx.remove(Table::Closing.key(*replaced));
-        }
+        self.archive.discard_replaced(update, closing);
         // A sleeper's closing is replaced too, though by one that it never saw.
         for (old_hash, old) in self.archive.current.clone() {
-            if self.supersedes(closing, &old) {
+            if replaces(closing, old_hash, &old) || self.supersedes(closing, &old) {
                 self.archive.current.remove(&old_hash);
                 update.tx.remove(Table::Closing.key(old_hash));
             }
@@ -189,5 +197,23 @@ impl State {
             }
             self.chains.raise(update, device, head, seen_at);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn closing(depth: u32, replaces: Vec<Hash>) -> Closing {
+        let (heads, forked, layers, logs, retired) = Default::default();
+        let below = EpochId { depth, ..EpochId::default() };
+        Closing { below, heads, forked, layers, logs, replaces, retired }
+    }
+
+    #[test]
+    fn a_late_closing_does_not_replace_one_that_reaches_further() {
+        let (hash, old) = (Hash::of(b"old"), closing(5, Vec::new()));
+        let replaced = |depth| replaces(&closing(depth, vec![hash]), hash, &old);
+        assert_eq!([4, 5, 6].map(replaced), [false, true, true]);
     }
 }

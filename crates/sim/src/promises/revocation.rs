@@ -197,8 +197,7 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
             // An author that still has its record deletes the object when it next runs.
             let erased = struck
                 && (history.may_forget(*id)
-                    || (excuse == Excuse::UntilSweep || writes.iter().any(is_deletion))
-                        && was_erased(node.world(), &history, from));
+                    || excuse == Excuse::UntilSweep && was_erased(node.world(), &history, from));
             history.cloned.contains(id)
                 || history.ghosts.contains(id)
                 || history.is_disowned(*id, at)

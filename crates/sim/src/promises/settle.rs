@@ -62,6 +62,10 @@ impl Cluster {
         views::check_converged(&members);
         members.iter().for_each(delivery::check_none_lost);
         let witness = members.last().expect("an admin is a member");
+        if !self.history().strikes.is_empty() {
+            // What a vandal hid from the move is deleted just after its record has been carried.
+            self.world().sleep(LOOK_EVERY + self.setup().profile.staleness).await;
+        }
         self.check_revocations(witness);
         let opened = retention::check_everything_opens(witness, self.setup().history);
         let finished = timeout(SETTLE_TIME_MAX, opened).await.is_ok();
