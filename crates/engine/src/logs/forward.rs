@@ -73,21 +73,21 @@ impl Space {
             }
             let found = self.read_entry((epoch, self.me), position, Need::Quorum).await?;
             if found.is_empty() {
-                self.put_own_entry_again(&mine).await?;
+                self.put_entry_again(&mine).await?;
             }
             self.accept(found.into_iter().filter(|entry| *entry != mine).collect()).await?;
             self.with_session(|session| session.sent.remove(0));
         }
     }
 
-    pub(super) async fn put_own_entry_again(&self, mine: &Verified) -> Result<()> {
+    pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
         let lease = self.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
-        if stratum.id == mine.manifest.epoch {
+        if stratum.id == lost.manifest.epoch {
             self.reach.rare("an erased manifest was put again");
-            let place = stratum.key.log(self.me, mine.manifest.position);
-            let put = self.put_leased(&lease, place.name, place.seal(&mine.entry, &mut self.rng()));
-            self.announced(&lease, &mine.manifest, put).await?;
+            let place = stratum.key.log(lost.manifest.author, lost.manifest.position);
+            let put = self.put_leased(&lease, place.name, place.seal(&lost.entry, &mut self.rng()));
+            self.announced(&lease, &lost.manifest, put).await?;
         }
         Ok(())
     }

@@ -1,11 +1,14 @@
-//! Noticing that the home stores have all lost the end of this device's log.
+//! Putting back log entries that the home stores have all lost, or that a thief has erased.
 //!
-//! Readers stop at the first gap, so whatever the device saved after it would never be seen.
+//! Readers stop at the first gap, so whatever was saved after it would never be seen.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
-    Signed,
+    DeviceId, Signed,
     epoch::EpochId,
     manifest::{LogEntry, Manifest},
 };
@@ -18,7 +21,30 @@ use crate::{
         chains::{ManifestRow, Verified},
     },
     tables::{self, Table},
+    tasks::try_concurrently,
+    upkeep::Next,
 };
+
+/// The first and the longest pause between looks at the logs that lead an admin to a revocation. An
+/// admin that is online has rotated well within the first.
+const TRAIL_PAUSES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
+const ENTRIES_AT_ONCE: usize = 32;
+
+impl State {
+    /// The devices whose logs an admin must read to learn of the revocations that wait for one: those
+    /// that asked, those that are to go, and the sponsors of both.
+    fn revocation_trail(&self) -> BTreeSet<DeviceId> {
+        let standing = &self.standing;
+        if standing.is_clean() || self.is_acting_admin() || standing.revoked.contains(&self.me) {
+            return BTreeSet::new();
+        }
+        let waiting = &standing.revoked - &standing.top.stratum.excluded;
+        let requests = self.roster.requests.iter();
+        let askers = requests.filter(|(_, targets)| targets.keys().any(|id| waiting.contains(id)));
+        let sponsors = waiting.iter().filter_map(|id| self.roster.devices.get(id)?.sponsor);
+        askers.map(|(id, _)| *id).chain(sponsors).flat_map(|id| self.forebears(id)).collect()
+    }
+}
 
 impl Space {
     /// This device's log in the newest epoch, and how many of its entries are saved.
@@ -45,11 +71,11 @@ impl Space {
         }
         self.reach.rare("the stores had lost the end of a log");
         self.with_session(|session| session.stores_went_back = true);
-        let mut entries = self.own_entries(epoch)?;
+        let mut entries = self.entries_of(epoch, self.me)?;
         let mut whole = true;
         for position in first_gone..length {
             match entries.remove(&position) {
-                Some(entry) => self.put_own_entry_again(&entry).await?,
+                Some(entry) => self.put_entry_again(&entry).await?,
                 None => whole = false,
             }
         }
@@ -60,8 +86,44 @@ impl Space {
         Ok(())
     }
 
-    /// This device's entries in an epoch's log, by position, as far as it still has their parts.
-    fn own_entries(&self, epoch: EpochId) -> Result<BTreeMap<u64, Verified>> {
+    /// Looks after the trail of a revocation for as long as no admin has taken it up. Its target holds
+    /// the key to those logs, and by erasing one entry could stay in and keep every write queued.
+    pub(crate) async fn guard_revocation_trail(&self) -> Result<Next> {
+        // Devices that did not ask share the work, in case the one that did is gone.
+        let sharers = self.with(|state| match state.local.intents.is_empty() {
+            true => state.roster.devices.len() as u32,
+            false => 1,
+        });
+        let [mut pause, longest] = TRAIL_PAUSES.map(|pause| pause * sharers);
+        while !self.with(State::revocation_trail).is_empty() {
+            self.clock().sleep(pause + self.clock().jitter(pause)).await;
+            self.mend_revocation_trail().await?;
+            pause = (2 * pause).min(longest);
+        }
+        Ok(Next::Idle)
+    }
+
+    /// Puts back what is gone of that trail in the newest epoch.
+    pub(crate) async fn mend_revocation_trail(&self) -> Result<()> {
+        for device in self.with(State::revocation_trail) {
+            let epoch = self.hold_epoch().await?.epoch.id();
+            let lengths = self.with(State::saved_log_lengths);
+            let length = lengths.get(&epoch).and_then(|logs| logs.get(&device)).copied();
+            let mut entries = self.entries_of(epoch, device)?;
+            entries.retain(|position, _| Some(*position) < length);
+            let mends = entries.into_iter().map(|(position, entry)| async move {
+                if self.read_entry((epoch, device), position, Need::Quorum).await?.is_empty() {
+                    self.put_entry_again(&entry).await?;
+                }
+                Ok(())
+            });
+            try_concurrently(ENTRIES_AT_ONCE, mends).await?;
+        }
+        Ok(())
+    }
+
+    /// The entries of a device's log in an epoch, by position, as far as this one has their parts.
+    fn entries_of(&self, epoch: EpochId, device: DeviceId) -> Result<BTreeMap<u64, Verified>> {
         let mut kept = BTreeMap::new();
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
             let signed = row?.signed;
@@ -69,11 +131,11 @@ impl Space {
         }
         let rebuild = |signed: &Signed<Manifest>| {
             let manifest = signed.unverified().ok()?;
-            let mine = manifest.author == self.me && manifest.epoch == epoch;
+            let belongs = manifest.author == device && manifest.epoch == epoch;
             let carried = manifest.carried.iter().map(|hash| kept.get(hash).cloned());
             let entry =
                 LogEntry { manifest: signed.clone(), carried: carried.collect::<Option<_>>()? };
-            mine.then_some((manifest.position, Verified { entry, manifest }))
+            belongs.then_some((manifest.position, Verified { entry, manifest }))
         };
         Ok(kept.values().filter_map(rebuild).collect())
     }

@@ -31,6 +31,7 @@ pub(crate) enum Duty {
     Forward,
     Rivals,
     Audit,
+    Trail,
     Litter,
     Links,
     Pickup,
@@ -48,7 +49,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 19] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -62,6 +63,7 @@ impl Duty {
         Self::Forward,
         Self::Rivals,
         Self::Audit,
+        Self::Trail,
         Self::Litter,
         Self::Links,
         Self::Pickup,
@@ -84,6 +86,7 @@ impl Duty {
             Self::Forward => Box::pin(space.forward()),
             Self::Rivals => Box::pin(space.tell_of_rivals()),
             Self::Audit => Box::pin(space.audit_own_log()),
+            Self::Trail => Box::pin(space.guard_revocation_trail()),
             Self::Litter => Box::pin(space.sweep_litter()),
             Self::Links => Box::pin(space.keep_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
@@ -106,6 +109,9 @@ impl Space {
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
         self.admit_joiners().await?;
+        if self.with(|state| !state.local.intents.is_empty()) {
+            self.mend_revocation_trail().await?;
+        }
         self.sweep_litter().await?;
         self.test_credentials().await?;
         if !self.owes_work()? {

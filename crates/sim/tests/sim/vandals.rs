@@ -82,3 +82,33 @@ async fn assert_promotion_mends(cluster: &Cluster, sleeper: &Node, writer: &Node
     sees(cluster, sleeper, "later").await;
     assert!(!asks());
 }
+
+#[test]
+fn an_admin_that_was_away_hears_of_a_revocation_whose_record_the_thief_erased() {
+    for resident in [true, false] {
+        play(setup(), async |cluster| {
+            let (admin, [desk]) = team(cluster, [Writer]).await;
+            admin.crash();
+            let phone = cluster.join_mine(&desk, Writer).await;
+            let laptop = cluster.join_mine(&phone, Writer).await;
+            phone.revoke(&laptop).await.unwrap();
+            phone.reach(&laptop, Stage::CutOff).await;
+            cluster.world().sleep(secs(10)).await;
+            // Without the desk's first entry, the admin does not even know the phone.
+            let firsts = [log_of(&desk)[0], log_of(&phone)[0]];
+            desk.go_away();
+            if !resident {
+                phone.start_idle();
+            }
+            for name in firsts {
+                laptop.tamper(name, None).await;
+            }
+            cluster.world().sleep(2 * STALENESS).await;
+            admin.start();
+            if !resident {
+                phone.insist(async |space| space.tend().await).await.unwrap();
+            }
+            admin.reach(&laptop, Stage::Done).await;
+        });
+    }
+}
