@@ -139,6 +139,10 @@ impl Space {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle().await?;
         let alone = self.archiving.lock().await;
+        // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
+        if !self.missed_manifests()?.is_empty() {
+            return Err(Error::Waiting("some changes are being published again"));
+        }
         let (mut closing, inherited, trim) = self.with(|state| {
             (
                 state.blank_closing(below),

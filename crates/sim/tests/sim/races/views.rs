@@ -246,3 +246,32 @@ fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
         until(cluster, "the old copies are deleted", || !any_is_left()).await;
     });
 }
+
+#[test]
+fn an_admin_archives_a_missed_manifest_only_after_its_content_is_safe() {
+    play(setup(), async |cluster| {
+        let (founder, [second, author, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+        founder.crash();
+        author.write("plan", "secret").await.unwrap();
+        sees(cluster, &second, "plan").await;
+        let (log, end) = (log_of(&author), log_end(cluster, &author));
+        [&second, &author, &laptop].into_iter().for_each(Node::crash);
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(STALENESS).await;
+        founder.start();
+        founder.opened().await.unwrap();
+        revoke(&founder, &laptop).await;
+        founder.crash();
+
+        let rescue = on(cluster, Action::Fail(Unreachable), (&second, Verb::Get), is_move);
+        second.start();
+        second.opened().await.unwrap().set_role(author.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(90)).await;
+        rescue.release();
+        cluster.world().sleep(secs(90)).await;
+        second.insist(async |space| space.check(true).await).await.unwrap();
+        assert_eq!(second.read("plan").await.unwrap(), b"secret");
+    });
+}
