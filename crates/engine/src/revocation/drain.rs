@@ -28,8 +28,6 @@ impl State {
                 && epoch.stratum.parents.iter().any(|parent| standing.open.contains(parent))
                 // A device that got no grant keeps its lease on the old epoch for ever.
                 && !self.misses_a_device(epoch)
-// One that has been revoked since keeps it for a while, and a later epoch waits for that.
-&& standing.revoked.difference(&epoch.stratum.excluded).all(|it| self.holds(*it, epoch))
         };
         self.epochs.records.values().filter(due).cloned().collect()
     }
