@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use cranny_engine::Stage;
 use cranny_format::{
-    Hash,
+    DocPath, Hash, Signed,
+    document::Version,
     enrolment::Role,
+    keys::{DeviceKeys, Secret},
+    manifest::{Fact, LogEntry},
     names::EpochKey,
     news::{Board, Digest},
 };
@@ -58,6 +61,19 @@ async fn keep_busy(world: &World, writers: &[Node], rounds: std::ops::Range<u32>
         let saves = writers.iter().zip(&paths).map(|(writer, path)| writer.write(path, "news"));
         let (saved, ()) = tokio::join!(biased; join_all(saves), world.sleep(secs(1)));
         assert!(saved.iter().all(Result::is_ok));
+    }
+}
+
+/// Publishes the same entries in a lane for ever. The lowest term outranks every honest rival, so
+/// the lane stays the liar's.
+async fn play_relay(world: &World, liar: &Node, key: &EpochKey, lane: u8, entries: Vec<LogEntry>) {
+    let mut rng = StdRng::seed_from_u64(21);
+    for number in 0.. {
+        let mut board = empty_board(liar, Hash::default(), number);
+        board.digest.entries.clone_from(&entries);
+        let (name, sealed) = (key.board(lane).name, key.board(lane).seal(&board, &mut rng));
+        world.stores().iter().for_each(|store| store.poke(name, Some(sealed.clone())));
+        world.sleep(secs(1)).await;
     }
 }
 
@@ -146,19 +162,7 @@ fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
     for lane in [0, 1] {
         simulate(21, async |world| {
             let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
-            // The lowest term outranks every honest rival, so the lane stays the liar's.
-            let lie = async {
-                let mut rng = StdRng::seed_from_u64(21);
-                for number in 0.. {
-                    let board = empty_board(&nodes[0], Hash::default(), number);
-                    let sealed = key.board(lane).seal(&board, &mut rng);
-                    world
-                        .stores()
-                        .iter()
-                        .for_each(|store| store.poke(key.board(lane).name, Some(sealed.clone())));
-                    world.sleep(secs(1)).await;
-                }
-            };
+            let lie = play_relay(&world, &nodes[0], &key, lane, Vec::new());
             let work = async {
                 keep_busy(&world, &nodes[1..4], 0..30).await;
                 assert_eq!(relays(&nodes).len(), 1, "only the other lane has a real relay");
@@ -169,6 +173,46 @@ fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
             cluster.settle().await;
         });
     }
+}
+
+#[test]
+fn a_forged_entry_in_a_digest_is_refused_and_displaces_nothing() {
+    simulate(21, async |world| {
+        let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+        let (writer, readers) = (&nodes[1], &nodes[2..]);
+        readers.iter().chain(&nodes[..1]).for_each(|node| node.machine().pause());
+        writer.write("genuine", "news").await.unwrap();
+        writer.crash();
+        world.sleep(secs(4)).await;
+
+        let places = (0..).map(|position| key.log(writer.id(), position));
+        let stored = places.map_while(|place| place.open(cluster.store(0).peek(place.name)?).ok());
+        let genuine: Vec<LogEntry> = stored.collect();
+        let forger = DeviceKeys::new(Secret::random(&mut StdRng::seed_from_u64(21)));
+        let forge = |entry: &LogEntry| {
+            let mut manifest = entry.manifest.unverified().unwrap();
+            for fact in &mut manifest.facts {
+                if let Fact::Version(Version { node: Some(node), .. }) = fact {
+                    node.path = DocPath::new("forged").unwrap();
+                }
+            }
+            let manifest = Signed::new(&manifest, nodes[0].space().id(), &forger);
+            LogEntry { manifest, carried: Vec::new() }
+        };
+        let entries = genuine.iter().map(forge).chain(genuine.clone()).collect();
+        // With the log out of reach, the genuine entries can come only from the same digest.
+        let first = key.log(writer.id(), 0).name;
+        let hidden = world.rule(Action::Hold, move |request| request.name == first);
+        readers.iter().chain(&nodes[..1]).for_each(|node| node.machine().resume());
+        tokio::select! {
+            biased;
+            () = all_see(&world, readers, &["genuine"], PROMISE) => {}
+            () = play_relay(&world, &nodes[0], &key, 0, entries) => {}
+        }
+        hidden.release();
+        assert!(readers.iter().all(|reader| reader.entry("forged").is_none()));
+        cluster.settle().await;
+    });
 }
 
 #[test]
