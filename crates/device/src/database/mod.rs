@@ -2,7 +2,8 @@
 //!
 //! Keys are mostly random, so writing a batch straight into a B-tree would re-encrypt a page for
 //! every row. Instead a batch is appended to a journal and applied to a sorted overlay in memory,
-//! and the overlay is folded into the tree in key order once it has grown.
+//! and the overlay is folded into the tree in key order once it has grown. A large batch whose keys
+//! lie together, as those of many new files do, touches few pages and goes straight to the tree.
 
 mod filter;
 mod tables;
@@ -27,6 +28,12 @@ const OVERLAY_BYTES_MAX: usize = 80 << 20;
 /// Between those, it may hold this many of its largest batch. A fold rewrites most pages of the
 /// tree, so a bulk load must fold seldom.
 const BATCHES_PER_FOLD: usize = 24;
+
+/// A batch of fewer rows is not worth asking whether they lie together.
+const DIRECT_ROWS_MIN: usize = 1024;
+
+/// How far the log grows under such batches before it is copied, which takes two syncs.
+const DIRECT_LOG_BYTES: usize = 16 << 20;
 
 /// An ordered map of bytes in one SQLCipher file and its write-ahead log.
 pub struct Database {
@@ -74,14 +81,15 @@ impl Database {
         let mut open = self.lock()?;
         open.overlay.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
         let allowance = open.overlay.allowance();
-        open.fold_past(allowance)
+        open.fold_past(allowance)?;
+        open.tables.save_filter()
     }
 
     /// Closes the files and wipes the key. Later calls fail.
     pub fn close(&self) {
         if let Some(mut open) = self.open.lock().take() {
             // This only makes the next open quick. If it fails, the journal still holds everything.
-            let _ = open.fold_past(OVERLAY_BYTES_MIN);
+            let _ = open.fold_past(OVERLAY_BYTES_MIN).and_then(|()| open.tables.save_filter());
         }
     }
 
@@ -136,6 +144,17 @@ impl Db for Database {
 
     fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
         let mut open = self.lock()?;
+        // The journal is folded with it, so it must not hold much that was waiting for company.
+        if batch.len() >= DIRECT_ROWS_MIN.max(open.overlay.rows.len())
+            && open.tables.lie_together(&batch)?
+        {
+            let Open { tables, overlay, .. } = &mut *open;
+            tables.allow_log(DIRECT_LOG_BYTES)?;
+            tables.fold(&[&overlay.rows, &batch], durable)?;
+            overlay.rows.clear();
+            overlay.bytes = 0;
+            return Ok(());
+        }
         // Folding comes first, so that an error always means that the batch was not applied.
         let allowance = open.overlay.allowance();
         open.fold_past(allowance)?;
@@ -150,10 +169,11 @@ impl Db for Database {
 impl Open {
     fn fold_past(&mut self, bytes: usize) -> Result<(), DiskError> {
         if self.overlay.bytes > bytes {
-            self.tables.fold(&self.overlay.rows)?;
+            self.tables.fold(&[&self.overlay.rows], false)?;
             if std::mem::take(&mut self.overlay).bytes > OVERLAY_BYTES_MAX / 4 {
                 cranny_platform::memory::release_freed();
             }
+            self.tables.save_filter()?;
         }
         Ok(())
     }

@@ -44,10 +44,16 @@ const PAGE_BYTES: usize = 4096;
 /// The least and most pages to cache.
 const CACHED_PAGES: (i64, i64) = (128, 8192);
 
+/// A batch lies together if, of this many pairs of neighbours in it, the tree parts at most a few.
+const PAIRS_SAMPLED: usize = 32;
+const PAIRS_PARTED_MAX: usize = 2;
+
 /// The tree of rows and the journal of batches that it does not hold yet.
 pub(super) struct Tables {
     connection: Connection,
     filter: Filter,
+    /// Whether the file has the filter. If not, the next open makes it again from the keys.
+    is_filter_saved: bool,
     /// Whether SQLite is set to sync each commit.
     syncing: bool,
     log_pages: i64,
@@ -75,8 +81,10 @@ impl Tables {
             Ok(Filter { keys: row.get::<_, u32>(0)? as usize, bits: row.get(1)? })
         };
         let filter = connection.query_row("SELECT keys, bits FROM filter", [], read).optional();
-        let filter = filter.map_err(explain)?.unwrap_or(Filter::sized_for(0));
-        let tables = Self { connection, filter, syncing: false, log_pages: 0 };
+        let filter = filter.map_err(explain)?;
+        let is_filter_saved = filter.is_some() || is_new;
+        let filter = filter.map_or_else(|| make_filter(&connection, 0), Ok).map_err(explain)?;
+        let tables = Self { connection, filter, is_filter_saved, syncing: false, log_pages: 0 };
         tables.size_cache().map_err(explain)?;
         Ok(tables)
     }
@@ -141,25 +149,65 @@ impl Tables {
 
     /// Adds a batch to the journal. Syncing the log for it also syncs all earlier commits.
     pub(super) fn append(&mut self, batch: &Batch, durable: bool) -> Result<(), DiskError> {
-        if self.syncing != durable {
-            let level = if durable { "FULL" } else { "NORMAL" };
-            self.connection.pragma_update(None, "synchronous", level).map_err(explain)?;
-            self.syncing = durable;
-        }
+        self.set_syncing(durable)?;
         let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
         let insert = self.connection.prepare_cached("INSERT INTO journal (batch) VALUES (?)");
         let bytes = encode(&rows.collect::<Vec<_>>());
         insert.and_then(|mut insert| insert.execute([&bytes])).map(drop).map_err(explain)
     }
 
-    /// Applies the journal's merged batches to the tree and empties the journal, atomically.
-    pub(super) fn fold(&mut self, rows: &Batch) -> Result<(), DiskError> {
-        let transaction = self.connection.transaction().map_err(explain)?;
+    /// Whether few of a batch's rows would have rows of the tree between them and the next.
+    pub(super) fn lie_together(&self, batch: &Batch) -> Result<bool, DiskError> {
+        let sql = "SELECT 1 FROM rows WHERE key > ? AND key < ?";
+        let mut query = self.connection.prepare_cached(sql).map_err(explain)?;
+        let pairs = batch.keys().zip(batch.keys().skip(1));
+        let mut parted = 0;
+        for pair in pairs.step_by(batch.len().div_ceil(PAIRS_SAMPLED).max(1)) {
+            parted += usize::from(query.exists(pair).map_err(explain)?);
+            if parted > PAIRS_PARTED_MAX {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Applies batches to the tree in order and empties the journal, atomically. The first must be
+    /// the journal's own, merged.
+    pub(super) fn fold(&mut self, batches: &[&Batch], durable: bool) -> Result<(), DiskError> {
+        self.set_syncing(durable)?;
+        let transaction = self.connection.unchecked_transaction().map_err(explain)?;
         // Emptying the journal first lets the tree grow into its pages.
         transaction.execute("DELETE FROM journal", []).map_err(explain)?;
-        extend_filter(&transaction, &mut self.filter, rows).map_err(explain)?;
-        write_rows(&transaction, rows).map_err(explain)?;
-        transaction.commit().and_then(|()| self.size_cache()).map_err(explain)
+        if extend_filter(&transaction, &mut self.filter, batches).map_err(explain)? {
+            self.is_filter_saved = false;
+        }
+        if !self.is_filter_saved {
+            transaction.execute("DELETE FROM filter", []).map_err(explain)?;
+        }
+        batches.iter().try_for_each(|rows| write_rows(&transaction, rows)).map_err(explain)?;
+        // Nothing may fail after the commit, since an error means that no batch was applied.
+        self.size_cache().and_then(|()| transaction.commit()).map_err(explain)
+    }
+
+    /// Stores the filter, which is too large to write with every batch.
+    pub(super) fn save_filter(&mut self) -> Result<(), DiskError> {
+        if !self.is_filter_saved {
+            self.set_syncing(false)?;
+            let sql = "INSERT OR REPLACE INTO filter (rowid, keys, bits) VALUES (1, ?, ?)";
+            let row = (self.filter.keys as i64, &self.filter.bits);
+            self.connection.execute(sql, row).map_err(explain)?;
+            self.is_filter_saved = true;
+        }
+        Ok(())
+    }
+
+    fn set_syncing(&mut self, durable: bool) -> Result<(), DiskError> {
+        if self.syncing != durable {
+            let level = if durable { "FULL" } else { "NORMAL" };
+            self.connection.pragma_update(None, "synchronous", level).map_err(explain)?;
+            self.syncing = durable;
+        }
+        Ok(())
     }
 
     fn resolve(&self, key: &[u8], inline: Option<Vec<u8>>) -> rusqlite::Result<Vec<u8>> {
@@ -178,33 +226,37 @@ impl Tables {
     }
 }
 
-/// Adds the keys of `rows`. If the fold then fails, the filter merely passes a few more keys.
+/// Adds the batches' keys, and says whether the filter changed. If the fold then fails, the filter
+/// merely passes a few more keys.
 fn extend_filter(
     connection: &Connection,
     filter: &mut Filter,
-    rows: &Batch,
-) -> rusqlite::Result<()> {
-    let keys = || rows.iter().filter_map(|(key, value)| value.as_ref().and(Some(key)));
+    batches: &[&Batch],
+) -> rusqlite::Result<bool> {
+    let rows = || batches.iter().copied().flatten();
+    let keys = || rows().filter_map(|(key, value)| value.as_ref().and(Some(key)));
     let new_keys = keys().filter(|key| !filter.may_hold(key)).count();
     if new_keys == 0 {
-        return Ok(());
+        return Ok(false);
     }
     if !filter.has_room_for(new_keys) {
-        // Deleted keys stay in a filter, so only the tree knows how many there are.
-        let old_keys: u32 =
-            connection.query_row("SELECT count(*) FROM rows", [], |row| row.get(0))?;
-        let mut larger = Filter::sized_for(old_keys as usize + rows.len());
-        let mut query = connection.prepare("SELECT key FROM rows")?;
-        let mut old = query.query([])?;
-        while let Some(row) = old.next()? {
-            larger.add(row.get_ref(0)?.as_blob()?);
-        }
-        *filter = larger;
+        *filter = make_filter(connection, keys().count())?;
     }
     keys().for_each(|key| filter.add(key));
-    connection.execute("DELETE FROM filter", [])?;
-    connection.execute("INSERT INTO filter VALUES (?, ?)", (filter.keys as i64, &filter.bits))?;
-    Ok(())
+    Ok(true)
+}
+
+/// A filter of the tree's keys, with room for `more`.
+fn make_filter(connection: &Connection, more: usize) -> rusqlite::Result<Filter> {
+    // Deleted keys stay in a filter, so only the tree knows how many there are.
+    let keys: u32 = connection.query_row("SELECT count(*) FROM rows", [], |row| row.get(0))?;
+    let mut filter = Filter::sized_for(keys as usize + more);
+    let mut query = connection.prepare("SELECT key FROM rows")?;
+    let mut rows = query.query([])?;
+    while let Some(row) = rows.next()? {
+        filter.add(row.get_ref(0)?.as_blob()?);
+    }
+    Ok(filter)
 }
 
 fn write_rows(connection: &Connection, rows: &Batch) -> rusqlite::Result<()> {

@@ -108,3 +108,37 @@ fn a_bulk_load_leaves_memory_even_while_small_writes_go_on() {
     assert_eq!(in_memory(), 0);
     assert_eq!(database.scan(Bound::Unbounded, b"z", 9).unwrap().len(), 2);
 }
+
+fn numbered(numbers: impl Iterator<Item = u32>, value: Option<&[u8]>) -> Batch {
+    numbers.map(|number| (number.to_be_bytes().to_vec(), value.map(Vec::from))).collect()
+}
+
+#[test]
+fn rows_that_lie_together_pass_the_journal_by_and_outlive_a_crash() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
+    let mut model = Batch::new();
+    let mut write = |batch: Batch| {
+        model.extend(batch.clone());
+        database.write(batch, true).unwrap();
+        database.lock().unwrap().overlay.rows.len()
+    };
+    assert_eq!(write(numbered((0..9).step_by(3), Some(b"older"))), 3);
+    assert_eq!(write(numbered((0..30_000).step_by(2), Some(b"together"))), 0);
+    // The filter that is stored now must not be taken for that of the later keys.
+    database.settle().unwrap();
+    assert_eq!(write(numbered(30_000..32_000, Some(b"at the end"))), 0);
+    assert_eq!(write(numbered(20_000..22_000, None)), 0);
+    assert_eq!(write(numbered((1..30_000).step_by(10), Some(b"scattered"))), 3000);
+
+    for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    let copied = Database::open(&copy.path().join("a.db"), &key(1)).unwrap();
+    for (key, value) in model {
+        assert_eq!(
+            [database.get(&key).unwrap(), copied.get(&key).unwrap()],
+            [value.clone(), value]
+        );
+    }
+}
