@@ -4,16 +4,14 @@ use std::{fmt, sync::Arc};
 
 use blake3::hazmat::{self, HasherExt};
 use bytes::Bytes;
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer, SigningKey};
 use hpke::{Kem, Serializable, kem::XWing};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize, Serializer};
 use x25519_dalek::StaticSecret;
 use zeroize::Zeroize;
 
-use crate::{
-    DeviceId, DocId, FORMAT_VERSION, FormatError, Hash, MemberId, SpaceId, arena::Slot, encode,
-};
+use crate::{DeviceId, DocId, FORMAT_VERSION, Hash, MemberId, SpaceId, arena::Slot, encode};
 
 /// 32 secret bytes in locked memory. Clones share one copy, which is wiped when the last is dropped.
 #[derive(Clone, Deserialize)]
@@ -190,13 +188,6 @@ impl Identity {
     /// The id of the space whose recovery kit holds these keys.
     pub fn space(&self) -> SpaceId {
         SpaceId::from_digest(&blake3::derive_key("cranny space id", &encode(self)))
-    }
-
-    pub(crate) fn verify(&self, message: &[u8], signature: &[u8]) -> Result<(), FormatError> {
-        // Only strict verification gives every reader the same answer for weak keys.
-        VerifyingKey::from_bytes(&self.signing)
-            .and_then(|key| key.verify_strict(message, &Signature::from_slice(signature)?))
-            .map_err(|_| FormatError::Forged)
     }
 }
 

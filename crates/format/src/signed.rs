@@ -1,9 +1,15 @@
 //! Signed records.
+//!
+//! Every reader must give the same verdict on a signature, whatever its signer has done to it and
+//! whichever others it is checked with. The rules of ZIP 215 guarantee that. They admit keys of small
+//! order, under which anyone can sign anything, so those are refused first.
 
-use std::marker::PhantomData;
+use std::{collections::BTreeSet, marker::PhantomData};
 
 use bytes::Bytes;
-use ed25519_dalek::SIGNATURE_LENGTH;
+use ed25519_dalek::{SIGNATURE_LENGTH, Signature, VerifyingKey};
+use ed25519_zebra::batch;
+use rand::CryptoRng;
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{DeserializeOwned, Error},
@@ -47,7 +53,26 @@ impl<T: Signable> Signed<T> {
 
     /// Checks the signature alone.
     pub fn verify(&self, space: SpaceId, signer: &Identity) -> Result<(), FormatError> {
-        signer.verify(&Self::message(space, &self.body), &self.signature)
+        let holds = is_strong(signer) && self.claim(space, signer).verify_single().is_ok();
+        holds.then_some(()).ok_or(FormatError::Forged)
+    }
+
+    /// Whether [`Self::verify`] would pass for every one of these records. For a hundred, this takes
+    /// less than half as long.
+    pub fn verify_all<'a>(
+        records: impl IntoIterator<Item = (&'a Self, &'a Identity)>,
+        space: SpaceId,
+        rng: &mut impl CryptoRng,
+    ) -> bool
+    where
+        T: 'a,
+    {
+        let (mut claims, mut signers) = (batch::Verifier::new(), BTreeSet::new());
+        for (record, signer) in records {
+            claims.queue(record.claim(space, signer));
+            signers.insert(signer);
+        }
+        signers.into_iter().all(is_strong) && claims.verify(rng).is_ok()
     }
 
     /// Parses the record without checking who signed it.
@@ -63,6 +88,11 @@ impl<T: Signable> Signed<T> {
     /// The stored size in bytes.
     pub fn size(&self) -> usize {
         self.body.len() + self.signature.len()
+    }
+
+    fn claim(&self, space: SpaceId, signer: &Identity) -> batch::Item {
+        let signature = Signature::from_slice(&self.signature).expect("its length was checked");
+        (signer.signing.into(), signature, &Self::message(space, &self.body)).into()
     }
 
     fn message(space: SpaceId, body: &[u8]) -> Vec<u8> {
@@ -82,6 +112,10 @@ impl<T> PartialEq for Signed<T> {
     fn eq(&self, other: &Self) -> bool {
         self.body == other.body && self.signature == other.signature
     }
+}
+
+fn is_strong(signer: &Identity) -> bool {
+    VerifyingKey::from_bytes(&signer.signing).is_ok_and(|key| !key.is_weak())
 }
 
 /// Refuses a signature of the wrong length at once, so that a list of empty records cannot take far

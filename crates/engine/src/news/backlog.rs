@@ -118,11 +118,10 @@ impl Space {
         // Accepting needs the lease, and checking signatures without it would be wasted.
         self.hold_epoch_for(Duration::ZERO).await?;
         let due = self.with(|state| backlog.due(state));
-        let verify = |(place, author): &(_, Identity)| {
-            let copies = backlog.held[place].iter().cloned();
-            Vec::from_iter(copies.filter_map(|entry| Verified::new(entry, self.space, author)))
-        };
-        self.accept(due.iter().flat_map(verify).collect()).await?;
+        let copies = due.iter().flat_map(|(place, author)| {
+            backlog.held[place].iter().map(|entry| (entry.clone(), *author))
+        });
+        self.accept(Verified::all(copies.collect(), self.space, &mut self.rng())).await?;
         due.iter().for_each(|(place, _)| _ = backlog.held.remove(place));
         Ok(())
     }

@@ -14,6 +14,7 @@ use cranny_format::{
     keys::Identity,
     manifest::{Fact, LogEntry, Manifest, Vector},
 };
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, archive::keep_proof, facts::Origin};
@@ -83,7 +84,24 @@ pub(crate) struct Verified {
 impl Verified {
     /// Checks all that can be checked without knowing the state of the space.
     pub fn new(entry: LogEntry, space: SpaceId, author: &Identity) -> Option<Self> {
-        let manifest = entry.manifest.open(space, author).ok()?;
+        entry.manifest.verify(space, author).ok()?;
+        Self::of_signed(entry, author)
+    }
+
+    /// Keeps those of `entries` that [`Self::new`] would, checking their signatures together.
+    pub fn all(entries: Vec<(LogEntry, Identity)>, space: SpaceId, rng: &mut StdRng) -> Vec<Self> {
+        let signed = entries.iter().map(|(entry, author)| (&entry.manifest, author));
+        let none_forged = Signed::verify_all(signed, space, rng);
+        let check = |(entry, author)| match none_forged {
+            true => Self::of_signed(entry, &author),
+            false => Self::new(entry, space, &author),
+        };
+        entries.into_iter().filter_map(check).collect()
+    }
+
+    /// Checks the contents of an entry whose signature is known to be `author`'s.
+    fn of_signed(entry: LogEntry, author: &Identity) -> Option<Self> {
+        let manifest = entry.manifest.unverified().ok()?;
         let carried = entry.carried.iter().map(Signed::hash);
         let sound = manifest.author == author.id()
             && manifest.is_valid()

@@ -56,6 +56,18 @@ fn a_weak_key_that_would_pass_any_message_signs_nothing() {
     let forged = encode(&(encode(&manifest()), [neutral, [0; 32]].concat()));
     let signed: Signed<Manifest> = decode(&forged).unwrap();
     assert_eq!(signed.verify(space(), &signer), Err(FormatError::Forged));
+    assert!(!Signed::verify_all([(&signed, &signer)], space(), &mut rng()));
+}
+
+#[test]
+fn one_forgery_fails_a_whole_batch() {
+    let signers = [admin(), laptop()];
+    let keys = signers.each_ref().map(|signer| signer.identity());
+    let signed = signers.each_ref().map(|signer| Signed::new(&manifest(), space(), signer));
+    let genuine = || (0..40).map(|index| (&signed[index % 2], &keys[index % 2]));
+    assert!(Signed::verify_all(genuine(), space(), &mut rng()));
+    let with_forgery = genuine().chain([(&signed[0], &keys[1])]).chain(genuine());
+    assert!(!Signed::verify_all(with_forgery, space(), &mut rng()));
 }
 
 #[test]
