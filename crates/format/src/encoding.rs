@@ -2,6 +2,7 @@
 
 use std::{fmt, marker::PhantomData};
 
+use postcard::ser_flavors::Size;
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{DeserializeOwned, Error, SeqAccess, Visitor},
@@ -11,7 +12,10 @@ use crate::FormatError;
 
 /// Serializes a record.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("records hold only serializable fields")
+    // Measuring first is cheaper than growing, and leaves no copies of a secret in freed memory.
+    postcard::serialize_with_flavor(value, Size::default())
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)))
+        .expect("records hold only serializable fields")
 }
 
 /// Parses a record, refusing trailing bytes.
