@@ -6,6 +6,7 @@
 //! lie together, as those of many new files do, touches few pages and goes straight to the tree.
 
 mod filter;
+mod overlay;
 mod tables;
 
 use std::{fs, io, ops::Bound, path::Path};
@@ -14,16 +15,16 @@ use cranny_engine::{Batch, Db, DiskError, Row};
 use cranny_format::keys::Secret;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use self::tables::Tables;
-
-/// What a row costs the overlay beside its bytes: two vectors, their allocations and tree slack.
-const ROW_OVERHEAD_BYTES: usize = 104;
+use self::{
+    overlay::{Change, Overlay},
+    tables::Tables,
+};
 
 /// The overlay may always grow to this. It is what a quiet database keeps in memory.
 const OVERLAY_BYTES_MIN: usize = 2 << 20;
 
 /// The overlay never grows past this, which bounds memory and the replay after a crash.
-const OVERLAY_BYTES_MAX: usize = 80 << 20;
+const OVERLAY_BYTES_MAX: usize = 56 << 20;
 
 /// Between those, it may hold this many of its largest batch. A fold rewrites most pages of the
 /// tree, so a bulk load must fold seldom.
@@ -44,26 +45,21 @@ pub struct Database {
 struct Open {
     tables: Tables,
     overlay: Overlay,
+    /// The weight of the largest batch that sizes the overlay.
+    largest_batch_bytes: usize,
     /// The weight of the largest batch since [`Database::settle`] last looked.
     recent_batch_bytes: usize,
-}
-
-/// The journal's batches, merged.
-#[derive(Default)]
-struct Overlay {
-    rows: Batch,
-    /// The weight of every batch, overwritten rows included, since the journal still holds those.
-    bytes: usize,
-    largest_batch_bytes: usize,
 }
 
 impl Database {
     /// Opens or creates a database. Fails if the key is not the one that it was created with.
     pub fn open(path: &Path, key: &Secret) -> Result<Self, DiskError> {
         let tables = Tables::open(path, key)?;
-        let mut overlay = Overlay::default();
-        tables.replay(|batch| _ = overlay.apply(batch))?;
-        Ok(Self { open: Mutex::new(Some(Open { tables, overlay, recent_batch_bytes: 0 })) })
+        let (mut overlay, mut largest_batch_bytes) = (Overlay::default(), 0);
+        tables
+            .replay(|batch| largest_batch_bytes = overlay.apply(&batch).max(largest_batch_bytes))?;
+        let open = Open { tables, overlay, largest_batch_bytes, recent_batch_bytes: 0 };
+        Ok(Self { open: Mutex::new(Some(open)) })
     }
 
     /// Removes a closed database's files.
@@ -79,8 +75,8 @@ impl Database {
     /// Gives back the memory of a bulk load, if only small batches came since the previous call.
     pub fn settle(&self) -> Result<(), DiskError> {
         let mut open = self.lock()?;
-        open.overlay.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
-        let allowance = open.overlay.allowance();
+        open.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
+        let allowance = open.allowance();
         open.fold_past(allowance)?;
         open.tables.save_filter()
     }
@@ -102,8 +98,8 @@ impl Database {
 impl Db for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         let open = self.lock()?;
-        match open.overlay.rows.get(key) {
-            Some(value) => Ok(value.clone()),
+        match open.overlay.get(key) {
+            Some((_, value)) => Ok(value.map(Vec::from)),
             None => open.tables.get(key),
         }
     }
@@ -119,16 +115,15 @@ impl Db for Database {
             return Ok(Vec::new());
         }
         let open = self.lock()?;
-        let range = (Bound::Included(&start[..]), Bound::Excluded(end));
-        let mut newer = open.overlay.rows.range::<[u8], _>(range).peekable();
-        let live = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| Some((key.clone(), value.clone()?));
+        let mut newer = open.overlay.from(&start).take_while(|(key, _)| *key < end).peekable();
+        let live = |(key, value): Change| Some((key.to_vec(), value?.to_vec()));
         let mut rows = Vec::new();
         open.tables.scan(&start, end, |older| {
             while rows.len() < limit
-                && let Some(row) = newer.next_if(|(key, _)| **key <= older.0)
+                && let Some(row) = newer.next_if(|(key, _)| **key <= *older.0)
             {
                 rows.extend(live(row));
-                if *row.0 == older.0 {
+                if row.0 == older.0 {
                     return rows.len() < limit;
                 }
             }
@@ -145,62 +140,45 @@ impl Db for Database {
     fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
         let mut open = self.lock()?;
         // The journal is folded with it, so it must not hold much that was waiting for company.
-        if batch.len() >= DIRECT_ROWS_MIN.max(open.overlay.rows.len())
+        if batch.len() >= DIRECT_ROWS_MIN.max(open.overlay.len())
             && open.tables.lie_together(&batch)?
         {
             let Open { tables, overlay, .. } = &mut *open;
             tables.allow_log(DIRECT_LOG_BYTES)?;
-            tables.fold(&[&overlay.rows, &batch], durable)?;
-            overlay.rows.clear();
-            overlay.bytes = 0;
+            let changes = batch.iter().map(|(key, value)| (&key[..], value.as_deref()));
+            tables.fold(overlay.from(&[]).chain(changes), durable)?;
+            *overlay = Overlay::default();
             return Ok(());
         }
         // Folding comes first, so that an error always means that the batch was not applied.
-        let allowance = open.overlay.allowance();
+        let allowance = open.allowance();
         open.fold_past(allowance)?;
-        // The journal holds the overlay's bytes without their overhead.
-        open.tables.allow_log(allowance / 2)?;
+        open.tables.allow_log(allowance)?;
         open.tables.append(&batch, durable)?;
-        open.recent_batch_bytes = open.overlay.apply(batch).max(open.recent_batch_bytes);
+        let bytes = open.overlay.apply(&batch);
+        open.largest_batch_bytes = bytes.max(open.largest_batch_bytes);
+        open.recent_batch_bytes = bytes.max(open.recent_batch_bytes);
         Ok(())
     }
 }
 
 impl Open {
     fn fold_past(&mut self, bytes: usize) -> Result<(), DiskError> {
-        if self.overlay.bytes > bytes {
-            self.tables.fold(&[&self.overlay.rows], false)?;
-            if std::mem::take(&mut self.overlay).bytes > OVERLAY_BYTES_MAX / 4 {
+        if self.overlay.bytes() > bytes {
+            self.tables.fold(self.overlay.from(&[]), false)?;
+            self.largest_batch_bytes = 0;
+            if std::mem::take(&mut self.overlay).bytes() > OVERLAY_BYTES_MAX / 4 {
                 cranny_platform::memory::release_freed();
             }
             self.tables.save_filter()?;
         }
         Ok(())
     }
-}
 
-impl Overlay {
-    /// How large it may grow before it is folded.
+    /// How large the overlay may grow before it is folded.
     fn allowance(&self) -> usize {
         let allowance = self.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
         allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
-    }
-
-    /// Takes in a batch, and returns its weight.
-    fn apply(&mut self, batch: Batch) -> usize {
-        let weight = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| {
-            key.len() + value.as_ref().map_or(0, Vec::len) + ROW_OVERHEAD_BYTES
-        };
-        let bytes = batch.iter().map(weight).sum();
-        self.bytes += bytes;
-        self.largest_batch_bytes = self.largest_batch_bytes.max(bytes);
-        // Callers grow their buffers by doubling, and the slack would outweigh the rows.
-        self.rows.extend(batch.into_iter().map(|(mut key, mut value)| {
-            key.shrink_to_fit();
-            value.iter_mut().for_each(Vec::shrink_to_fit);
-            (key, value)
-        }));
-        bytes
     }
 }
 

@@ -10,7 +10,7 @@ use data_encoding::HEXLOWER;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use zeroize::Zeroizing;
 
-use super::filter::Filter;
+use super::{filter::Filter, overlay::Change};
 
 /// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
 /// its key, so one manifest in the tree would slow every lookup that passes it.
@@ -171,20 +171,24 @@ impl Tables {
         Ok(true)
     }
 
-    /// Applies batches to the tree in order and empties the journal, atomically. The first must be
-    /// the journal's own, merged.
-    pub(super) fn fold(&mut self, batches: &[&Batch], durable: bool) -> Result<(), DiskError> {
+    /// Applies changes to the tree in order and empties the journal, atomically. They must begin
+    /// with the journal's own.
+    pub(super) fn fold<'a>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+        durable: bool,
+    ) -> Result<(), DiskError> {
         self.set_syncing(durable)?;
         let transaction = self.connection.unchecked_transaction().map_err(explain)?;
         // Emptying the journal first lets the tree grow into its pages.
         transaction.execute("DELETE FROM journal", []).map_err(explain)?;
-        if extend_filter(&transaction, &mut self.filter, batches).map_err(explain)? {
+        if extend_filter(&transaction, &mut self.filter, changes.clone()).map_err(explain)? {
             self.is_filter_saved = false;
         }
         if !self.is_filter_saved {
             transaction.execute("DELETE FROM filter", []).map_err(explain)?;
         }
-        batches.iter().try_for_each(|rows| write_rows(&transaction, rows)).map_err(explain)?;
+        write_rows(&transaction, changes).map_err(explain)?;
         // Nothing may fail after the commit, since an error means that no batch was applied.
         self.size_cache().and_then(|()| transaction.commit()).map_err(explain)
     }
@@ -226,15 +230,14 @@ impl Tables {
     }
 }
 
-/// Adds the batches' keys, and says whether the filter changed. If the fold then fails, the filter
+/// Adds the changes' keys, and says whether the filter changed. If the fold then fails, the filter
 /// merely passes a few more keys.
-fn extend_filter(
+fn extend_filter<'a>(
     connection: &Connection,
     filter: &mut Filter,
-    batches: &[&Batch],
+    changes: impl Iterator<Item = Change<'a>> + Clone,
 ) -> rusqlite::Result<bool> {
-    let rows = || batches.iter().copied().flatten();
-    let keys = || rows().filter_map(|(key, value)| value.as_ref().and(Some(key)));
+    let keys = || changes.clone().filter_map(|(key, value)| value.and(Some(key)));
     let new_keys = keys().filter(|key| !filter.may_hold(key)).count();
     if new_keys == 0 {
         return Ok(false);
@@ -259,16 +262,21 @@ fn make_filter(connection: &Connection, more: usize) -> rusqlite::Result<Filter>
     Ok(filter)
 }
 
-fn write_rows(connection: &Connection, rows: &Batch) -> rusqlite::Result<()> {
+fn write_rows<'a>(
+    connection: &Connection,
+    changes: impl Iterator<Item = Change<'a>>,
+) -> rusqlite::Result<()> {
     let mut put = connection.prepare("INSERT OR REPLACE INTO rows VALUES (?, ?)")?;
     let mut delete = connection.prepare("DELETE FROM rows WHERE key = ?")?;
     let mut put_large = connection.prepare("INSERT INTO large VALUES (?, ?)")?;
     let mut delete_large = connection.prepare("DELETE FROM large WHERE key = ?")?;
     let mut next_large = connection.prepare("SELECT min(key) FROM large WHERE key > ?")?;
-    // Both sides are in key order, so most rows skip the lookup in `large`.
+    // While the changes are in key order, most skip the lookup in `large`.
+    let mut previous: &[u8] = &[];
     let mut large: Option<Vec<u8>> = Some(Vec::new());
-    for (key, value) in rows {
-        if large.as_ref().is_some_and(|large| large <= key) {
+    for (key, value) in changes {
+        let went_back = key <= std::mem::replace(&mut previous, key);
+        if went_back || large.as_deref().is_some_and(|large| large <= key) {
             delete_large.execute([key])?;
             large = next_large.query_row([key], |row| row.get(0))?;
         }

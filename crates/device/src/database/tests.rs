@@ -99,7 +99,7 @@ fn another_key_opens_nothing_and_harms_nothing() {
 fn a_bulk_load_leaves_memory_even_while_small_writes_go_on() {
     let dir = tempfile::tempdir().unwrap();
     let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
-    let in_memory = || database.lock().unwrap().overlay.bytes;
+    let in_memory = || database.lock().unwrap().overlay.bytes();
     database.write(batch(b"bulk", &vec![1; 2 * OVERLAY_BYTES_MIN]), false).unwrap();
     database.settle().unwrap();
     assert!(in_memory() > OVERLAY_BYTES_MIN);
@@ -121,7 +121,7 @@ fn rows_that_lie_together_pass_the_journal_by_and_outlive_a_crash() {
     let mut write = |batch: Batch| {
         model.extend(batch.clone());
         database.write(batch, true).unwrap();
-        database.lock().unwrap().overlay.rows.len()
+        database.lock().unwrap().overlay.len()
     };
     assert_eq!(write(numbered((0..9).step_by(3), Some(b"older"))), 3);
     assert_eq!(write(numbered((0..30_000).step_by(2), Some(b"together"))), 0);
