@@ -35,6 +35,9 @@ const OWN_PROCESSES_MAX: usize = 64;
 /// The most devices in one process. Each holds about a hundred files and sockets at its busiest.
 const TENANTS_MAX: usize = 100;
 
+/// There are more hosts than cores, so further threads would only wake each other.
+const HOST_THREADS: usize = 2;
+
 /// Up to this many devices on a machine watch their folders. The rest are told of each change.
 const WATCHERS_MAX: usize = 256;
 
@@ -117,7 +120,7 @@ impl Rig {
         let config = Config {
             disks: self.root.join("devices"),
             record: self.root.join(format!("record/host-{number}.jsonl")),
-            threads: if devices.len() == 1 { 2 } else { 4 },
+            threads: HOST_THREADS,
             watch: self.devices().count() <= WATCHERS_MAX && !self.options.no_watch
                 || setup.measure.contains(&devices[0]),
             sample: setup.devices as usize * writes <= SAMPLED_MAX
