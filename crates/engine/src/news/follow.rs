@@ -78,31 +78,39 @@ impl Space {
         let Listener { lanes, backlog, strain, .. } = listener;
         let began = self.now();
         self.reach.hold_lease().await?;
-        let add = |backlog: &mut Backlog, digest: Digest| {
-            self.with(|state| backlog.add(state, digest, self.now()));
-        };
-        let reads =
-            (0..).zip(&mut *lanes).map(|(index, lane)| self.read_lane(stratum, index, lane));
-        let mut read = Ok(());
-        for board in join_all(reads).await {
-            match board {
-                Ok(digest) => digest.into_iter().for_each(|digest| add(backlog, digest)),
-                Err(error) => read = Err(error),
-            }
+        self.read_both_boards(stratum, lanes, backlog).await?;
+        // A store that was stale once need not be again, and the next poll is far off.
+        if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.wall())) {
+            self.read_both_boards(stratum, lanes, backlog).await?;
         }
-        read?;
         // Both lanes bring the same entries, so what one's missed digests held is often at hand.
         let patience = self.reach.lease_length() + strain.grace();
         for (index, lane) in (0..).zip(lanes) {
             if self.with(|state| backlog.is_whole(state)) {
                 lane.skip_to_latest();
             }
-            let missed = self.read_missed(stratum, (index, lane), patience).await;
-            missed.into_iter().for_each(|digest| add(backlog, digest));
+            self.hold(backlog, self.read_missed(stratum, (index, lane), patience).await);
         }
         self.accept_held(backlog).await?;
         // Mostly the other lane brings what is missing, so a first miss costs no request.
         let reported = if self.is_caught_up() { began } else { Duration::MAX };
         self.fetch_lacking(backlog, reported, *strain).await
+    }
+
+    /// Reads each lane's board. A digest that arrives is kept even if the other lane's fails.
+    async fn read_both_boards(
+        &self,
+        stratum: &Stratum,
+        lanes: &mut [Lane],
+        backlog: &mut Backlog,
+    ) -> Result<()> {
+        let reads = (0..).zip(lanes).map(|(index, lane)| self.read_lane(stratum, index, lane));
+        let kept = |read: Result<_>| read.map(|digest| self.hold(backlog, digest));
+        Vec::from_iter(join_all(reads).await.into_iter().map(kept)).into_iter().collect()
+    }
+
+    fn hold(&self, backlog: &mut Backlog, digests: impl IntoIterator<Item = Digest>) {
+        let now = self.now();
+        self.with(|state| digests.into_iter().for_each(|digest| backlog.add(state, digest, now)));
     }
 }

@@ -60,6 +60,11 @@ impl Lane {
         self.alive_until.is_some_and(|until| now < until)
     }
 
+    /// Whether its relay is at work and, by the wall clock, has put a board since the latest one.
+    pub fn is_outdated(&self, now: Duration, wall: u64) -> bool {
+        self.is_alive(now) && wall.saturating_sub(self.latest_time) > DIGEST_PAUSE.as_secs()
+    }
+
     /// The term and digest number of the latest board.
     pub fn latest(&self) -> Option<(Hash, u32)> {
         Some((self.term?, self.latest))
@@ -137,6 +142,9 @@ impl Space {
         }
         (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
         lane.finished = finished;
+        if digest.number == lane.next {
+            lane.pass(digest.number, digest.complete);
+        }
         if is_leftover {
             lane.covers = None;
             return Ok(Some(digest));

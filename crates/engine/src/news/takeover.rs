@@ -12,6 +12,8 @@ use crate::{Space, status::PROMISE};
 
 /// The most lateness in a device's own polls that counts. A laptop that wakes is hours late.
 const STRAIN_MAX: Duration = Duration::from_secs(4);
+/// Less than this is left over from one slow answer, some polls ago.
+const STRAIN_SLIGHT: Duration = Duration::from_millis(250);
 /// A silent relay is given this many times the strain, on top of its usual time.
 const GRACE_PER_STRAIN: u32 = 4;
 
@@ -31,6 +33,11 @@ impl Strain {
     /// Notes a poll that ended `late` after it should have.
     pub fn note(&mut self, late: Duration) {
         self.0 = late.min(STRAIN_MAX).max(self.0 * 2 / 3);
+    }
+
+    /// Whether polls have been on time lately, so that there is room for another request.
+    pub fn is_slight(self) -> bool {
+        self.0 < STRAIN_SLIGHT
     }
 
     /// How much longer than usual others are given to act.
