@@ -10,7 +10,7 @@ use crate::{Result, Space, Traffic, state::uploads, tasks::try_concurrently};
 const EMPTIED_WATCHED: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
 /// These are spread over every store, and `done` waits for them.
-const WITNESSES_AT_ONCE: usize = 256;
+const WITNESSES_AT_ONCE: usize = 1024;
 /// The most names of one emptied epoch that a thorough search asks one store for.
 const SAMPLE_MAX: usize = 1024;
 
