@@ -11,7 +11,13 @@ use cranny_format::{
 };
 use futures::future::join_all;
 
-use super::{Listener, backlog::Backlog, lane::Lane, pace::DIGEST_PAUSE, takeover::Vacancy};
+use super::{
+    Listener,
+    backlog::Backlog,
+    lane::Lane,
+    pace::{self, DIGEST_PAUSE},
+    takeover::Vacancy,
+};
 use crate::{Result, Space};
 
 impl Space {
@@ -47,7 +53,9 @@ impl Space {
             return Ok(DIGEST_PAUSE);
         }
 
-        let overdue = |lane: &Lane| lane.finished.is_none() && !lane.is_alive(now + DIGEST_PAUSE);
+        // A long lease makes this device slow to replace a relay, and must not make it slow to look.
+        let pause = pace::relay_patience(self.staleness()) - DIGEST_PAUSE;
+        let overdue = |lane: &Lane| lane.is_silent(now, pause);
         if listener.lanes.iter().all(overdue) || !self.with(|state| state.standing.is_clean()) {
             // The relays may have moved on to a new epoch.
             self.recheck_epoch().await?;

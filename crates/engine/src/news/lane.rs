@@ -41,6 +41,8 @@ pub(super) struct Lane {
     earlier: VecDeque<(Hash, u32)>,
     /// When the board was last asked for.
     asked_at: Option<Duration>,
+    /// When its relay last showed that it is at work.
+    heard_at: Option<Duration>,
     /// When its relay counts as gone, unless the board changes.
     pub alive_until: Option<Duration>,
     /// What the latest board proves read, once its digests are.
@@ -52,8 +54,14 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn awaited_until(alive_until: Option<Duration>) -> Self {
-        Self { alive_until, ..Self::default() }
+    /// A lane whose relay is expected, and counts as just heard from.
+    pub fn awaited(now: Duration, patience: Duration) -> Self {
+        Self { heard_at: Some(now), alive_until: Some(now + patience), ..Self::default() }
+    }
+
+    /// Whether a relay that has not stopped has been silent for `pause`.
+    pub fn is_silent(&self, now: Duration, pause: Duration) -> bool {
+        self.finished.is_none() && self.heard_at.is_none_or(|at| at + pause <= now)
     }
 
     pub fn is_alive(&self, now: Duration) -> bool {
@@ -155,7 +163,8 @@ impl Space {
         let put_after = asked_before
             .unwrap_or(sent.saturating_sub(patience))
             .saturating_sub(staleness + DIGEST_PAUSE);
-        lane.alive_until = (recent && lane.finished.is_none()).then(|| self.now() + patience);
+        lane.heard_at = (recent && lane.finished.is_none()).then(|| self.now());
+        lane.alive_until = lane.heard_at.map(|at| at + patience);
         lane.covers = lag
             .filter(|_| recent)
             .map(|lag| put_after.saturating_sub(lag).saturating_sub(staleness));

@@ -167,12 +167,13 @@ impl Space {
         }
         // The relays are moving too, and get the time that a live one is allowed.
         let was_following = listener.lanes.iter().any(|lane| lane.is_alive(now));
-        let alive_until = was_following.then(|| now + pace::relay_patience(self.news_delay()));
+        let patience = pace::relay_patience(self.news_delay());
+        let lane = |_| if was_following { Lane::awaited(now, patience) } else { Lane::default() };
         *listener = Listener {
             epoch: Some(top),
             learned: std::mem::take(&mut listener.learned),
             drained: listener.drained,
-            lanes: std::array::from_fn(|_| Lane::awaited_until(alive_until)),
+            lanes: std::array::from_fn(lane),
             backlog: std::mem::take(&mut listener.backlog),
             sampled_at: listener.sampled_at,
             strain: listener.strain,

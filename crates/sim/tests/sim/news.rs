@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_engine::Stage;
+use cranny_engine::{InviteTerms, Stage};
 use cranny_format::{
     DocPath, Hash, Signed,
+    code::Invite,
     document::Version,
     enrolment::Role,
     keys::{DeviceKeys, Secret},
@@ -203,12 +204,14 @@ fn a_forged_entry_in_a_digest_is_refused_and_displaces_nothing() {
         // With the log out of reach, the genuine entries can come only from the same digest.
         let first = key.log(writer.id(), 0).name;
         let hidden = world.rule(Action::Hold, move |request| request.name == first);
-        readers.iter().chain(&nodes[..1]).for_each(|node| node.machine().resume());
-        tokio::select! {
-            biased;
-            () = all_see(&world, readers, &["genuine"], PROMISE) => {}
-            () = play_relay(&world, &nodes[0], &key, 0, entries) => {}
-        }
+        let read = async {
+            // A reader that woke to no board would become a relay, and wait for the hidden log.
+            world.sleep(secs(4)).await;
+            readers.iter().chain(&nodes[..1]).for_each(|node| node.machine().resume());
+            all_see(&world, readers, &["genuine"], PROMISE).await;
+        };
+        let lie = play_relay(&world, &nodes[0], &key, 0, entries);
+        tokio::select! { biased; () = read => {}, () = lie => {} }
         hidden.release();
         assert!(readers.iter().all(|reader| reader.entry("forged").is_none()));
         cluster.settle().await;
@@ -325,5 +328,26 @@ fn stores_that_keep_different_dead_boards_do_not_keep_a_lane_alive() {
         }
         nodes[0].write("late", "news").await.unwrap();
         all_see(&world, &nodes, &["late"], PROMISE).await;
+    });
+}
+
+/// A long lease makes a device patient with silent relays, which once kept it in an old epoch.
+#[test]
+fn a_device_with_a_long_lease_follows_the_relays_into_a_new_epoch() {
+    simulate(1, async |world| {
+        let profile = StoreProfile { staleness: secs(3), ..StoreProfile::default() };
+        let cluster = Cluster::create(&world, Setup { profile, ..Setup::default() }).await;
+        let founder = cluster.node(0);
+        // In a smaller space such a device would read the logs itself.
+        let nodes = join_all((0..130).map(|_| cluster.join(&founder, Role::Writer))).await;
+        let terms = InviteTerms { role: Role::Writer, mine: false, valid_for: secs(3600) };
+        let invite = founder.space().invite(terms).unwrap();
+        let patient = cluster.accept(Invite { lease: secs(20), ..invite });
+        patient.opened().await.unwrap();
+        keep_busy(&world, &nodes[..3], 0..20).await;
+
+        founder.space().set_role(nodes[9].id(), Role::ReadOnly).unwrap();
+        keep_busy(&world, &nodes[..3], 20..28).await;
+        all_see(&world, &[patient], &["busy/0-27"], PROMISE).await;
     });
 }
