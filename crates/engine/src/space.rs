@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
     blobs::Freight,
+    links::Audit,
     logs::Sent,
     news::{Listener, Tidings},
     reach::Reach,
@@ -107,6 +108,7 @@ pub(crate) struct Session {
     pub reported_at: Duration,
     /// When each link was first seen to need renewing or ending.
     pub links_noticed: BTreeMap<LinkId, Duration>,
+    pub link_audits: BTreeMap<LinkId, Audit>,
     /// When the admins of an epoch are next to be told of a rival one.
     pub rivals_due: BTreeMap<(EpochId, EpochId), Duration>,
     pub tidings: Tidings,

@@ -67,6 +67,9 @@ impl Space {
         let content = content.filter(|content| content.size() <= Edition::FILE_BYTES_MAX);
         // If the link ends meanwhile, a put may land after the deletions, and this device must
         // remember to delete it.
+        if self.with(|state| state.links.all.get(&id).is_some_and(|row| row.unswept)) {
+            self.doubt_link(id)?;
+        }
         self.edit_link(id, |row| row.unswept = true)?;
 
         let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
@@ -108,7 +111,7 @@ impl Space {
         self.flush().await
     }
 
-    async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {
+    pub(super) async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         let open = |bytes| parse_head(&key, &signer, bytes);
         let found =
@@ -141,6 +144,9 @@ impl Space {
             .iter()
             .map(|store| self.reach.put(store.id, name, bytes.clone(), Traffic::Content));
         let mut results = concurrently(ticket.homes.len(), puts).await;
+        if results.iter().any(Result::is_err) {
+            self.doubt_link(id)?;
+        }
         results.sort_by_key(Result::is_err);
         results.into_iter().take(write_quorum(stores.len())).collect()
     }

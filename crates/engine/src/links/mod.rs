@@ -4,6 +4,7 @@
 //! rotation does not touch it. Its keepers, the sharer's devices and the admins, renew the copy when
 //! the document changes, and delete it when the link ends.
 
+mod audit;
 mod edition;
 mod end;
 mod open;
@@ -21,6 +22,7 @@ use cranny_format::{
     pickup::{SealedTicket, Ticket},
 };
 
+pub(crate) use self::audit::Audit;
 pub use self::open::open_link;
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,

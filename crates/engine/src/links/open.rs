@@ -34,8 +34,7 @@ pub async fn open_link(
     if !(1..=HOMES_MAX).contains(&link.stores.len()) || staleness > WAIT_MAX {
         return Err(Error::Invalid("the link names no usable stores; ask for a new one".into()));
     }
-    let reader =
-        Reader { link, stores: link.stores.iter().map(|store| connector.connect(store)).collect() };
+    let reader = Reader::new(connector, link);
     runtime.sleep(staleness).await;
     for _ in 1..ATTEMPTS {
         match reader.read(sink).await {
@@ -50,13 +49,18 @@ pub(super) fn parse_head(key: &LinkKey, signer: &Identity, bytes: Bytes) -> Opti
     Edition::open(&key.head().open(bytes).ok()?, signer).ok()
 }
 
-struct Reader<'a> {
+pub(super) struct Reader<'a> {
     link: &'a Link,
     stores: Vec<Arc<dyn Store>>,
 }
 
-impl Reader<'_> {
-    async fn read(&self, sink: &dyn Sink) -> Result<u64> {
+impl<'a> Reader<'a> {
+    pub fn new(connector: &dyn Connector, link: &'a Link) -> Self {
+        Self { link, stores: link.stores.iter().map(|store| connector.connect(store)).collect() }
+    }
+
+    /// Makes one attempt.
+    pub async fn read(&self, sink: &dyn Sink) -> Result<u64> {
         let (edition, holder) = self.head().await?;
         let gone = || {
             Error::Invalid("the linked document has been deleted, or has outgrown its link".into())

@@ -37,6 +37,8 @@ pub struct LinkRow {
     /// Whether it may have copies that no other device will delete: this one has begun putting an
     /// edition and not seen that through, or has found a store that brought the link back.
     pub(crate) unswept: bool,
+    /// Whether a put of this device's failed, and may yet land over a later edition.
+    pub(crate) doubted: bool,
 }
 
 impl Links {

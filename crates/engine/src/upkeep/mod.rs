@@ -34,6 +34,7 @@ pub(crate) enum Duty {
     Trail,
     Litter,
     Links,
+    LinkAudit,
     Pickup,
     Repair,
     Compact,
@@ -49,7 +50,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 19] = [
+    const ALL: [Self; 20] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -66,6 +67,7 @@ impl Duty {
         Self::Trail,
         Self::Litter,
         Self::Links,
+        Self::LinkAudit,
         Self::Pickup,
         Self::Repair,
         Self::Compact,
@@ -89,6 +91,7 @@ impl Duty {
             Self::Trail => Box::pin(space.guard_revocation_trail()),
             Self::Litter => Box::pin(space.sweep_litter()),
             Self::Links => Box::pin(space.keep_links()),
+            Self::LinkAudit => Box::pin(space.audit_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
             Self::Repair => Box::pin(space.watch_stores()),
             Self::Compact => Box::pin(space.compact_on_schedule()),

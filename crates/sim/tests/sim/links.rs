@@ -339,3 +339,30 @@ fn a_link_that_a_restored_store_brings_back_is_ended_again() {
         assert!(scene.world.until(Duration::from_secs(2 * 3600), || scene.copies() == 0).await);
     });
 }
+
+#[test]
+fn a_part_that_lands_late_over_a_newer_one_is_mended() {
+    with_link(async |scene| {
+        scene.admin.crash();
+        let (names, sharer) = (scene.names(), scene.sharer.machine().id());
+        let mut failures = 0..scene.link.stores.len();
+        let late = scene.world.rule(Action::Late, move |request| {
+            (request.from, request.verb) == (sharer, Verb::Put)
+                && names.contains(&request.name)
+                && failures.next().is_some()
+        });
+        scene.sharer.write(PATH, "second draft").await.unwrap();
+        scene.world.sleep(A_WHILE).await;
+        // The sets of parts alternate, so the second edit from here uses the same names.
+        for text in ["third draft", "fourth draft"] {
+            scene.sharer.write(PATH, text).await.unwrap();
+            scene.world.sleep(A_WHILE).await;
+        }
+        scene.sharer.start();
+        late.release();
+        scene.world.sleep(Duration::from_secs(5)).await;
+        assert!(scene.open().await.is_err());
+        scene.world.sleep(3 * A_WHILE).await;
+        assert_eq!(scene.open().await.unwrap(), "fourth draft");
+    });
+}

@@ -1,0 +1,87 @@
+//! Reading a link back after a put of it has failed.
+//!
+//! Such a put may land at any later time, over a part or the head of a newer edition.
+
+use std::{io, time::Duration};
+
+use cranny_format::link::{Link, LinkId};
+
+use super::{Kept, open::Reader};
+use crate::{Error, LinkStage, Result, Sink, Space, upkeep::Next};
+
+/// The pause before each reading. Each fetches the whole document, so there are few.
+const PAUSES: [Duration; 4] = [
+    Duration::from_secs(60),
+    Duration::from_secs(3 * 60),
+    Duration::from_secs(12 * 60),
+    Duration::from_secs(48 * 60),
+];
+
+/// How far the readings of one link have come in this run.
+#[derive(Clone, Copy)]
+pub(crate) struct Audit {
+    since: Duration,
+    readings: usize,
+}
+
+struct Discard;
+
+impl Sink for Discard {
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Space {
+    /// Notes that a put of a link failed or was cut short, which starts its readings afresh.
+    pub(super) fn doubt_link(&self, id: LinkId) -> Result<()> {
+        self.with_session(|session| session.link_audits.remove(&id));
+        self.edit_link(id, |row| row.doubted = true)?;
+        self.reach.wake_duties();
+        Ok(())
+    }
+
+    /// Reads back the doubted links that are due, and has those that do not open put again.
+    pub(crate) async fn audit_links(&self) -> Result<Next> {
+        let mut waits = Vec::new();
+        for kept in self.kept_where(|row| row.doubted && row.stage == LinkStage::Open) {
+            let first = Audit { since: self.now(), readings: 0 };
+            let audit = self.with_session(|it| *it.link_audits.entry(kept.id).or_insert(first));
+            let wait = (audit.since + PAUSES[audit.readings]).saturating_sub(self.now());
+            if !wait.is_zero() {
+                waits.push(wait);
+                continue;
+            }
+            let _alone = self.linking.lock().await;
+            let is_spoiled = self.is_spoiled(&kept).await?;
+            let next = Audit { since: self.now(), readings: audit.readings + 1 };
+            let goes_on = next.readings < PAUSES.len();
+            self.with_session(|session| match goes_on {
+                true => session.link_audits.insert(kept.id, next),
+                false => session.link_audits.remove(&kept.id),
+            });
+            self.edit_link(kept.id, |row| {
+                (row.doubted, row.unswept) = (goes_on, row.unswept || is_spoiled);
+            })?;
+            self.reach.wake_duties();
+            return Ok(Next::Again);
+        }
+        Ok(waits.into_iter().min().map_or(Next::Idle, Next::After))
+    }
+
+    /// Whether a holder would get no edition, or one from before this device's last.
+    async fn is_spoiled(&self, kept: &Kept) -> Result<bool> {
+        let ticket = self.link_ticket(kept).filter(|_| kept.stage == LinkStage::Open);
+        let Some(ticket) = ticket else { return Ok(false) };
+        let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
+        let link = Link { key, signer, stores: self.link_stores(&ticket) };
+        let reader = Reader::new(&*self.reach.env.connector, &link);
+        let is_whole = match self.reach.under_lease(reader.read(&Discard)).await {
+            Ok(_) | Err(Error::Invalid(_)) => true,
+            Err(Error::Missing) => false,
+            Err(error) => return Err(error),
+        };
+        let number = self.read_head(&ticket).await?.map(|head| head.number);
+        Ok(!is_whole || number < kept.row.shown.map(|(_, number)| number))
+    }
+}
