@@ -7,8 +7,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     Signed, VersionId,
+    checkpoint::Closing,
     document::{Chunk, UploadId, Version},
     enrolment::Role,
+    epoch::EpochId,
     manifest::{Fact, Manifest},
 };
 
@@ -20,7 +22,7 @@ use crate::{
         State,
         catalogue::VersionRow,
         chains::{ManifestRow, Verified},
-        uploads::UploadRow,
+        uploads::{self, UploadRow},
     },
     tables::{self, Table},
     upkeep::{
@@ -119,10 +121,11 @@ impl Space {
         }
         self.reach.rare("a manifest was forwarded");
         let mut draft = Draft::default();
-        let mut old_copies = Vec::new();
+        let (mut old_copies, mut has_closing) = (Vec::new(), false);
         for (manifest, signed) in missed {
             if self.with(|state| !state.standing.open.contains(&manifest.epoch)) && !cloned {
                 self.rescue(&manifest, &mut draft.facts, &mut old_copies).await?;
+                has_closing |= manifest.closing.is_some();
             }
             draft.carried.push(signed);
         }
@@ -137,7 +140,12 @@ impl Space {
         if cloned {
             return Err(self.reach.stop(Error::Cloned));
         }
-        published.map(|()| Next::Again)
+        published?;
+        // Whoever erased a closing may have destroyed its pages too.
+        if has_closing && self.with(State::is_acting_admin) {
+            self.mend_archive().await?;
+        }
+        Ok(Next::Again)
     }
 
     /// The applied manifests that no open log and no archive is known to hold.
@@ -194,6 +202,10 @@ impl Space {
             Fact::Reserve { upload, .. } => Some(*upload),
             _ => None,
         });
+        let mut uploads = BTreeSet::from_iter(uploads);
+        if let Some(closing) = &manifest.closing {
+            uploads.extend(self.uploads_only_in(closing, manifest.epoch)?);
+        }
         let mut lost = BTreeSet::<UploadId>::new();
         for id in uploads {
             let Some(row) = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))? else {
@@ -240,6 +252,27 @@ impl Space {
             }
         }
         Ok(())
+    }
+
+    /// The uploads that may have no record but a missed closing, which was published in `epoch`.
+    fn uploads_only_in(&self, missed: &Closing, epoch: EpochId) -> Result<Vec<UploadId>> {
+        let ahead: BTreeSet<_> = self.with(|state| {
+            let later = state.archive.latest().filter(|(_, later)| later.below > missed.below);
+            let reached = |device| later.and_then(|(_, later)| later.heads.get(device));
+            let heads = missed.heads.iter();
+            let ahead = heads
+                .filter(|(id, head)| reached(*id).is_none_or(|it| it.sequence < head.sequence));
+            ahead.map(|(device, _)| *device).collect()
+        });
+        let mut found = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            let is_its = |(owner, _, born)| {
+                ahead.contains(&owner) && (born == epoch || missed.logs.contains_key(&born))
+            };
+            found.extend(row.reserved.is_some_and(is_its).then_some(row.id));
+        }
+        Ok(found)
     }
 
     /// A version that puts back what `lost` superseded.

@@ -275,3 +275,36 @@ fn an_admin_archives_a_missed_manifest_only_after_its_content_is_safe() {
         assert_eq!(second.read("plan").await.unwrap(), b"secret");
     });
 }
+
+#[test]
+fn an_admin_restates_what_only_its_erased_closing_held() {
+    play(setup(), async |cluster| {
+        let (admin, [deputy, laptop, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        deputy.crash();
+        other.go_away();
+        let old = epoch(&admin);
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the keys change", || epoch(&admin) != old).await;
+        admin.write("plan", "archived at once").await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let is_upload = |it: &&Request| {
+            (it.from, it.verb) == (admin.machine().id(), Verb::Put) && is_content(it)
+        };
+        let page = cluster.world().with_log(|log| {
+            log.iter().map(|exchange| &exchange.request).rfind(is_upload).unwrap().name
+        });
+        let entries = log_of(&admin).into_iter().take(log_end(cluster, &admin));
+        admin.machine().pause();
+        for name in entries.chain([page, epoch_key(&admin).spare_closing().name]) {
+            laptop.tamper(name, None).await;
+        }
+        laptop.go_away();
+        cluster.world().sleep(STALENESS).await;
+        deputy.start();
+        deputy.opened().await.unwrap();
+        deputy.sync().await.unwrap();
+        revoke(&deputy, &laptop).await;
+        admin.machine().resume();
+        sees(cluster, &deputy, "plan").await;
+    });
+}
