@@ -153,9 +153,8 @@ impl Space {
         let superseded = rings.iter().any(|ring| ring.superseded);
         self.with_session(|session| session.tidings.superseded = superseded.then_some(epoch));
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
-        if rings.iter().any(|ring| ring.superseded) && listener.watch_until.is_some()
-            || changed && listener.watch_until.is_none()
-        {
+        // A device that a rotation missed keeps looking, since no later one rings this bell again.
+        if rings.iter().any(|ring| ring.superseded) || changed && listener.watch_until.is_none() {
             self.recheck_epoch().await?;
         } else if bells.values().any(Option::is_none) {
             self.hold_epoch().await?;

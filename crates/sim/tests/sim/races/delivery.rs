@@ -229,3 +229,24 @@ fn r22_clones_that_use_one_sequence_number_are_stopped() {
         sees(cluster, &reader, "other").await;
     });
 }
+
+#[test]
+fn a_missed_device_that_has_gone_idle_still_finds_its_grant() {
+    play(setup(), async |cluster| {
+        let (admin, [sponsor, deputy]) = team(cluster, [Writer, Writer]).await;
+        deputy.crash();
+        let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
+        sponsor.sync().await.unwrap();
+        cluster.join_mine(&sponsor, Writer).await;
+        cluster.world().sleep(secs(300)).await;
+        // The old bell already says that its epoch is over, so this rotation does not ring it.
+        let missed = epoch(&sponsor);
+        deputy.start();
+        deputy.opened().await.unwrap();
+        until(cluster, "the deputy rotates", || epoch(&deputy).depth > missed.depth).await;
+        // Its closing would delete that bell, which also makes a device look.
+        deputy.crash();
+        sponsor.write("plan", "").await.unwrap();
+        assert!(cluster.world().until(secs(30), || joiner.entry("plan").is_some()).await);
+    });
+}
