@@ -160,7 +160,7 @@ impl Space {
         if state.local.cloned {
             return Err(Error::Cloned);
         }
-        reach.describe(state.standing.stores.values());
+        reach.describe(state.reachable_stores());
         let quiet_at = reach.now() + state.standing.staleness;
         Ok(Self(Arc::new(Inner {
             me: keys.id(),
@@ -259,7 +259,7 @@ impl Space {
         let result = change(&mut state, &mut update);
         if result.is_ok() && update.standing_changed {
             state.reconsider(&mut update);
-            self.reach.describe(state.standing.stores.values());
+            self.reach.describe(state.reachable_stores());
         }
         let Update { tx, heads, versions, paths, rare, .. } = update;
         rare.into_iter().for_each(|path| self.reach.rare(path));

@@ -208,6 +208,15 @@ impl State {
         homes.map(|home| self.standing.stores[home].clone()).collect()
     }
 
+    /// The stores as this device is to treat them. Its user's word that one is destroyed counts at
+    /// once, since the rotation that says so could otherwise wait for that very store.
+    pub fn reachable_stores(&self) -> impl Iterator<Item = &StoreSpec> {
+        self.standing.stores.values().map(|store| {
+            let declared = self.local.store_changes.get(&store.id);
+            declared.filter(|it| it.state == StoreState::Destroyed).unwrap_or(store)
+        })
+    }
+
     /// A device's present role.
     pub fn role(&self, device: DeviceId) -> Role {
         self.roster.role(device, &self.standing.top.stratum).unwrap_or(Role::ReadOnly)

@@ -5,6 +5,7 @@ use cranny_format::{
     Signed,
     document::UploadId,
     enrolment::Role::Writer,
+    epoch::{StoreSpec, StoreState},
     limits::UPLOAD_BLOBS_MAX,
     manifest::{Fact, LogEntry, Manifest, Vector},
 };
@@ -96,5 +97,24 @@ fn a_stolen_writer_cannot_stall_the_move_with_reservations() {
         assert!(cluster.world().until(secs(60), is_done).await, "the move sweeps the reservations");
         compact(cluster, &admin).await;
         assert_eq!(admin.read("plan").await.unwrap(), b"first");
+    });
+}
+
+#[test]
+fn garbage_cannot_keep_a_lost_store_from_being_declared_destroyed() {
+    play(setup(), async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Writer]).await;
+        let next = [&admin, &stolen].map(|node| log_of(node)[log_end(cluster, node)]);
+        admin.crash();
+        stolen.go_away();
+        for name in next {
+            stolen.tamper(name, Some("garbage".into())).await;
+        }
+        cluster.store(2).destroy();
+        admin.start();
+        let spec = StoreSpec { state: StoreState::Destroyed, ..cluster.store(2).spec() };
+        admin.opened().await.unwrap().set_store(spec).unwrap();
+        admin.revoke(&stolen).await.unwrap();
+        until(cluster, "done", || admin.stage(&stolen) == Some(Stage::Done)).await;
     });
 }
