@@ -1,8 +1,7 @@
 //! Forked chains and unmerged epochs. Whatever one device has shown, all must come to show.
 
 use cranny_crack::Kind;
-use cranny_engine::InviteTerms;
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{InviteTerms, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -403,5 +402,37 @@ fn a_moved_blob_is_found_while_a_store_is_out() {
         cluster.store(4).stop();
         let read = reader.call(async |space| space.read(version).await).await;
         assert_eq!(read.unwrap(), b"secret");
+    });
+}
+
+#[test]
+fn a_drain_that_was_overtaken_does_not_reopen_what_later_closings_closed() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, lost]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (old_log, bens_log) = (log_of(&writer), named(log_of(&ben)));
+        let (flag, machine) = (epoch_key(&ana).slow_flag().name, ana.machine().clone());
+        ben.machine().pause();
+        // The drain looks for the flag, then for closings, and then reads every old log.
+        let mut is_draining = false;
+        let last_look = on(cluster, Action::Watch, (&ana, Verb::Get), move |request| {
+            is_draining |= request.name == flag;
+            (is_draining && bens_log(request)).then(|| machine.pause()).is_some()
+        });
+        ana.space().set_role(writer.id(), ReadOnly).unwrap();
+        caught(cluster, &last_look, 1).await;
+        last_look.release();
+        ben.machine().resume();
+        cluster.world().sleep(secs(60)).await;
+        revoke(&ben, &lost).await;
+
+        let scan = on(cluster, Action::Hold, (&ana, Verb::Get), named(old_log));
+        let pages = on(cluster, Action::Hold, (&ana, Verb::Get), is_content);
+        ana.machine().resume();
+        caught(cluster, &pages, 1).await;
+        scan.release();
+        cluster.world().sleep(secs(1)).await;
+        pages.release();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(ben.stage(&lost), Some(Stage::Done));
     });
 }
