@@ -32,7 +32,7 @@ pub(super) struct History<'a> {
 }
 
 /// The highest sequence number that one reader has seen of each device.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct View(Vec<u32>);
 
 impl<'a> History<'a> {

@@ -10,7 +10,7 @@ use super::{
     timeline::Timeline,
 };
 use crate::{
-    record::{Entry, Fact, Id, Listing},
+    record::{Entry, Fact, Id, Listing, Micros},
     trace::DeviceNo,
 };
 
@@ -20,17 +20,35 @@ pub(super) fn check(
     history: &History,
     report: &mut Report,
 ) {
-    let mut first_showing = HashMap::new();
+    let (mut first_by_heads, mut first_by_versions) = (HashMap::new(), HashMap::new());
     let mut last = HashMap::new();
     let mut written = HashSet::new();
     let mut reference = None;
+    let forgotten = forgotten(entries, history);
     for Entry { t, fact } in entries {
         match *fact {
             Fact::Showed { device, ref heads, catalogue, last: is_last } => {
-                let manifests = history.counts(&history.view(heads));
-                let (other, showed) =
-                    *first_showing.entry(manifests).or_insert((device, catalogue));
-                if showed != catalogue {
+                let view = history.view(heads);
+                // Manifests with no versions change no catalogue, but for one case: a restored
+                // device can read that a version is dropped before it reads again what replaced it.
+                let is_behind = |(no, since, had): &(_, _, View)| {
+                    *no == device
+                        && since < t
+                        && history
+                            .counts(had)
+                            .iter()
+                            .zip(history.counts(&view))
+                            .any(|(had, has)| has < *had)
+                };
+                let versions = (!forgotten.iter().any(is_behind)).then(|| history.counts(&view));
+                let mut firsts = [
+                    Some(*first_by_heads.entry(view).or_insert((device, catalogue))),
+                    versions
+                        .map(|key| *first_by_versions.entry(key).or_insert((device, catalogue))),
+                ]
+                .into_iter()
+                .flatten();
+                if let Some((other, _)) = firsts.find(|(_, showed)| *showed != catalogue) {
                     let t = timeline.seconds(*t);
                     report.breach(Breach::Diverged, || {
                         format!("at {t:.1} s the same manifests differ on {device} and {other}")
@@ -82,6 +100,26 @@ pub(super) fn check(
             check_folder(*device, files, &listed, timeline, report);
         }
     }
+}
+
+/// Each restore of a device's disk: the device, when, and what it had seen by then.
+fn forgotten(entries: &[Entry], history: &History) -> Vec<(DeviceNo, Micros, View)> {
+    let restores = entries.iter().enumerate().filter_map(|(index, entry)| match entry.fact {
+        Fact::Restored { device } => Some((device, entry.t, &entries[..index])),
+        _ => None,
+    });
+    let seen = |(device, t, before): (_, _, &[Entry])| {
+        let mut view = history.view(&[]);
+        for entry in before {
+            if let Fact::Seen(reader, heads) = &entry.fact
+                && *reader == device
+            {
+                view.set(heads);
+            }
+        }
+        (device, t, view)
+    };
+    restores.map(seen).collect()
 }
 
 /// The catalogue shows exactly the versions that the checker's own merge finds live.

@@ -220,6 +220,25 @@ fn same_manifests_with_other_catalogues_diverged() {
 }
 
 #[test]
+fn restored_device_that_is_still_behind_is_compared_by_all_its_manifests() {
+    let restored = |heads: &[_]| {
+        let showed = |heads: &[_], catalogue| Fact::Showed {
+            device: 1,
+            heads: heads.to_vec(),
+            catalogue,
+            last: false,
+        };
+        let mut story = honest();
+        story.add(7, showed(&[(0, 1)], 8)).add(10, Fact::Copied { device: 1 });
+        story.add(70, Fact::Restored { device: 1 }).add(71, showed(heads, 9));
+        story
+    };
+    restored(&[(0, 2)]).shows(&[]);
+    restored(&[(0, 1)]).shows(&[Breach::Diverged]);
+    restored(&[(0, 2), (1, 1)]).shows(&[Breach::Diverged]);
+}
+
+#[test]
 fn folder_that_is_stale_or_lacks_a_file_diverged() {
     for files in [vec![(path(), OLD)], vec![]] {
         let mut story = honest();
