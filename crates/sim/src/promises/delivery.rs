@@ -77,11 +77,13 @@ impl Watch {
     }
 }
 
-/// Whether a device came in through one whose revocation had been asked for. It goes with that one.
-pub(super) fn came_too_late(node: &Node) -> bool {
+/// Whether a device came in through one whose revocation had been asked for, and is not done. By
+/// then it has either gone with that one, or been spared and is timed again.
+fn came_too_late(node: &Node) -> bool {
     let (device, entered_at, history) = (node.id(), node.state().entered_at, node.history());
-    let mut asked =
-        history.cases.iter().filter(|(_, case)| case.asked_at.is_some_and(|at| at < entered_at));
+    let mut asked = history.cases.iter().filter(|(_, case)| {
+        case.done_at.is_none() && case.asked_at.is_some_and(|at| at < entered_at)
+    });
     !history.copied.contains(&device) && asked.any(|(lost, _)| history.descends_from(device, *lost))
 }
 

@@ -185,7 +185,10 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     // Nobody knows to delete an object whose only record a vandal or a clone has erased, or that a
     // device put after its own revocation had begun.
     // Whoever copied the object last need not be the one whose record of it is gone.
-    let puts = writes.iter().filter(|write| write.request.verb == Verb::Put);
+    let stores = 0..node.world().stores().len();
+    let everywhere: Vec<_> =
+        stores.flat_map(|it| writes_to(node.world(), it, served.name)).collect();
+    let puts = everywhere.iter().filter(|write| write.request.verb == Verb::Put);
     let mut authors = puts
         .filter_map(|it| Some((history.devices.get(&it.request.from)?, it.request.from, it.at)));
     let is_deletion = |write: &Exchange| {
