@@ -47,7 +47,8 @@ impl Space {
         if epochs.is_empty() || !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let queueing = (2 * self.staleness() + TAKEOVER_STEP) * self.with(State::admin_rank);
+        let step = 2 * self.staleness() + TAKEOVER_STEP + self.with(State::size_allowance);
+        let queueing = step * self.with(State::admin_rank);
         let drain_time = || {
             if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
         };

@@ -18,7 +18,17 @@ use cranny_format::{DeviceId, Hash, encode, epoch::EpochId};
 
 use crate::{Space, state::State};
 
+/// The waits between admins allow for a space of this many devices, and this much for each one more.
+const DEVICES_ALLOWED_FOR: usize = 2000;
+const TIME_PER_DEVICE: Duration = Duration::from_millis(3);
+
 impl State {
+    /// How much longer than usual an admin is left to put every grant, or to read every log. One
+    /// that steps in too soon makes a rival epoch, and the merges then race in the same way.
+    pub(crate) fn size_allowance(&self) -> Duration {
+        TIME_PER_DEVICE * self.roster.devices.len().saturating_sub(DEVICES_ALLOWED_FOR) as u32
+    }
+
     /// This admin's place in the queue to act, from 0. The issuer of the newest epoch goes first,
     /// and the others step in one by one if it does not.
     pub(crate) fn admin_rank(&self) -> u32 {

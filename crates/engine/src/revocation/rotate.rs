@@ -53,8 +53,8 @@ impl Space {
             };
             (state.standing.top.id(), turn)
         });
-        if let Some(wait) = self.wait_left((self.staleness() + TAKEOVER_STEP) * turn, "rotate", top)
-        {
+        let step = self.staleness() + TAKEOVER_STEP + self.with(State::size_allowance);
+        if let Some(wait) = self.wait_left(step * turn, "rotate", top) {
             return Ok(Next::After(wait));
         }
         self.settle().await?;
