@@ -23,7 +23,7 @@ use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
     blobs::Freight,
     links::Audit,
-    logs::Sent,
+    logs::{Log, Sent},
     news::{Listener, Tidings},
     reach::Reach,
     state::{State, Update, local::Local},
@@ -70,6 +70,8 @@ pub struct Inner {
 /// What lasts only as long as this run.
 #[derive(Default)]
 pub(crate) struct Session {
+    /// For each log that is being read in several goes, the size of its largest entry so far.
+    pub largest_entries: BTreeMap<Log, usize>,
     /// When a put from before this run must have become visible.
     pub quiet_at: Duration,
     /// Whether this device has read its own log to the end.

@@ -24,7 +24,7 @@ const BATCHES_AT_ONCE: [usize; 2] = [2, 16];
 /// The most positions of one log that are asked for together.
 const READ_AHEAD_MAX: u64 = 32;
 /// A longer log is taken in several goes, to bound memory.
-const BYTES_AT_ONCE: usize = 8 << 20;
+const BYTES_AT_ONCE: usize = 4 << 20;
 /// Manifests grow severalfold as rows in memory, so this many bytes of them make one commit.
 const BYTES_PER_COMMIT: usize = 1 << 20;
 
@@ -255,10 +255,13 @@ impl Space {
         // A device that has just started may be far behind. Among few logs, guessing costs little.
         let few = self.with(|state| state.roster.devices.len()) <= READ_AHEAD_MAX as usize;
         let growth = if few && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
+        // Large manifests alternate with small reservations, so the latest entry is no guide.
+        let earlier = self.with_session(|session| session.largest_entries.remove(&log));
+        let mut largest = earlier.unwrap_or(1);
         while bytes < BYTES_AT_ONCE {
-            let largest = entries.last().map_or(0, |entry: &Verified| entry.entry.manifest.size());
-            let room = (BYTES_AT_ONCE / largest.max(1)).max(1) as u64;
-            let window = next..next + ((next - start) * growth).clamp(1, READ_AHEAD_MAX.min(room));
+            let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
+            let guess = if earlier.is_some() { room } else { (next - start) * growth };
+            let window = next..next + guess.clamp(1, READ_AHEAD_MAX.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))
             });
@@ -268,11 +271,13 @@ impl Space {
                 if values.is_empty() {
                     return Ok((entries, false));
                 }
-                bytes += values[0].entry.manifest.size();
+                let size = values[0].entry.manifest.size();
+                (bytes, largest) = (bytes + size, largest.max(size));
                 entries.extend(values);
                 next += 1;
             }
         }
+        self.with_session(|session| session.largest_entries.insert(log, largest));
         Ok((entries, true))
     }
 
