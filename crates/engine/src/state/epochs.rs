@@ -72,10 +72,12 @@ impl Epochs {
         found
     }
 
-    /// Drops the records of closed epochs, and with them the duty to poll their admins.
+    /// Drops the records of closed epochs, and with them the duty to poll their admins. A shunned
+    /// branch goes once its issuer is silenced, or it would contest every admin appointed since.
     pub fn forget_records(&mut self, tx: &mut Tx, standing: &Standing) {
-        self.records.retain(|id, _| {
-            let keep = standing.open.contains(id) || standing.shunned.contains(id);
+        self.records.retain(|id, record| {
+            let keep = standing.open.contains(id)
+                || standing.shunned.contains(id) && !standing.silenced.contains(&record.issuer);
             if !keep {
                 tx.remove(Table::Epoch.key(*id));
             }

@@ -30,20 +30,39 @@ fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
     });
 }
 
+/// A stolen admin erases its own rotation and closing, which only a writer has read, and is revoked.
+async fn sleep_through_an_erased_rotation(cluster: &Cluster) -> [Node; 2] {
+    let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+    sleeper.crash();
+    writer.write("archived", "").await.unwrap();
+    revoke(&laptop, &other).await;
+    writer.write("later", "").await.unwrap();
+    laptop.go_away();
+    laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
+    cluster.world().sleep(2 * STALENESS).await;
+    sleeper.start();
+    sleeper.opened().await.unwrap();
+    revoke(&sleeper, &laptop).await;
+    [sleeper, writer]
+}
+
+#[test]
+fn a_stolen_admins_branch_stays_given_up_when_a_later_admin_rotates() {
+    play(setup(), async |cluster| {
+        let [sleeper, writer] = sleep_through_an_erased_rotation(cluster).await;
+        sleeper.space().set_role(writer.id(), Admin).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let before = epoch(&writer);
+        writer.space().set_role(sleeper.id(), Writer).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        assert!(epoch(&writer) > before && epoch(&writer) == epoch(&sleeper));
+    });
+}
+
 #[test]
 fn a_writer_that_is_made_an_admin_brings_back_an_archive_that_no_admin_has_read() {
     play(setup(), async |cluster| {
-        let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
-        sleeper.crash();
-        writer.write("archived", "").await.unwrap();
-        revoke(&laptop, &other).await;
-        writer.write("later", "").await.unwrap();
-        laptop.go_away();
-        laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
-        cluster.world().sleep(2 * STALENESS).await;
-        sleeper.start();
-        sleeper.opened().await.unwrap();
-        revoke(&sleeper, &laptop).await;
+        let [sleeper, writer] = sleep_through_an_erased_rotation(cluster).await;
         assert_promotion_mends(cluster, &sleeper, &writer).await;
     });
 }
@@ -67,6 +86,28 @@ fn the_last_admin_goes_on_without_a_closing_whose_pages_are_gone() {
         assert!(!sleeper.space().is_caught_up(), "another admin may yet write the archive anew");
         revoke(&sleeper, &laptop).await;
         assert_promotion_mends(cluster, &sleeper, &writer).await;
+    });
+}
+
+#[test]
+fn the_last_admin_does_not_wait_for_one_that_only_the_destroyed_archive_names() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop]) = team(cluster, [Admin]).await;
+        sleeper.crash();
+        laptop.mark_stolen();
+        let pages = on(cluster, Action::Watch, (&laptop, Verb::Put), is_content);
+        let accomplice = cluster.join_mine(&laptop, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        accomplice.go_away();
+        laptop.go_away();
+        for put in pages.caught() {
+            laptop.tamper(put.name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        cluster.world().sleep(secs(60)).await;
+        sleeper.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        sleeper.reach(&laptop, Stage::Done).await;
     });
 }
 
