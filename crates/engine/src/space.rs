@@ -110,6 +110,8 @@ pub(crate) struct Session {
     pub reported_at: Duration,
     /// When each link was first seen to need renewing or ending.
     pub links_noticed: BTreeMap<LinkId, Duration>,
+    /// When the latest head of a link that this device put must have become visible.
+    pub link_visible_at: Duration,
     pub link_audits: BTreeMap<LinkId, Audit>,
     /// When the admins of an epoch are next to be told of a rival one.
     pub rivals_due: BTreeMap<(EpochId, EpochId), Duration>,

@@ -36,10 +36,17 @@ impl Space {
             return self.give_link_up(kept.id);
         };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
+        // A head that this device has just overwritten can still be served.
+        let visible = self.with_session(|session| session.quiet_at.max(session.link_visible_at));
+        let may_be_stale = self.now() < visible;
         // An edition that is no later than this device's may have had its parts overwritten by it.
         let head =
             self.read_head(&ticket).await?.filter(|head| head.number > known && !kept.row.unswept);
         if let Some(head) = head {
+            if may_be_stale {
+                self.clock().sleep_until(visible).await;
+                return Ok(());
+            }
             let row = self.version_row(VersionRef { doc: kept.doc, id: head.version })?;
             // A version that has not reached this device yet is newer than any that has.
             let is_ahead = row.body.is_none() && !row.dropped;
@@ -90,6 +97,8 @@ impl Space {
             Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
         let head = key.head().seal(&edition.sign(ticket), &mut self.rng());
         self.put_for_link(id, ticket, key.head().name, head).await?;
+        let visible = self.now() + self.staleness();
+        self.with_session(|session| session.link_visible_at = visible);
         // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
         self.check_link_open(id, ticket).await?;
         self.edit_link(id, |row| (row.shown, row.unswept) = (Some((version.id, number)), false))

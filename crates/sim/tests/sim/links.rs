@@ -366,3 +366,25 @@ fn a_part_that_lands_late_over_a_newer_one_is_mended() {
         assert_eq!(scene.open().await.unwrap(), "fourth draft");
     });
 }
+
+#[test]
+fn a_keeper_that_has_just_overwritten_a_newer_head_does_not_trust_a_stale_one() {
+    with_link(async |scene| {
+        let (head, sharer) = (scene.link.key.head().name, scene.sharer.machine().id());
+        let held = scene.world.rule(Action::Hold, move |request| {
+            (request.from, request.verb, request.name) == (sharer, Verb::Put, head)
+        });
+        scene.sharer.write(PATH, "second draft").await.unwrap();
+        assert!(scene.world.until(A_WHILE, || !held.caught().is_empty()).await);
+        scene.admin.sync().await.unwrap();
+        scene.admin.write(PATH, "third draft").await.unwrap();
+        for _ in 0..2 {
+            scene.admin.share(PATH).await.unwrap();
+        }
+        scene.sharer.sync().await.unwrap();
+        let _stale = scene.world.rule(Action::Stale, move |request| request.name == head);
+        held.release();
+        scene.world.sleep(A_WHILE).await;
+        assert_eq!(scene.open().await.unwrap(), "third draft");
+    });
+}
