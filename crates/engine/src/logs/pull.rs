@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, epoch::EpochId, keys::Identity, manifest::LogEntry};
+use cranny_format::{
+    DeviceId,
+    epoch::{EpochId, Stratum},
+    keys::Identity,
+    manifest::LogEntry,
+};
 
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
@@ -281,6 +286,16 @@ impl Space {
         Ok((entries, true))
     }
 
+    /// Whether some of an epoch's home stores lack this device's share, and all of those still have
+    /// the epoch's marker. Then the share was never put there, and the store has lost nothing.
+    async fn are_intact(&self, stratum: &Stratum) -> bool {
+        let (marker, discounted) = (stratum.key.marker().name, self.reach.discounted());
+        let doubted = stratum.homes.iter().filter(|home| discounted.contains(home));
+        let looks = doubted.map(|home| self.reach.holds(*home, marker, Traffic::Control));
+        let marked = concurrently(stratum.homes.len(), looks).await;
+        !marked.is_empty() && marked.iter().all(|holds| *holds == Ok(true))
+    }
+
     /// Reads one position of a log. Anything but that device's signed entry for that very place
     /// counts as absent.
     pub(crate) async fn read_entry(
@@ -300,8 +315,13 @@ impl Space {
             (entry.manifest.epoch == epoch && entry.manifest.position == position).then_some(entry)
         };
         let need = self.reach.for_absence(need);
-        let found =
-            self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?;
+        let find = |need| self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open);
+        let found = match find(need).await {
+            Err(_) if need == Need::Quorum && self.are_intact(&stratum).await => {
+                find(Need::Intact).await?
+            }
+            found => found?,
+        };
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
         if !found.values.is_empty() && self.keeps(Safeguard::WriteBack) {

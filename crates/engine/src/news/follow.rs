@@ -35,6 +35,8 @@ impl Space {
 
         let all_alive = listener.lanes.iter().all(|lane| lane.is_alive(now));
         let bells = if all_alive { Bells::new() } else { self.listen(listener).await? };
+        // A joiner that the relays have left short must still look for grants, and take over.
+        let mut covered = Ok(());
         if listener.backlog.is_newer_than(began) {
             let proven = |lane: &Lane| match lane.is_settled(&bells) {
                 true => Some(began.saturating_sub(self.staleness())),
@@ -43,10 +45,12 @@ impl Space {
             if let Some(moment) = listener.lanes.iter().filter_map(proven).max()
                 && (self.is_caught_up() || listener.backlog.is_empty())
             {
-                self.mark_covered(moment)?;
+                covered = self.mark_covered(moment);
             }
         }
-        if listener.backlog.is_empty() && listener.lanes.iter().all(|lane| lane.is_settled(&bells))
+        if covered.is_ok()
+            && listener.backlog.is_empty()
+            && listener.lanes.iter().all(|lane| lane.is_settled(&bells))
         {
             listener.bells = listener.lanes[0].finished.clone().unwrap_or_default();
             listener.watch_until = None;
@@ -78,7 +82,7 @@ impl Space {
             }
             due = due.min(turn);
         }
-        Ok(due.saturating_sub(began))
+        covered.map(|()| due.saturating_sub(began))
     }
 
     /// Takes in what the relays have published since the previous poll.

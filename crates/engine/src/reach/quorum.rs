@@ -25,6 +25,8 @@ pub(crate) enum Need {
     Quorum,
     /// A quorum's and, if none of those has the object, that of every other store that is up.
     Wary,
+    /// A quorum's, counting the stores that lack this device's share. They are known not to be wiped.
+    Intact,
     /// A quorum that has the object, or else every store's answer.
     Present,
     /// Every store's, except those declared destroyed.
@@ -82,7 +84,7 @@ impl Reach {
         need: Need,
         ask: impl Fn(StoreId) -> F,
     ) -> Survey<T> {
-        let discounted = self.discounted();
+        let discounted = if need == Need::Intact { BTreeSet::new() } else { self.discounted() };
         let mut order = self.preferred(homes);
         // A store that has lost a share is still asked in turn for it, to notice if it comes back.
         if need != Need::Present {
@@ -103,7 +105,7 @@ impl Reach {
         }
         let needed = match need {
             Need::One | Need::Peek(_) => 1,
-            Need::Quorum | Need::Wary | Need::Present => read_quorum(homes.len()),
+            Need::Quorum | Need::Wary | Need::Intact | Need::Present => read_quorum(homes.len()),
             Need::All => order.len(),
         };
         let quorum = read_quorum(homes.len()).min(order.len());

@@ -436,3 +436,22 @@ fn a_drain_that_was_overtaken_does_not_reopen_what_later_closings_closed() {
         assert_eq!(ben.stage(&lost), Some(Stage::Done));
     });
 }
+
+#[test]
+fn a_joiner_with_two_shares_reads_an_epoch_whose_retired_home_is_out() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let admin = cluster.node(0);
+        admin.write("plan", "").await.unwrap();
+        let (first, admin_id) = (epoch(&admin), admin.machine().id());
+        cluster.store(1).stop();
+        let retired = StoreSpec { state: StoreState::Retired, ..cluster.store(1).spec() };
+        admin.space().set_store(retired).unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        cluster.world().rule(Action::Fail(Unreachable), move |request| {
+            (request.store, request.verb) == (2, Verb::Put) && request.from != admin_id
+        });
+        let joiner = cluster.begin_join(&admin, ReadOnly, false).await.unwrap();
+        sees(cluster, &joiner, "plan").await;
+        until(cluster, "it catches up", || joiner.space().is_caught_up()).await;
+    });
+}

@@ -351,3 +351,29 @@ fn a_device_with_a_long_lease_follows_the_relays_into_a_new_epoch() {
         all_see(&world, &[patient], &["busy/0-27"], PROMISE).await;
     });
 }
+
+#[test]
+fn a_joiner_that_dead_relays_left_short_reads_the_logs_itself() {
+    simulate(23, async |world| {
+        let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+        nodes[1].write("plan", "news").await.unwrap();
+        all_see(&world, &nodes[..1], &["plan"], PROMISE).await;
+        let joiner = cluster.begin_join(&nodes[0], Role::Writer, false).await.unwrap();
+        let (from, boards) = (joiner.machine().id(), [0, 1].map(|lane| key.board(lane)));
+        let names = boards.each_ref().map(|board| board.name);
+        let blind = world.rule(Action::Hold, move |it| it.from == from && names.contains(&it.name));
+        joiner.opened().await.unwrap();
+        let board = empty_board(&nodes[0], Hash::default(), 0);
+        nodes.iter().for_each(Node::crash);
+        world.sleep(secs(1)).await;
+        let mut rng = StdRng::seed_from_u64(23);
+        for (store, place) in
+            world.stores().iter().flat_map(|it| boards.iter().map(move |b| (it, b)))
+        {
+            store.poke(place.name, Some(place.seal(&board, &mut rng)));
+        }
+        world.sleep(secs(3)).await;
+        blind.release();
+        all_see(&world, &[joiner], &["plan"], PROMISE).await;
+    });
+}
