@@ -322,6 +322,13 @@ impl Space {
             }
             found => found?,
         };
+        // A restored disk would write over the entry. Nobody else may wait for a store on account of
+        // a corrupt copy: a thief can plant one, and that store may never come back.
+        let is_settling = device == self.me && !self.with_session(|session| session.settled);
+        if let Some(error) = found.doubt.clone().filter(|_| is_settling && found.values.is_empty())
+        {
+            return Err(error);
+        }
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
         if !found.values.is_empty() && self.keeps(Safeguard::WriteBack) {

@@ -50,6 +50,8 @@ pub(crate) struct Found<T> {
     pub bytes: Bytes,
     pub holders: Vec<StoreId>,
     pub lacking: Vec<StoreId>,
+    /// Why a store could not be asked for what another had only a corrupt copy of.
+    pub doubt: Option<Error>,
 }
 
 /// Says in the end whether every copy of a put landed.
@@ -173,8 +175,13 @@ impl Reach {
         let ask = |store| self.get_record(store, name, traffic, &room);
         let Survey { found, lacking, error } = self.survey(homes, need, ask).await;
         error.map_or(Ok(()), Err)?;
-        let mut result =
-            Found { values: Vec::new(), bytes: Bytes::new(), holders: Vec::new(), lacking };
+        let mut result = Found {
+            values: Vec::new(),
+            bytes: Bytes::new(),
+            holders: Vec::new(),
+            lacking,
+            doubt: None,
+        };
         let mut forged = false;
         for (store, bytes) in found {
             if result.values.is_empty() || bytes != result.bytes {
@@ -200,7 +207,10 @@ impl Reach {
             for store in others {
                 let bytes = match ask(store).await {
                     Ok(Some(bytes)) => bytes,
-                    Err(error) if forged => return Err(error),
+                    Err(error) if forged => {
+                        result.doubt = Some(error);
+                        continue;
+                    }
                     _ => continue,
                 };
                 if let Some(value) = open(bytes.clone()) {

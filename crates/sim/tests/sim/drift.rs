@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use cranny_engine::Stage;
-use cranny_format::{enrolment::Role::Writer, limits::SLOW_LEASE};
+use cranny_format::{
+    enrolment::Role::{Admin, Writer},
+    epoch::{StoreSpec, StoreState},
+    limits::SLOW_LEASE,
+};
 use cranny_sim::{Cluster, Node, simulate};
 
 use crate::script::{
-    STALENESS, anchor, is_stored, play, revoke, secs, sees, setup, team, took, until,
+    STALENESS, anchor, grants, is_stored, log_end, log_of, play, revoke, secs, sees, setup, team,
+    took, until,
 };
 
 /// Longer than both the read lease and the epoch lease of a small space.
@@ -123,5 +128,26 @@ fn a_backup_made_on_a_slow_link_raises_its_flag_again() {
         laptop.start();
         laptop.opened().await.unwrap();
         assert!(is_stored(cluster, flag));
+    });
+}
+
+#[test]
+fn a_thiefs_garbage_and_a_dead_store_hold_up_neither_a_cut_off_nor_the_news_of_it() {
+    play(setup(), async |cluster| {
+        let (admin, [stolen, writer]) = team(cluster, [Admin, Writer]).await;
+        let spoilt = [grants(&stolen, &writer)[0], log_of(&stolen)[log_end(cluster, &stolen)]];
+        stolen.go_away();
+        cluster.store(2).destroy();
+        for (home, name) in (0..2).flat_map(|home| spoilt.map(|name| (home, name))) {
+            cluster.store(home).poke(name, Some("garbage".into()));
+        }
+        cluster.world().sleep(STALENESS).await;
+        admin.revoke(&stolen).await.unwrap();
+        admin.reach(&stolen, Stage::CutOff).await;
+        let dead = StoreSpec { state: StoreState::Destroyed, ..cluster.store(2).spec() };
+        admin.space().set_store(dead).unwrap();
+        admin.reach(&stolen, Stage::Done).await;
+        admin.write("afterwards", "").await.unwrap();
+        sees(cluster, &writer, "afterwards").await;
     });
 }
