@@ -212,6 +212,8 @@ fn compact_away(b: &mut Builder) {
     b.at(b.part(0.75), Op::Compact { by: 0 });
     b.at(b.part(0.85), Op::Online { device });
     b.at(b.part(0.95), Op::Read { device, path: archived(10) });
+    // What it held back can go once it has returned.
+    upkeep::publish_views(b, 0.92, device..device + 1);
     b.at(b.part(1.0), Op::Compact { by: 1 });
 }
 
