@@ -39,7 +39,43 @@ The window is what a limit of 300 MB allows: 100 MiB up and 160 MiB down, where 
 For small files the time is in work on each file that runs under one lock: applying a manifest to the
 catalogue, and folding the database's journal on exit. Neither was made parallel.
 
-Large downloads are slower than both peers. The guess was that the window held them back, and it was
-widened from 112 to 160 MiB. The guess was wrong: they are as slow with no delay at all. A trace on a
-busy machine had most of the time in `pwrite` and `sync_file_range`. The next things to try are
-allocating the file first, and writing it in aligned blocks.
+Large downloads are slower than both peers, and the cause is not known. Three guesses were wrong:
+
+| guess | test | 2 GiB down at 40 ms, against 2.75 s |
+|---|---|---|
+| the window holds them back | 112, 160 and 208 MiB; no delay at all | 2.55 to 3.20 s at 208 MiB |
+| one slow blob holds up those behind it | blobs unpacked in the order of arrival | with the next, 2.56 to 2.67 s |
+| the page cache is the limit | blocks allocated first, and written with `O_DIRECT` | the same runs |
+
+The last looked likely: a bare test wrote 2 GiB directly in 0.64 to 0.88 s, and through the cache in
+0.6 to 4.3 s. On a busy machine a download kept about 1.5 cores working with its window full.
+
+## The database was the serial part
+
+With 100,000 tiny files, database writes were three quarters of the time that an upload spent under
+its lock. The rows of new files have neighbouring keys, so a large batch whose keys lie together now
+goes straight to the tree, past the journal and the overlay. On a busy machine, with 500,000 tiny
+files, that took the peak of an upload from 273 to 199 MB, and reading their names from 7.4 to 4.0 s of
+user time and from 230 to 121 MB.
+
+mimalloc for small blocks saved 30% of an upload's user time and raised its peak from 273 to 377 MB,
+so it was not taken.
+
+## Measured and not merged
+
+The branch `bulk-try` has the two download changes above, and four more: spare large blocks in the
+allocator, reading the logs while looking for grants, walking the folder meanwhile, and composing a
+manifest while the one before is on its way. They stay there because the simulator's long sweep was
+still finding faults, and two of them change the order of the engine's requests. At 40 ms, three runs
+each, with the database change:
+
+| work | before | the branch |
+|---|---|---|
+| 20,000 small files, up | 1.88 s | 1.65 to 1.80 s |
+| nothing changed | 0.45 s | 0.30 to 0.34 s, which would meet the target |
+| one file on demand | 0.70 s | 0.54 to 0.58 s |
+| 2 GiB up | 2.64 s | 2.56 to 3.09 s |
+| the move of 2 GiB | 2.10 s | 1.80 to 2.05 s |
+
+A renamed file is still read again. A rename changes the inode's change time, which is the only sign
+of a write that restored the size and the modification time.
