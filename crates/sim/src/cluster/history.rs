@@ -9,7 +9,7 @@ use std::{
 use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
-    DeviceId, DocId, DocPath,
+    DeviceId, DocId, DocPath, Name,
     link::{Link, LinkId},
     pickup::Anchor,
 };
@@ -42,6 +42,8 @@ pub(crate) struct History {
     pub listed_revoked: BTreeSet<DeviceId>,
     /// The links that sharers were given, until a device reports them ended.
     pub links: BTreeMap<LinkId, (DocId, Link)>,
+    /// The names of the links that a device made after it was cloned.
+    pub cloned_links: BTreeSet<Name>,
     /// The devices at which a drawn run has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
     pub strikes: Vec<Strike>,

@@ -14,7 +14,11 @@ impl Node {
     pub async fn share(&self, path: &str) -> Result<Link> {
         let doc = self.entry(path).ok_or(Error::Missing)?.version.doc;
         let link = self.call(async |space| space.share(doc).await).await?;
-        self.history().links.insert(link.signer.id(), (doc, link.clone()));
+        let (device, mut history) = (self.id(), self.history());
+        history.links.insert(link.signer.id(), (doc, link.clone()));
+        if history.cloned.contains(&device) {
+            history.cloned_links.extend(link.key.places().map(|place| place.name));
+        }
         Ok(link)
     }
 

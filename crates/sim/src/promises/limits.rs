@@ -24,7 +24,11 @@ pub(super) fn take_census(cluster: &Cluster) {
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
         // One that no epoch names yet can do nothing without the kit.
         let is_unnamed =
-            || space.status().warnings.iter().any(|it| it.contains("no admin's device"));
+            || {
+                space.status().warnings.iter().any(|it| {
+                    it.contains("no admin's device") || it.contains("becomes an admin when")
+                })
+            };
         node.state().is_admin = is_admin && !is_unnamed();
         let mut history = cluster.history();
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));

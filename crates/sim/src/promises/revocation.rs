@@ -196,6 +196,7 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     };
     let struck = history.harmful_strikes().next().is_some();
     let may_be_unrecorded = struck && writes.iter().any(by_vandal)
+        || history.cloned_links.contains(&served.name)
         || authors.any(|(id, from, at)| {
             // An author that still has its record deletes the object when it next runs.
             let erased = struck
