@@ -56,6 +56,7 @@ requests makes a seed draw another run.
 | The same with the closing intact and its pages gone. The last admin waited for them for ever, and could not even cut the thief off. | progress | It gives the closing up, as does anyone whose trusted epochs do not follow it. While another admin remains it still waits, since that one may know of pickups and uploads. |
 | A member revoked their own laptop while the admin was away, and the thief erased an entry on the way to that request. The admin never heard of it, so the thief stayed in and all writes queued. | progress | Until a rotation, devices put back the logs of the asker and its sponsors. |
 | A stolen admin's branch that had been given up came back when an admin appointed later rotated, since the branch did not list it. That admin fell into the thief's epoch. | revocation | The branch's record is dropped once its issuer is silenced. |
+| A forwarder skipped an abandoned upload whose record a vandal had erased, so a stray copy stayed under the old key for good. | revocation | It deletes those names too. |
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 
 ## Choices

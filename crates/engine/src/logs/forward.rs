@@ -214,7 +214,19 @@ impl Space {
             if row.is_excessive(&*self.db)? {
                 continue;
             }
-            for blob in row.blobs().filter(|blob| row.is_wanted(blob.index)) {
+            let closed_holders = |found| -> Vec<_> {
+                self.with(|state| {
+                    let epochs = state.epochs.strata.keys().copied();
+                    let held = epochs.filter(|it| Some(*it) == found || state.may_hold(&row, *it));
+                    held.filter(|it| !state.standing.open.contains(it)).collect()
+                })
+            };
+            for blob in row.blobs() {
+                let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
+                if !row.is_wanted(blob.index) {
+                    old_copies.extend(closed_holders(None).into_iter().map(sites));
+                    continue;
+                }
                 let Some((from, plain)) = self.find_blob(&row, blob, true, Traffic::Move).await?
                 else {
                     lost.extend(row.complete.is_some().then_some(id));
@@ -222,14 +234,9 @@ impl Space {
                 };
                 // A copy in an open epoch may be what an interrupted forwarder left: short of
                 // pieces, and with the old ones still in place.
-                let closed: Vec<_> = self.with(|state| {
-                    let epochs = state.epochs.strata.keys().copied();
-                    let held = epochs.filter(|it| *it == from || state.may_hold(&row, *it));
-                    held.filter(|it| !state.standing.open.contains(it)).collect()
-                });
+                let closed = closed_holders(Some(from));
                 if !closed.is_empty() {
                     self.copy_blob(blob, plain).await?;
-                    let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
                     old_copies.extend(closed.into_iter().map(sites));
                 }
             }

@@ -1,9 +1,9 @@
 //! A thief erases records that only some devices have read.
 
 use cranny_crack::Vandalism;
-use cranny_engine::Stage;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Verb};
 
 use crate::script::*;
 
@@ -152,4 +152,31 @@ fn an_admin_that_was_away_hears_of_a_revocation_whose_record_the_thief_erased() 
             admin.reach(&laptop, Stage::Done).await;
         });
     }
+}
+
+#[test]
+fn a_forwarder_deletes_what_an_abandoned_upload_left_under_an_erased_record() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        let is_later_copy = |it: &Request| is_content(it) && it.store > 0;
+        let outage = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), is_later_copy);
+        writer.write("abandoned", "secret").await.unwrap_err();
+        outage.release();
+        writer.write("saved", "").await.unwrap();
+        laptop.sync().await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        let log = log_of(&writer);
+        let end = log_end(cluster, &writer);
+        writer.crash();
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        writer.start();
+        cluster.world().sleep(secs(60)).await;
+        assert!(!is_stored(cluster, outage.caught()[0].name));
+    });
 }
