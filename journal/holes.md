@@ -38,6 +38,7 @@ requests makes a seed draw another run.
 | On real processes, a store was restored after its pieces were deleted and before the markers were. `done` was false for good: no marker was left to show it, and two repairs ran too early to look. | revocation | After the markers, the admin asks each store for one name of each piece. Receipts from each helper would also catch a backup younger than one piece's work, for three times the requests. |
 | Only the quorum of a put was timed. A third copy or a copy-back that landed after the move stayed. | revocation | The last copy to end decides whether the name becomes litter. |
 | An admin did not state a revocation that another had asked for. That request became void when its author was revoked. | progress | Only a device's own requests, and epochs, count as already stated. |
+| Two admins closed one epoch, and a thief had hidden a write from the one that ran the move. The other's closing archived it, so nobody forwarded it or moved its blobs. | revocation, retention | An admin that learns of an upload only after its epoch was closed copies it out. An admin also forwards before it archives. |
 | A joiner or sleeper knew only the newest epoch's admins, and could not find a closing by one since removed. | delivery | Welcomes and walks keep every open epoch's record. |
 | A store that lacked a device's share was never asked, though it might hold the last copy of an entry. | delivery | It is asked first. Only its "not found" is ignored. |
 | With one home store out, one dropped request to another failed a whole scan. | delivery | A store that was healthy is tried twice. |

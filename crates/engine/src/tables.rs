@@ -91,6 +91,8 @@ pub enum Table {
     UnstatedHolding,
     /// Device: how many blobs it has reserved for large uploads that it has not finished.
     Unfinished,
+    /// Upload: the id of one that an archive told of after its epoch was closed.
+    Stray,
 }
 
 /// A database key.

@@ -14,9 +14,9 @@ use cranny_format::{
     manifest::{Fact, Manifest},
 };
 
-use super::Draft;
+use super::{Draft, strays::OldCopies};
 use crate::{
-    Error, Result, Safeguard, Space, Traffic, VersionRef,
+    Error, Result, Safeguard, Space, VersionRef,
     reach::Need,
     state::{
         State,
@@ -100,6 +100,7 @@ impl Space {
             self.accept(self.read_entry((epoch, device), position, Need::Quorum).await?).await?;
             self.state.lock().chains.reread.remove(&(epoch, device, position));
         }
+        self.rescue_strays().await?;
         let missed = self.missed_manifests()?;
         let cloned = self.with(|state| state.local.cloned);
         if missed.is_empty() {
@@ -191,7 +192,7 @@ impl Space {
         &self,
         manifest: &Manifest,
         facts: &mut Vec<Fact>,
-        old_copies: &mut Vec<(cranny_format::Name, Vec<cranny_format::StoreId>)>,
+        old_copies: &mut OldCopies,
     ) -> Result<()> {
         let stratum = self.with(|state| state.epochs.strata.get(&manifest.epoch).cloned());
         old_copies.extend(
@@ -208,37 +209,8 @@ impl Space {
         }
         let mut lost = BTreeSet::<UploadId>::new();
         for id in uploads {
-            let Some(row) = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))? else {
-                continue;
-            };
-            if row.is_excessive(&*self.db)? {
-                continue;
-            }
-            let closed_holders = |found| -> Vec<_> {
-                self.with(|state| {
-                    let epochs = state.epochs.strata.keys().copied();
-                    let held = epochs.filter(|it| Some(*it) == found || state.may_hold(&row, *it));
-                    held.filter(|it| !state.standing.open.contains(it)).collect()
-                })
-            };
-            for blob in row.blobs() {
-                let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
-                if !row.is_wanted(blob.index) {
-                    old_copies.extend(closed_holders(None).into_iter().map(sites));
-                    continue;
-                }
-                let Some((from, plain)) = self.find_blob(&row, blob, true, Traffic::Move).await?
-                else {
-                    lost.extend(row.complete.is_some().then_some(id));
-                    continue;
-                };
-                // A copy in an open epoch may be what an interrupted forwarder left: short of
-                // pieces, and with the old ones still in place.
-                let closed = closed_holders(Some(from));
-                if !closed.is_empty() {
-                    self.copy_blob(blob, plain).await?;
-                    old_copies.extend(closed.into_iter().map(sites));
-                }
+            if !self.rescue_upload(id, old_copies).await? {
+                lost.insert(id);
             }
         }
         if self.with(|state| state.role(self.me)) < Role::Writer {

@@ -10,6 +10,7 @@ mod rivals;
 mod rollback;
 mod slow;
 mod spare;
+mod strays;
 
 pub(crate) use self::{
     forward::Sent,

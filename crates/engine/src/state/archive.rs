@@ -16,6 +16,7 @@ use super::{
     facts::{Origin, raise},
     forks::Comparison,
     snapshot::{is_restated, restated},
+    uploads::UploadRow,
 };
 use crate::{
     Db, Result,
@@ -124,6 +125,7 @@ impl State {
         let is_kit = self.me == self.standing.top.settings.kit.0.id();
         let is_newcomer = is_kit || !self.local.floor.is_empty();
         let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
+        self.note_strays(update, &record.facts)?;
         let known = self.extent(update);
         for fact in proven.iter().flatten().filter(is_proven) {
             self.apply(update, recent, fact)?;
@@ -133,6 +135,20 @@ impl State {
         self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {
             self.raise_from_archive(update, author, head, origin.seen_at);
+        }
+        Ok(())
+    }
+
+    /// Has an admin remember the uploads that it learns of only after their epoch was closed.
+    fn note_strays(&self, update: &mut Update, facts: &[Fact]) -> Result<()> {
+        for fact in facts {
+            if let Fact::Reserve { upload, epoch, .. } = fact
+                && self.standing.closed.contains(epoch)
+                && self.is_acting_admin()
+                && update.tx.get::<UploadRow>(&Table::Upload.key(*upload))?.is_none()
+            {
+                update.tx.put(Table::Stray.key(*upload), upload);
+            }
         }
         Ok(())
     }

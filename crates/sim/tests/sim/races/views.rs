@@ -247,19 +247,25 @@ fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
     });
 }
 
+/// A thief has erased a write that the second admin read and the founder did not. All are off.
+async fn erase_what_one_admin_has_read(cluster: &Cluster) -> [Node; 4] {
+    let (founder, [second, author, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+    founder.crash();
+    author.write("plan", "secret").await.unwrap();
+    sees(cluster, &second, "plan").await;
+    let (log, end) = (log_of(&author), log_end(cluster, &author));
+    [&second, &author, &laptop].into_iter().for_each(Node::crash);
+    for name in &log[..end] {
+        laptop.tamper(*name, None).await;
+    }
+    cluster.world().sleep(STALENESS).await;
+    [founder, second, author, laptop]
+}
+
 #[test]
 fn an_admin_archives_a_missed_manifest_only_after_its_content_is_safe() {
     play(setup(), async |cluster| {
-        let (founder, [second, author, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
-        founder.crash();
-        author.write("plan", "secret").await.unwrap();
-        sees(cluster, &second, "plan").await;
-        let (log, end) = (log_of(&author), log_end(cluster, &author));
-        [&second, &author, &laptop].into_iter().for_each(Node::crash);
-        for name in &log[..end] {
-            laptop.tamper(*name, None).await;
-        }
-        cluster.world().sleep(STALENESS).await;
+        let [founder, second, author, laptop] = erase_what_one_admin_has_read(cluster).await;
         founder.start();
         founder.opened().await.unwrap();
         revoke(&founder, &laptop).await;
@@ -306,5 +312,34 @@ fn an_admin_restates_what_only_its_erased_closing_held() {
         revoke(&deputy, &laptop).await;
         admin.machine().resume();
         sees(cluster, &deputy, "plan").await;
+    });
+}
+
+#[test]
+fn an_upload_that_only_a_concurrent_closing_holds_is_moved_too() {
+    play(setup(), async |cluster| {
+        let [founder, second, _, laptop] = erase_what_one_admin_has_read(cluster).await;
+        // The second admin's closing is written, and gets no further than its outbox.
+        second.start();
+        second.opened().await.unwrap();
+        let pages = on(cluster, Action::Watch, (&second, Verb::Put), is_content);
+        second.revoke(&laptop).await.unwrap();
+        caught(cluster, &pages, 1).await;
+        let closing =
+            on(cluster, Action::Fail(Unreachable), (&second, Verb::Put), named(log_of(&second)));
+        caught(cluster, &closing, 1).await;
+        second.crash();
+        closing.release();
+        pages.release();
+
+        founder.start();
+        founder.opened().await.unwrap();
+        revoke(&founder, &laptop).await;
+        second.start();
+        sees(cluster, &founder, "plan").await;
+        cluster.world().sleep(secs(90)).await;
+        founder.insist(async |space| space.check(true).await).await.unwrap();
+        assert_eq!(founder.read("plan").await.unwrap(), b"secret");
+        assert!(took(cluster, "an upload was known only to a concurrent closing"));
     });
 }
