@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use cranny_format::{
     DocId, VersionId,
-    document::{Body, Content, Node, Version},
+    document::{Body, Chunk, Content, Node, Version},
     enrolment::Role,
     limits::FILE_BYTES_MAX,
     manifest::Fact,
@@ -166,7 +166,7 @@ impl Space {
 
     /// The chunks of those bases that are live. No view of this device's has seen them superseded,
     /// so no compactor can be deleting them.
-    fn reusable(&self, bases: &[VersionRef]) -> Result<Vec<cranny_format::document::Chunk>> {
+    fn reusable(&self, bases: &[VersionRef]) -> Result<Vec<Chunk>> {
         let mut chunks = Vec::new();
         for base in bases {
             let row = self.version_row(*base)?;
@@ -174,10 +174,7 @@ impl Space {
                 row.content().filter(|_| row.is_live()).into_iter().flat_map(|c| &c.chunks),
             );
         }
-        self.with_session(|s| {
-            chunks
-                .retain(|chunk: &cranny_format::document::Chunk| !s.damaged.contains(&chunk.upload))
-        });
+        self.with_session(|s| chunks.retain(|chunk: &Chunk| !s.damaged.contains(&chunk.upload)));
         Ok(chunks)
     }
 }

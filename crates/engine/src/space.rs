@@ -26,7 +26,7 @@ use crate::{
     logs::{Log, Sent},
     news::{Listener, Tidings},
     reach::Reach,
-    state::{State, Update, local::Local},
+    state::{State, Update, epochs::Epochs, local::Local, roster::Roster},
     tables::{Table, Tx},
     tasks::{Signal, SingleFlight},
     upkeep::Duty,
@@ -141,8 +141,8 @@ impl Space {
         wall: u64,
     ) -> Result<()> {
         let mut tx = Tx::new(db.clone());
-        let mut epochs = crate::state::epochs::Epochs::default();
-        let mut roster = crate::state::roster::Roster::default();
+        let mut epochs = Epochs::default();
+        let mut roster = Roster::default();
         for tip in tips {
             tip.roots.iter().try_for_each(|root| roster.enrol(&mut tx, root, None, wall))?;
             epochs.adopt(&mut tx, tip);

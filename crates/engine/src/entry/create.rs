@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    Signed,
+    DeviceId, Signed,
     code::{Kit, Signpost},
     enrolment::{Consent, Enrolment, Profile, Request, Role},
     epoch::{Endorsement, Epoch, EpochId, Settings, Stratum},
@@ -15,7 +15,7 @@ use cranny_format::{
 use rand::CryptoRng;
 
 use super::pickup::{make_pickup, suitable_lease};
-use crate::{Env, Error, NewSpace, Result, Space, reach::Reach, state::local::Local};
+use crate::{Env, Error, NewSpace, Result, Space, credentials, reach::Reach, state::local::Local};
 
 impl Space {
     /// Creates a space with this device as its admin. The kit is not kept anywhere.
@@ -57,12 +57,7 @@ impl Space {
             recipients: [keys.id()].into(),
             revocations: BTreeMap::new(),
             roots: Vec::new(),
-            strong_credentials: crate::credentials::carry(
-                Vec::new(),
-                &[],
-                &new.stores,
-                &BTreeSet::new(),
-            ),
+            strong_credentials: credentials::carry(Vec::new(), &[], &new.stores, &BTreeSet::new()),
             endorsements: vec![Endorsement::sign(&settings, &kit_keys)],
             appointments: Vec::new(),
             stores: new.stores,
@@ -106,7 +101,7 @@ pub(super) fn request(
     keys: &DeviceKeys,
     profile: Profile,
     anchor: &Anchor,
-    sponsor: Option<cranny_format::DeviceId>,
+    sponsor: Option<DeviceId>,
 ) -> Request {
     Request {
         identity: keys.identity(),

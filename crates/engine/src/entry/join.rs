@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    Signed,
+    FormatError, Signed,
     code::Invite,
     enrolment::{Answer, Profile, Welcome},
     envelope::unwrap,
@@ -129,7 +129,7 @@ fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<W
     let welcome = signed.open(invite.space, &answer.sponsor)?;
     let sound = |tip: &Epoch| tip.is_valid() && tip.settings.space == invite.space;
     if welcome.to != keys.id() || welcome.tips.is_empty() || !welcome.tips.iter().all(sound) {
-        return Err(cranny_format::FormatError::Forged.into());
+        return Err(FormatError::Forged.into());
     }
     Ok(welcome)
 }

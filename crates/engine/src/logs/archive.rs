@@ -6,7 +6,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId, Hash,
+    DeviceId, DocId, FormatError, Hash,
     checkpoint::{Closing, Head, Layer, Page, Record},
     decode,
     document::UploadId,
@@ -18,7 +18,7 @@ use cranny_format::{
 
 use super::Draft;
 use crate::{
-    Error, Result, Space,
+    Error, Result, Source, Space,
     blobs::Transfer,
     content::{self, Item, Wanted},
     save::Buffer,
@@ -116,7 +116,7 @@ impl Space {
 
     async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
         if pages.iter().map(|page| page.content.size()).sum::<u64>() > 2 * RECORD_BYTES_MAX as u64 {
-            return Err(cranny_format::FormatError::TooLarge.into());
+            return Err(FormatError::TooLarge.into());
         }
         let buffers: Vec<_> = pages.iter().map(|page| Buffer::new(page.content.size())).collect();
         let wanted = pages.iter().zip(&buffers).map(|(page, buffer)| Wanted {
@@ -354,7 +354,7 @@ impl<'a> LayerWriter<'a> {
         let space = self.space;
         let item =
             |source| Item { doc: DocId::random(&mut space.rng()), source, reusable: Vec::new() };
-        let items = pages.into_iter().map(|page| item(page as Arc<dyn crate::Source>)).collect();
+        let items = pages.into_iter().map(|page| item(page as Arc<dyn Source>)).collect();
         let stored =
             content::store(&space.runtime(), &space.content_key(), &self.transfer, items).await?;
         let pages = stored.contents.into_iter().zip(covers);

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::share::Crew;
 use crate::{
     Result, Safeguard, Space, Traffic,
+    reach::Need,
     state::{
         State,
         jobs::{HELPERS_MAX, JobState},
@@ -60,8 +61,7 @@ impl Space {
             && self.waited("volunteer", top.id()) < 2 * self.with(State::drain_time)
         {
             self.clock().sleep(REPORT_PAUSE / 2).await;
-            self.scan([(top.id(), top.issuer)].into(), crate::reach::Need::Peek(self.reach.turn()))
-                .await?;
+            self.scan([(top.id(), top.issuer)].into(), Need::Peek(self.reach.turn())).await?;
         }
         Ok(Next::Idle)
     }
@@ -100,7 +100,7 @@ impl Space {
                 self.clock().sleep(REPORT_PAUSE / 2).await;
                 self.scan(
                     self.with(|state| state.logs_of(job.helpers.clone())),
-                    crate::reach::Need::Peek(self.reach.turn()),
+                    Need::Peek(self.reach.turn()),
                 )
                 .await?;
                 return Ok(Next::Again);

@@ -14,7 +14,12 @@ use crate::{
     Error, Result, Space,
     logs::Draft,
     reach::Need,
-    state::{State, Update, epochs::restate, local::Intent, roster::accumulate},
+    state::{
+        State, Update,
+        epochs::restate,
+        local::Intent,
+        roster::{Device, accumulate},
+    },
     upkeep::Next,
 };
 
@@ -163,7 +168,7 @@ impl State {
     /// The devices that `lost` enrolled and that stay in.
     fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
         let forebears = self.forebears(self.me);
-        let stays = |(id, device): &(DeviceId, &crate::state::roster::Device)| {
+        let stays = |(id, device): &(DeviceId, &Device)| {
             intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
         };
         self.roster.children(lost).filter(stays).map(|(id, _)| id).collect()

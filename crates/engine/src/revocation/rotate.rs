@@ -8,13 +8,13 @@ use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
     envelope::wrap,
-    epoch::{Epoch, Grant, Offer},
+    epoch::{Epoch, Grant, Offer, Revocations},
     keys::{Identity, WrapKey},
     pickup::write_quorum,
 };
 
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     content::offload,
     reach::{Need, Rest},
     state::{State, roster::Papers},
@@ -37,14 +37,13 @@ impl Space {
             return Ok(Next::Idle);
         }
         let (top, turn) = self.with(|state| {
-            let asked_by_admin =
-                |(author, targets): (&DeviceId, &cranny_format::epoch::Revocations)| {
-                    *author != self.me
-                        && state.acting_admins().any(|admin| admin == *author)
-                        && targets
-                            .keys()
-                            .any(|target| !state.standing.top.stratum.excluded.contains(target))
-                };
+            let asked_by_admin = |(author, targets): (&DeviceId, &Revocations)| {
+                *author != self.me
+                    && state.acting_admins().any(|admin| admin == *author)
+                    && targets
+                        .keys()
+                        .any(|target| !state.standing.top.stratum.excluded.contains(target))
+            };
             let behind = u32::from(state.roster.requests.iter().any(asked_by_admin));
             let turn = if state.wants_rotation() || state.standing.frozen {
                 0
@@ -168,7 +167,7 @@ impl Space {
             self.look_for_closings().await?;
         }
         if self.is_overtaken(epoch) {
-            return Err(crate::Error::Waiting("another admin has changed the keys meanwhile"));
+            return Err(Error::Waiting("another admin has changed the keys meanwhile"));
         }
         let place = epoch.stratum.key.commit();
         let commit = place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng());

@@ -5,7 +5,7 @@
 //! edit that is concurrent with a deletion.
 
 use cranny_format::{
-    DeviceId, DocPath, VersionId,
+    DeviceId, DocId, DocPath, VersionId,
     document::{Body, Content, Node, Version},
 };
 use serde::{Deserialize, Serialize};
@@ -135,5 +135,5 @@ fn touch(update: &mut Update, path: &DocPath) {
 pub(crate) fn version_of(key: &[u8]) -> VersionRef {
     let (rest, id) = key.split_last_chunk().expect("the key ends with a version id");
     let (_, doc) = rest.split_last_chunk().expect("a document id precedes it");
-    VersionRef { doc: cranny_format::DocId(*doc), id: VersionId(*id) }
+    VersionRef { doc: DocId(*doc), id: VersionId(*id) }
 }

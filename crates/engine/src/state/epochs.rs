@@ -8,6 +8,7 @@ use std::{
 use cranny_format::{
     DeviceId, StoreId,
     epoch::{Epoch, EpochId, StoreSpec, Stratum},
+    layout::COPIES,
 };
 
 use super::standing::Standing;
@@ -116,5 +117,5 @@ pub(crate) fn restate(stores: &mut BTreeMap<StoreId, StoreSpec>, spec: &StoreSpe
 pub(crate) fn must_move(old: &Stratum, new: &Stratum) -> bool {
     !new.excluded.is_subset(&old.excluded)
         || old.stores.iter().any(|store| !new.stores.contains(store))
-        || old.stores.len() < new.stores.len().min(cranny_format::layout::COPIES.kept)
+        || old.stores.len() < new.stores.len().min(COPIES.kept)
 }

@@ -7,7 +7,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, catalogue};
-use crate::{Result, VersionRef, tables::Table};
+use crate::{Result, VersionRef, holdings, tables::Table};
 
 /// The manifest that a fact comes from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ impl State {
                 self.roster.add_request(&mut update.tx, author, revocations);
             }
             Fact::Holds(paths) => {
-                crate::holdings::apply(update, author, paths);
+                holdings::apply(update, author, paths);
                 return Ok(());
             }
             Fact::Volunteer(epoch) => {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Hash,
+    DeviceId, DocId, Hash, VersionId,
     checkpoint::{Closing, Head, Layer, Page, Record},
     manifest::{Fact, Vector},
 };
@@ -227,7 +227,7 @@ fn row_key(device: DeviceId, head: Head) -> Key {
     Table::Manifest.key((device, head.sequence, head.hash))
 }
 
-fn version_trace(doc: cranny_format::DocId, id: cranny_format::VersionId) -> Trace {
+fn version_trace(doc: DocId, id: VersionId) -> Trace {
     Trace::Version(VersionRef { doc, id })
 }
 

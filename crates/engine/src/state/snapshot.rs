@@ -19,7 +19,7 @@ use super::{
     uploads::UploadRow,
 };
 use crate::{
-    Db, LinkStage, Result,
+    Db, LinkStage, Result, Row,
     holdings::STATED_PATHS_MAX,
     tables::{self, Table},
 };
@@ -44,7 +44,7 @@ pub(crate) fn is_restated(record: &Record) -> bool {
 /// Every kept version, under the manifest that it came from.
 pub(crate) fn versions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
     gather(tables::rows(db, Table::Version.key(())).filter_map(|row| {
-        let restate = |(key, value): crate::Row| {
+        let restate = |(key, value): Row| {
             let (version, row) = (version_of(&key), tables::parse::<VersionRow>(&value)?);
             Ok(row.body.map(|body| {
                 let (parents, generation, node) = (body.parents, body.generation, body.node);
@@ -96,7 +96,7 @@ impl State {
             small.push(by(me, 0, vec![Fact::Unshare { link, finished }]));
         }
         let drops = tables::rows(db, Table::Version.key(())).filter_map(move |row| {
-            let restate = |(key, value): crate::Row| {
+            let restate = |(key, value): Row| {
                 let version = version_of(&key);
                 let drop =
                     Fact::Drop { versions: vec![(version.doc, version.id)], seen: Vector::new() };

@@ -9,7 +9,7 @@ use cranny_format::{
 
 use super::catalogue::{PathRow, version_of};
 use crate::{
-    Db, Entry, Result, VersionRef,
+    Db, Entry, Result, Row, VersionRef,
     tables::{self, Key, Table},
 };
 
@@ -126,7 +126,7 @@ fn marked(path: &DocPath, mark: &str) -> DocPath {
 }
 
 impl Claim {
-    fn parse((key, value): &crate::Row) -> Result<Self> {
+    fn parse((key, value): &Row) -> Result<Self> {
         let path = String::from_utf8_lossy(&key[1..key.len() - KEY_TAIL_BYTES]);
         Ok(Self {
             path: DocPath::new(&path)?,

@@ -7,7 +7,7 @@ mod views;
 
 use std::time::Duration;
 
-use crate::{Error, Result, Space, state::State};
+use crate::{Error, Result, Space, space::Session, state::State};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -131,7 +131,7 @@ impl Space {
             let is_failure = |error: &&Error| !matches!(error, Error::Waiting(_));
             // A rotation may be what ends the other duties' trouble, by writing off a dead store.
             let rotating = self.owes_rotation();
-            let troubles = |session: &mut crate::space::Session| {
+            let troubles = |session: &mut Session| {
                 if rotating {
                     return session.troubles.get(&Duty::Rotate).filter(is_failure).cloned();
                 }

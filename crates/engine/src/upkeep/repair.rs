@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    Name, Signed, StoreId,
+    DeviceId, Name, Signed, StoreId,
     document::Chunk,
     epoch::{Epoch, EpochId, Stratum},
+    limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
 };
 use futures::{StreamExt, stream};
@@ -175,7 +176,7 @@ impl Space {
     async fn check_control(
         &self,
         epoch: Arc<Epoch>,
-        entry: Option<(cranny_format::DeviceId, u64)>,
+        entry: Option<(DeviceId, u64)>,
         repair: bool,
     ) -> Result<Check> {
         let key = &epoch.stratum.key;
@@ -194,11 +195,7 @@ impl Space {
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
         for store in self.reach.existing(&epoch.stratum.homes) {
-            match self
-                .reach
-                .get(store, place.name, cranny_format::limits::RECORD_BYTES_MAX, Traffic::Move)
-                .await
-            {
+            match self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Move).await {
                 Ok(copy) => match copy.filter(is_good) {
                     Some(copy) => good = Some(copy),
                     None => bad.push(store),

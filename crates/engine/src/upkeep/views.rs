@@ -10,6 +10,7 @@ use crate::{
     logs::Draft,
     state::{
         State, Update,
+        chains::Chain,
         facts::{ViewRow, raise},
     },
     tables::{self, Table},
@@ -20,7 +21,7 @@ impl Space {
     pub async fn publish_view(&self) -> Result<()> {
         self.catch_up_once().await?;
         let published = self.view_of(self.me)?;
-        let has_seen = |(device, chain): (DeviceId, &crate::state::chains::Chain)| {
+        let has_seen = |(device, chain): (DeviceId, &Chain)| {
             published.get(&device).copied().unwrap_or(0) >= chain.wrote
         };
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
