@@ -26,6 +26,7 @@ requests makes a seed draw another run.
 | A joiner whose share had missed one store distrusted that store, so one outage kept it from an older epoch. | delivery | The epoch's marker vouches for the store. |
 | A joiner that dead relays had left short failed each poll before it could look for grants or take over. | delivery | The poll goes on, and reports the gap at its end. |
 | An admin that was held up replaced a later closing with its earlier one, which withdrew `done` for good. | progress | A closing replaces only those that reach no further. |
+| An admin that the kit's rotation had missed settled in its own epoch, and stopped looking for an introduction. | views | It looks again when its bell says that the epoch is followed. |
 | The kit never looked for its own grants, so it worked once. | progress | Every walk of grants includes the kit. |
 | An interrupted admin committed a draft whose grant a revoked device held, after that device's `done`. | revocation | An overtaken draft is abandoned, and its number skipped. |
 | A writer paused between its ring and its put went on to put under the old key. So did a late marker or ring. | revocation | The epoch is checked again just before each. |

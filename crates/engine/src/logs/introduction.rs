@@ -48,10 +48,15 @@ impl Space {
         &self,
         known: &BTreeSet<Lead>,
     ) -> Result<Option<BTreeSet<Lead>>> {
-        // Every later rotation knows of a device that a settled epoch granted to.
-        if self.with(|state| {
-            state.standing.is_settled() && state.standing.top.recipients.contains(&self.me)
-        }) {
+        // Every later rotation knows of a device that a settled epoch granted to. One beside that
+        // epoch may not, and whoever merges the two says so on the bell.
+        let is_rung =
+            self.with_session(|session| session.tidings.superseded) == Some(self.top().id());
+        if !is_rung
+            && self.with(|state| {
+                state.standing.is_settled() && state.standing.top.recipients.contains(&self.me)
+            })
+        {
             return Ok(None);
         }
         let Some(name) = self.introduction_name(self.me)? else { return Ok(None) };

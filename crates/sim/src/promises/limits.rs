@@ -69,7 +69,10 @@ pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
         let later = &history.writes[later];
         history.is_by_clone(later) && history.compactors.contains(&later.author)
     };
+    // A device can run after its cut-off only if its shares were put back, and then writes for nobody.
+    let cut_off_at = history.cases.get(&write.author).and_then(|case| case.cut_off_at);
     history.is_by_clone(write)
+        || cut_off_at.is_some_and(|at| at <= write.written_at)
         || !history.cloned.is_empty() && history.descendants(version).iter().any(is_dropped_for)
         || write.saved_at.is_none() && history.copied.contains(&write.author)
         || history.ghosts.contains(&write.author)

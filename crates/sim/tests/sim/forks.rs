@@ -455,3 +455,21 @@ fn a_joiner_with_two_shares_reads_an_epoch_whose_retired_home_is_out() {
         until(cluster, "it catches up", || joiner.space().is_caught_up()).await;
     });
 }
+
+#[test]
+fn a_settled_admin_that_the_kit_missed_hears_of_the_recovered_one() {
+    play(setup(), async |cluster| {
+        let founder = cluster.node(0);
+        let recovered = cluster.recover();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        let heir = cluster.join(&founder, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        founder.go_away();
+        recovered.machine().resume();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        recovered.write("plan", "").await.unwrap();
+        sees(cluster, &heir, "plan").await;
+    });
+}
