@@ -47,7 +47,7 @@ With the real engine, `cranny join --names-only` on 750,000 documents:
 
 ## Smaller choices
 
-- The overlay may hold 24 of its largest batch, between 2 and 80 MB. So one rule serves both regimes,
+- The overlay may hold 24 of its largest batch, between 2 and 56 MB. So one rule serves both regimes,
   and a small write in the middle of a bulk load does not force a fold.
 - Values over 800 bytes have their own table, because SQLite reads all of an overflowing row to
   compare its key.

@@ -87,3 +87,46 @@ All were fixed at once, so the table does not say how much each is worth. On rea
 devices squeezed onto a share of one core for a minute came back both before and after the change,
 and the longest wait was 50 s before and 57 s after, on a busy machine. So a mild shortage was never
 the problem, and the fix does not shorten it.
+
+## The storm on one machine
+
+With the collapse fixed, the storm still needed more than 32 cores. To profile it on a shared
+machine, I folded its writers onto 300 devices, so that each device still read 50 saves a second. My
+first profile shrank the trace instead. That gave each device 7 to 16 times its share of files to fetch,
+and pointed at the folder's thread pool, which the real storm hardly uses.
+
+A device took 1.39% of a core: 26% of that in signatures, about 20% in the allocator, and about 20% in
+the database. After the first three changes below it took 0.90%. Both runs were on a busy machine.
+
+| change | why |
+|---|---|
+| Check a digest's signatures in one batch | Per signature, in batches of 150 from 100 authors: `verify_strict` 53 µs, ZIP 215 singly 50, ZIP 215 batched 19.5. Dalek's own batch can disagree with its strict check, so two readers could differ. |
+| Keep the database's overlay in whole batches | It had two allocations for each row. |
+| Encode into a buffer of the right size | `realloc` was 6%. |
+| Enrol the admins first, in the lab | Enrolled last, they set off a dozen rotations, since each one missed some joiner. That can happen to real users too, and is not fixed. |
+| Ask again when both boards are over 3 s old | It costs 0.2 requests a second. |
+| Thin link-time optimisation | The lone device went from 0.93 to 0.86%, in runs that differed in other ways too. |
+
+Not taken:
+
+- **Checking only the newest of an author's run.** A relay could then swap the signatures on the
+  others, and a reader would keep manifests that it could not pass on.
+- **The AVX-512 curve back end.** It gave 12.6 µs, and needs a compiler flag for the whole build.
+
+Two threads for each host, not four, stayed in, but showed no gain that I could separate.
+
+These are all the full runs that reached the start, on a quiet machine and tmpfs:
+
+| build | breaches | p99, longest | `done` | requests | lone device | waited for the host's CPU |
+|---|---|---|---|---|---|---|
+| the first four changes | none | 18.0, 28.2 s | 59.7 s | 4.3 | 44 MB, 0.93% | 159 core-s |
+| all six | **298 late** | 14.7, 40.0 s | 50.2 s | 4.4 | 46 MB, 0.86% | 144 core-s |
+| 3f5f527 | none | 15.1, 23.5 s | 57.6 s | 4.3 | 40 MB, 1.0% | 521 core-s |
+
+The late sightings that the report listed were one device's, and all ended 35 s after the first rotation.
+That is exactly how long a device with the 16 s lease of a slow link waited for silent relays, and it
+looked for a new epoch only then. It may have taken that lease while enrolment filled the machine; the
+record did not say. The simulator showed the same stall for such a device, and cf990a6 fixes it.
+
+What is left is flat: no part of a device is above a fifth of its time. It writes about 160 kB a
+second, nearly all to its database, which is why 2,000 of them run on tmpfs.
