@@ -464,8 +464,12 @@ fn a_settled_admin_that_the_kit_missed_hears_of_the_recovered_one() {
         let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
         caught(cluster, &pickup, 4).await;
         recovered.machine().pause();
+        pickup.release();
         let heir = cluster.join(&founder, Admin).await;
         cluster.world().sleep(secs(60)).await;
+        // A note of rivals is left only if the merge is slow.
+        let note = named([epoch_key(&heir).rivals().name]);
+        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         founder.go_away();
         recovered.machine().resume();
         until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
