@@ -21,6 +21,10 @@ Relief has a price. With 16 equal helpers, 2,106 puts moved 2,048 blobs: 3% were
 **Idle helpers report too.** At first a helper that had finished fell silent. Each would then have
 taken all the others for dead, and itself for the only heir to a dead helper's pieces.
 
+On stores with no staleness and 2 GiB, 16 helpers reached 84 to 90% of linear. With S = 3 s, a long
+tail of latency and a busy machine they reached 54 to 65%, in a move of about the same length. So the
+earlier figures flattered it.
+
 ## Local files
 
 A blob is rebuilt from the live files whose chunks it holds, and used only if its signed hash
