@@ -108,6 +108,15 @@ bear on membership. Trimming now takes the same path, so ordinary runs exercise 
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
 ranked the third store last on purpose, for lacking its share.
 
+## Open
+
+`docs/testing.md` lists every failure of the last sweeps by seed. Two have a known cause and no fix.
+
+- A follower's patience with its relay, and its wait before a takeover, start again in each epoch.
+  Seven rotations in 20 s kept one from ever running out. The waits should carry over between epochs.
+- If the kit is used while admins revoke each other, a surviving admin can miss the kit's branch. It
+  then never merges it, and can report `done` with a commit of that branch still readable.
+
 ## Left as limits
 
 These need compare-and-swap or listing. `docs/testing.md` lists what each checker excuses.
