@@ -148,6 +148,8 @@ fn rclone_serve(protocol: &str, dir: &Path, address: SocketAddr) -> Result<Comma
     fs::create_dir_all(dir)?;
     let mut rclone = Command::new("rclone");
     rclone.args(["serve", protocol, "--config=", "--addr", &address.to_string()]).arg(dir);
+    // Its cache of folder listings can briefly miss a put that ran beside another.
+    rclone.arg("--dir-cache-time=0");
     Ok(rclone)
 }
 
