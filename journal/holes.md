@@ -75,7 +75,8 @@ The rest needed no clone. The kit can appoint an admin while another rotation ru
 issuer is then lost, no admin ever holds both epochs. Grants to "any admin" would reach revoked ones
 through the warden key. A pointer in the parent epoch would let a stolen admin hold every closing up.
 The devices that hold both epochs hand the keys over instead (`logs/rivals.rs`), and the new admin may
-merge even when the other branch is the one written in. `tests/sim/forks.rs` forces each order.
+merge even when the other branch is the one written in. `forks.rs`, `recovery.rs` and `branches.rs` in
+`crates/sim/tests/sim` force each order.
 
 **Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
 `done` while they are away, and for good after a recovery. Making each issuer wait S and rescan

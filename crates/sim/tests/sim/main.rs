@@ -2,7 +2,9 @@
 
 mod absence;
 mod back_doors;
+mod branches;
 mod bulk;
+mod closings;
 mod credentials;
 mod drift;
 mod envelope;
@@ -11,9 +13,11 @@ mod hostile;
 mod links;
 mod merge;
 mod news;
+mod outages;
 mod overload;
 mod pairing;
 mod races;
+mod recovery;
 mod regressions;
 mod script;
 mod seeds;

@@ -1,0 +1,79 @@
+//! Rotations that run beside each other, or beside a join. Every device must end in one epoch.
+
+use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_format::{
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Node, Setup, Verb};
+
+use crate::script::*;
+
+#[test]
+fn branches_with_no_home_store_in_common_are_merged_for_both() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let add = |admin: &Node| {
+            admin.space().set_store(cluster.world().add_store(cluster.setup().profile).spec())
+        };
+        // Ben's rotation ends only when Ana has left the first store behind.
+        let (grant, _) = hold_rotation(cluster, &ben, &ana, || add(&ben)).await;
+        let first = epoch(&ana);
+        ben.machine().pause();
+        add(&ana).unwrap();
+        ana.space()
+            .set_store(StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() })
+            .unwrap();
+        until(cluster, "a rotation", || epoch(&ana) != first).await;
+        grant.release();
+        ben.machine().resume();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        ben.write("plan", "").await.unwrap();
+        sees(cluster, &ana, "plan").await;
+    });
+}
+
+#[test]
+fn a_joiner_that_a_rotation_missed_reads_on_with_no_admin_online() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        let begin = || admin.space().set_role(other.id(), ReadOnly);
+        let (grant, new) = hold_rotation(cluster, &admin, &other, begin).await;
+        let joiner = cluster.join_mine(&writer, Writer).await;
+        let commit = on(cluster, Action::Watch, (&admin, Verb::Put), named([new.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        admin.crash();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        writer.write("plan", "").await.unwrap();
+        sees(cluster, &joiner, "plan").await;
+    });
+}
+
+#[test]
+fn a_grant_that_an_abandoned_rotation_left_on_one_store_is_completed() {
+    for store in [0, 1] {
+        play(Setup { stores: 2, ..setup() }, async |cluster| {
+            let (ana, [ben, laptop, sleeper]) = team(cluster, [Admin, Writer, Writer]).await;
+            sleeper.crash();
+            let grant = named(grants(&ben, &sleeper));
+            let half = on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), move |it| {
+                it.store == store && grant(it)
+            });
+            ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+            caught(cluster, &half, 1).await;
+            cluster.world().sleep(secs(1)).await;
+            ben.crash();
+            half.release();
+            revoke(&ana, &laptop).await;
+            ben.start();
+            until(cluster, "it starts anew", || {
+                took(cluster, "an overtaken rotation was abandoned")
+            })
+            .await;
+            cluster.world().sleep(secs(5)).await;
+            let first = grants(&ben, &sleeper)[0];
+            assert!(cluster.world().stores().iter().all(|store| store.peek(first).is_some()));
+        });
+    }
+}

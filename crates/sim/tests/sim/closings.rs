@@ -1,0 +1,81 @@
+//! What a closing waits for, and what must wait for a closing.
+
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Rule, Verb};
+
+use crate::script::*;
+
+#[test]
+fn no_log_is_deleted_before_its_closing_is_saved() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.write("plan", "secret").await.unwrap();
+        let (old_log, first) = (log_of(&admin), epoch(&admin));
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        let pages = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        caught(cluster, &pages, 1).await;
+        let closing =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named(log_of(&admin)));
+        cluster.world().sleep(secs(20)).await;
+        assert!(is_stored(cluster, old_log[0]));
+        closing.release();
+    });
+}
+
+#[test]
+fn the_closing_waits_for_the_last_saves_of_a_device_whose_cut_off_is_slow() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let slow =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), named(shares(&laptop)));
+        let notice = on(
+            cluster,
+            Action::Fail(Unreachable),
+            (&admin, Verb::Put),
+            named([anchor(&laptop).ticket.notice().name]),
+        );
+        laptop.start_idle();
+        laptop.opened().await.unwrap();
+        laptop.sync().await.unwrap();
+        admin.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(20)).await;
+        laptop.write("last", "").await.unwrap();
+        [slow, notice].iter().for_each(Rule::release);
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(admin.entry("last").is_some());
+    });
+}
+
+#[test]
+fn a_drain_that_was_overtaken_does_not_reopen_what_later_closings_closed() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, lost]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (old_log, bens_log) = (log_of(&writer), named(log_of(&ben)));
+        let (flag, machine) = (epoch_key(&ana).slow_flag().name, ana.machine().clone());
+        ben.machine().pause();
+        // The drain looks for the flag, then for closings, and then reads every old log.
+        let mut is_draining = false;
+        let last_look = on(cluster, Action::Watch, (&ana, Verb::Get), move |request| {
+            is_draining |= request.name == flag;
+            (is_draining && bens_log(request)).then(|| machine.pause()).is_some()
+        });
+        ana.space().set_role(writer.id(), ReadOnly).unwrap();
+        caught(cluster, &last_look, 1).await;
+        last_look.release();
+        ben.machine().resume();
+        cluster.world().sleep(secs(60)).await;
+        revoke(&ben, &lost).await;
+
+        let scan = on(cluster, Action::Hold, (&ana, Verb::Get), named(old_log));
+        let pages = on(cluster, Action::Hold, (&ana, Verb::Get), is_content);
+        ana.machine().resume();
+        caught(cluster, &pages, 1).await;
+        scan.release();
+        cluster.world().sleep(secs(1)).await;
+        pages.release();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(ben.stage(&lost), Some(Stage::Done));
+    });
+}

@@ -1,0 +1,63 @@
+//! Reading while a store is out.
+
+use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_format::{
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Setup, Verb};
+
+use crate::script::*;
+
+#[test]
+fn a_restored_device_does_not_take_a_corrupt_copy_for_the_end_of_its_log() {
+    play(setup(), async |cluster| {
+        let (_, [writer]) = team(cluster, [Writer]).await;
+        let backup = writer.snapshot();
+        writer.write("first", "").await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        let entry = log_of(&writer)[log_end(cluster, &writer) - 1];
+        cluster.store(2).poke(entry, None);
+        cluster.store(0).corrupt(entry);
+        cluster.store(1).stop();
+        writer.restore(backup);
+        cluster.world().sleep(STALENESS).await;
+        writer.start();
+        writer.opened().await.unwrap();
+        writer.write("second", "").await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_moved_blob_is_found_while_a_store_is_out() {
+    play(Setup { stores: 5, ..setup() }, async |cluster| {
+        let (admin, [laptop, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        let version = admin.write("plan", "secret").await.unwrap();
+        sees(cluster, &reader, "plan").await;
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        revoke(&admin, &laptop).await;
+        cluster.store(4).stop();
+        let read = reader.call(async |space| space.read(version).await).await;
+        assert_eq!(read.unwrap(), b"secret");
+    });
+}
+
+#[test]
+fn a_joiner_with_two_shares_reads_an_epoch_whose_retired_home_is_out() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let admin = cluster.node(0);
+        admin.write("plan", "").await.unwrap();
+        let (first, admin_id) = (epoch(&admin), admin.machine().id());
+        cluster.store(1).stop();
+        let retired = StoreSpec { state: StoreState::Retired, ..cluster.store(1).spec() };
+        admin.space().set_store(retired).unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        cluster.world().rule(Action::Fail(Unreachable), move |request| {
+            (request.store, request.verb) == (2, Verb::Put) && request.from != admin_id
+        });
+        let joiner = cluster.begin_join(&admin, ReadOnly, false).await.unwrap();
+        sees(cluster, &joiner, "plan").await;
+        until(cluster, "it catches up", || joiner.space().is_caught_up()).await;
+    });
+}

@@ -1,0 +1,104 @@
+//! The recovery kit, used while admins rotate and stores fail.
+
+use cranny_crack::Kind;
+use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Node, Verb};
+
+use crate::script::*;
+
+#[test]
+fn a_recovered_admin_is_told_of_a_commit_that_lands_after_the_recovery() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, Writer]).await;
+        let begin = || admin.space().set_role(reader.id(), ReadOnly);
+        let (grant, rival) = hold_rotation(cluster, &admin, &writer, begin).await;
+        let commit = on(cluster, Action::Hold, (&admin, Verb::Put), named([rival.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        admin.go_away();
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        commit.release();
+        writer.write("plan", "secret").await.unwrap();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        revoke(&recovered, &admin).await;
+    });
+}
+
+#[test]
+fn the_kit_finds_a_rotation_that_ended_during_the_recovery() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, Writer]).await;
+        let (first, recovered) = (epoch(&admin), cluster.recover());
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        admin.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&writer) != first).await;
+        admin.go_away();
+        writer.write("plan", "secret").await.unwrap();
+        [&writer, &reader].into_iter().for_each(Node::crash);
+        recovered.machine().resume();
+        sees(cluster, &recovered, "plan").await;
+    });
+}
+
+#[test]
+fn the_kit_is_not_misled_by_a_wiped_store() {
+    for (out, wiped) in [(0, 1), (1, 2), (2, 0)] {
+        play(setup(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            let first = epoch(&admin);
+            cluster.store(out).stop();
+            admin.space().set_role(writer.id(), ReadOnly).unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != first).await;
+            admin.write("plan", "").await.unwrap();
+            [&admin, &writer].into_iter().for_each(Node::go_away);
+            cluster.store(out).start();
+            cluster.store(wiped).wipe();
+            let recovered = cluster.recover();
+            recovered.opened().await.unwrap();
+            assert!(recovered.entry("plan").is_some());
+        });
+    }
+}
+
+#[test]
+fn a_paused_recovery_opens_no_epoch_to_a_device_whose_revocation_is_done() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let recovered = cluster.recover();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        revoke(&admin, &laptop).await;
+        admin.go_away();
+        recovered.machine().resume();
+        recovered.opened().await.unwrap();
+        let haul = haul(cluster, laptop.steal_keys().unwrap()).await;
+        assert!(haul.gains().all(|served| served.kind != Kind::Commit));
+    });
+}
+
+#[test]
+fn a_settled_admin_that_the_kit_missed_hears_of_the_recovered_one() {
+    play(setup(), async |cluster| {
+        let founder = cluster.node(0);
+        let recovered = cluster.recover();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        pickup.release();
+        let heir = cluster.join(&founder, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        // A note of rivals is left only if the merge is slow.
+        let note = named([epoch_key(&heir).rivals().name]);
+        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
+        founder.go_away();
+        recovered.machine().resume();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        recovered.write("plan", "").await.unwrap();
+        sees(cluster, &heir, "plan").await;
+    });
+}
