@@ -67,7 +67,7 @@ pub fn play_needing(
 /// The founder, and a new member for each role. Nothing is under way when it returns.
 pub async fn team<const N: usize>(cluster: &Cluster, roles: [Role; N]) -> (Node, [Node; N]) {
     let founder = cluster.node(0);
-    let joins = roles.map(|role| cluster.join(&founder, role));
+    let joins = roles.map(|role| Box::pin(cluster.join(&founder, role)));
     let members = futures::future::join_all(joins).await;
     cluster.settle().await;
     if roles.contains(&Role::Admin) {
