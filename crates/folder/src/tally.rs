@@ -9,19 +9,21 @@ use std::{
     collections::HashSet,
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use cranny_format::{DocPath, encode};
-use rustix::fs::OFlags;
+use cranny_platform::directory::Directory;
 
 use crate::{
     Result,
     disk::{CLIENT_DIRECTORY, Local, Stamp, Tree},
     ignores::Ignores,
 };
+
+/// Its name in the client's directory.
+const TALLY_FILE: &str = "tally";
 
 /// Stands for one path with one stamp.
 pub type Fingerprint = [u8; 8];
@@ -71,9 +73,8 @@ pub(crate) fn mend(root: &Path, fingerprints: &[Fingerprint]) {
 }
 
 fn append(root: &Path, fingerprints: &[Fingerprint]) -> io::Result<()> {
-    let mut options = fs::File::options();
-    options.append(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-    options.open(location(root))?.write_all(fingerprints.as_flattened())
+    let client = Directory::open(root)?.enter(CLIENT_DIRECTORY)?;
+    client.append_to(TALLY_FILE)?.write_all(fingerprints.as_flattened())
 }
 
 fn read(root: &Path) -> Vec<Fingerprint> {
@@ -81,5 +82,5 @@ fn read(root: &Path) -> Vec<Fingerprint> {
 }
 
 fn location(root: &Path) -> PathBuf {
-    root.join(CLIENT_DIRECTORY).join("tally")
+    root.join(CLIENT_DIRECTORY).join(TALLY_FILE)
 }

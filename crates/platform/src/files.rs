@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use crate::quirks::check_room;
+
 /// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
 ///
 /// It is state, not data: a copy restored from a backup is a clone of the device.
@@ -45,5 +47,22 @@ pub fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
 
 /// Writes all of `bytes` at an offset, whatever other threads do with the file.
 pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    check_room()?;
     file.write_all_at(bytes, offset)
+}
+
+/// Starts writing part of a file to disk without waiting, so that a later flush has little to do.
+#[allow(unsafe_code, reason = "no safe binding has this call")]
+pub fn start_flush(_file: &File, _offset: u64, _length: usize) {
+    // SAFETY: the call takes no pointer, and the descriptor is open while it is borrowed.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(_file);
+        libc::sync_file_range(descriptor, _offset as _, _length as _, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
+/// Sets a file's nine permission bits.
+pub fn set_mode(file: &File, mode: u16) -> io::Result<()> {
+    file.set_permissions(PermissionsExt::from_mode(u32::from(mode) & 0o777))
 }

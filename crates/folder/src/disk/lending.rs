@@ -1,9 +1,10 @@
 //! Lends the folder's files to the engine, which can then move old data without downloading it.
 
-use std::{io, os::unix::fs::FileExt};
+use std::io;
 
 use cranny_engine::LocalFiles;
 use cranny_format::DocPath;
+use cranny_platform::files;
 
 use super::{Local, Tree};
 
@@ -16,6 +17,6 @@ impl LocalFiles for Tree {
         let Local::File(stamp) = self.look(path) else {
             return Err(io::ErrorKind::NotFound.into());
         };
-        self.open_file(path, &stamp).map_err(io::Error::other)?.read_exact_at(buffer, offset)
+        files::read_at(&self.open_file(path, &stamp).map_err(io::Error::other)?, offset, buffer)
     }
 }

@@ -1,15 +1,14 @@
 //! The client's own directory, whose presence shows that a folder is the one that was synced.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io::{self, Read, Write},
-    os::{fd::OwnedFd, unix::fs::DirBuilderExt},
     path::Path,
 };
 
-use rustix::fs::{Mode, OFlags};
+use cranny_platform::{directory::Directory, files};
 
-use super::{spelling, tree::open_directory};
+use super::spelling;
 use crate::{Error, Result};
 
 /// The client's directory at the top of a folder. No name or byte in it reveals a title.
@@ -26,21 +25,21 @@ pub fn mark(root: &Path, owner: &str) -> Result<()> {
         if fs::symlink_metadata(&client).is_ok() {
             fs::remove_dir_all(&client)?;
         }
-        DirBuilder::new().mode(0o700).create(&client)?;
+        files::create_private_dir(&client)?;
         File::create_new(client.join(spelling::PROBE_FILE))?;
         // In a repository, `git add -A` would commit the marker and `git clean -d` would remove it.
         fs::write(client.join(".gitignore"), "*\n")?;
         let mut file = File::create_new(client.join(OWNER_FILE))?;
         file.write_all(owner.as_bytes())?;
         file.sync_all()?;
-        File::open(&client)?.sync_all()?;
-        File::open(root)?.sync_all()
+        Directory::open(&client)?.flush()?;
+        Directory::open(root)?.flush()
     };
     write().map_err(|error| Error::io(&client, error))
 }
 
 /// Opens a folder and its client directory, if it belongs to `owner` (`None`: to anyone).
-pub fn open(root: &Path, owner: Option<&str>) -> Result<(OwnedFd, OwnedFd)> {
+pub fn open(root: &Path, owner: Option<&str>) -> Result<(Directory, Directory)> {
     let paused = |what: &str, error: io::Error| {
         Error::Paused(match error.kind() {
             io::ErrorKind::NotFound => {
@@ -49,16 +48,15 @@ pub fn open(root: &Path, owner: Option<&str>) -> Result<(OwnedFd, OwnedFd)> {
             _ => format!("{what} cannot be read: {error}"),
         })
     };
-    let top = File::open(root).map_err(|error| paused("the folder", error))?;
-    let read = || -> io::Result<(OwnedFd, String)> {
-        let client = open_directory(&top, CLIENT_DIRECTORY)?;
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::openat(&client, OWNER_FILE, flags, Mode::empty())?);
+    let top = Directory::open(root).map_err(|error| paused("the folder", error))?;
+    let read = || -> io::Result<(Directory, String)> {
+        let client = top.enter(CLIENT_DIRECTORY)?;
+        let file = client.open_file(OWNER_FILE)?;
         Ok((client, io::read_to_string(file.take(1024))?))
     };
     let (client, found) = read().map_err(|error| paused("the folder's .cranny marker", error))?;
     if owner.is_some_and(|owner| owner != found) {
         return Err(Error::Paused("the folder belongs to another space or device".into()));
     }
-    Ok((top.into(), client))
+    Ok((top, client))
 }

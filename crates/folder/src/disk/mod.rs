@@ -1,12 +1,10 @@
 //! The real directory.
 //!
-//! Every path is opened one part at a time from the folder's own descriptor, refusing links. So
+//! Every path is opened one part at a time from the folder's own open directory, refusing links. So
 //! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
 
 mod lending;
 mod marker;
-mod platform;
-pub mod quirks;
 mod source;
 mod spelling;
 mod staged;
@@ -57,12 +55,6 @@ impl From<std::io::Error> for Trouble {
             std::io::ErrorKind::NotFound | std::io::ErrorKind::UnexpectedEof => Self::Changed,
             _ => Self::Skip(error.into()),
         }
-    }
-}
-
-impl From<rustix::io::Errno> for Trouble {
-    fn from(errno: rustix::io::Errno) -> Self {
-        std::io::Error::from(errno).into()
     }
 }
 

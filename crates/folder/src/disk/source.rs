@@ -1,9 +1,10 @@
 //! Reading a file that may change under the reader.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, io, sync::Arc};
 
 use cranny_engine::Source;
 use cranny_format::{DocPath, Hash, keys::ContentKey};
+use cranny_platform::{directory::Node, files};
 use parking_lot::Mutex;
 
 use super::{Cause, Stamp, Tree, Trouble, tree::expect};
@@ -41,11 +42,11 @@ impl FileSource {
         let mut buffer = vec![0; self.stamp.size.min(HASH_BUFFER_BYTES) as usize];
         for offset in (0..self.stamp.size).step_by(HASH_BUFFER_BYTES as usize) {
             let piece = &mut buffer[..(self.stamp.size - offset).min(HASH_BUFFER_BYTES) as usize];
-            file.read_exact_at(piece, offset)?;
+            files::read_at(&file, offset, piece)?;
             hasher.update(piece);
             self.meter.add(piece.len());
         }
-        expect(&file, "", &self.stamp)?;
+        expect(Node::of(&file), &self.stamp)?;
         Ok(hasher.finish())
     }
 
@@ -71,15 +72,15 @@ impl Source for FileSource {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.meter.add(buffer.len());
         let read = self.open().and_then(|file| {
-            file.read_exact_at(buffer, offset)?;
+            files::read_at(&file, offset, buffer)?;
             // Stop early: the rest of a large file that has changed would be uploaded in vain.
-            if offset > 0 { expect(&*file, "", &self.stamp) } else { Ok(()) }
+            if offset > 0 { expect(Node::of(&file), &self.stamp) } else { Ok(()) }
         });
         self.cause.note(read).inspect_err(|_| drop(self.close()))
     }
 
     fn finish(&self) -> io::Result<()> {
-        let checked = self.open().and_then(|file| expect(&*file, "", &self.stamp));
+        let checked = self.open().and_then(|file| expect(Node::of(&file), &self.stamp));
         self.close();
         self.cause.note(checked)
     }

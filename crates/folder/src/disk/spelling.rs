@@ -6,14 +6,12 @@
 use std::{
     borrow::Cow,
     collections::{HashMap, HashSet},
-    os::fd::BorrowedFd,
+    io::Result,
 };
 
+use cranny_platform::directory::{Directory, Entry};
 use parking_lot::Mutex;
-use rustix::{fs::Dir, io::Result};
 use unicode_normalization::UnicodeNormalization;
-
-use super::platform::stat;
 
 /// An empty file in the client's directory, with a capital and a composed accent.
 pub const PROBE_FILE: &str = "Spelling-\u{e9}";
@@ -31,9 +29,9 @@ pub struct Spelling {
 
 impl Spelling {
     /// Finds out from how the disk answers for the probe file.
-    pub fn probe(client: BorrowedFd<'_>) -> Result<Self> {
+    pub fn probe(client: &Directory) -> Result<Self> {
         let decomposed: String = PROBE_FILE.nfd().collect();
-        let finds = |name: &str| stat(client, name).is_ok();
+        let finds = |name: &str| client.stat(name).is_ok();
         let folds_accents = finds(&decomposed) && finds(PROBE_FILE);
         let folds = folds_accents || finds(&PROBE_FILE.to_lowercase());
         let decomposes = folds_accents && Self::default().list(client)?.contains(&decomposed);
@@ -46,11 +44,11 @@ impl Spelling {
     }
 
     /// Whether a name that the disk found is spelled as asked.
-    pub fn is_exact(&self, directory: BorrowedFd<'_>, name: &str) -> Result<bool> {
+    pub fn is_exact(&self, directory: &Directory, name: &str) -> Result<bool> {
         if !self.folds {
             return Ok(true);
         }
-        let inode = stat(directory, "")?.stamp.inode;
+        let inode = directory.node()?.inode;
         if self.listings.lock().get(&inode).is_some_and(|names| names.contains(name)) {
             return Ok(true);
         }
@@ -65,10 +63,8 @@ impl Spelling {
         self.listings.lock().clear();
     }
 
-    fn list(&self, directory: BorrowedFd<'_>) -> Result<HashSet<String>> {
-        let name = |entry: rustix::fs::DirEntry| {
-            self.meant(&entry.file_name().to_string_lossy()).into_owned()
-        };
-        Dir::read_from(directory)?.map(|entry| entry.map(name)).collect()
+    fn list(&self, directory: &Directory) -> Result<HashSet<String>> {
+        let name = |entry: Entry| self.meant(&entry.name.to_string_lossy()).into_owned();
+        directory.entries()?.map(|entry| entry.map(name)).collect()
     }
 }

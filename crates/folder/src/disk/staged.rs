@@ -2,28 +2,25 @@
 
 use std::{
     fs::File,
-    io,
-    os::{fd::AsFd, unix::fs::FileExt},
+    io::{self, ErrorKind},
     sync::{Arc, OnceLock},
 };
 
 use cranny_engine::{Sink, Source};
 use cranny_format::{DocPath, document::Attributes};
-use parking_lot::Mutex;
-use rustix::{
-    fs::{self, AtFlags, FileType},
-    io::Errno,
+use cranny_platform::{
+    directory::{Kind, Node, exchange, link_new, rename_new},
+    files,
 };
+use parking_lot::Mutex;
 
 use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
-    platform::{self, rename_new, stat},
-    quirks::check_room,
+    staging::{Displaced, set_attributes},
     tree::expect,
 };
 use crate::{SkipReason, job::Meter};
 
-use super::staging::{Displaced, set_attributes};
 /// A write of this size goes on to the disk at once, while the next ones are being fetched.
 const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
 
@@ -74,9 +71,10 @@ impl Staged {
     pub fn reuse(tree: Arc<Tree>, moved: Displaced, attributes: Attributes) -> Self {
         if moved.stamp.attributes() != attributes {
             // If this fails, the bytes are still right.
-            let _ = tree.open_staged(&moved.name).map(|file| set_attributes(&file, attributes));
+            let _ =
+                tree.staging.open_file(&moved.name).map(|file| set_attributes(&file, attributes));
         }
-        let stamp = stat(&tree.staging, &moved.name).map_or(moved.stamp, |node| node.stamp);
+        let stamp = tree.staging.stat(&moved.name).map_or(moved.stamp, Stamp::from);
         let staged = Self::new(tree, attributes, None);
         *staged.name.lock() = Some(moved.name);
         staged.stamp.get_or_init(|| stamp);
@@ -104,32 +102,34 @@ impl Staged {
         let mut slot = self.name.lock();
         let name = slot.clone().ok_or(Trouble::Changed)?;
         let parent = tree.descend(path.parent().as_ref(), true)?;
-        let (ours, theirs) = ((tree.staging.as_fd(), &*name), (parent.as_fd(), path.file_name()));
+        let (ours, theirs) = ((&tree.staging, &*name), (&*parent, path.file_name()));
         if let Some(old) = replaces {
-            expect(theirs.0, theirs.1, old)?;
-            platform::exchange(ours, theirs)?;
+            expect(parent.stat(theirs.1), old)?;
+            exchange(ours, theirs)?;
             *slot = None;
             if !tree.is_unwritten(&name, old) {
-                platform::exchange(ours, theirs)?;
+                exchange(ours, theirs)?;
                 // The user may by now have replaced ours as well, so it too is checked.
                 let stamp = self.stamp().unwrap_or_default();
                 tree.discard(&Displaced { name, path: path.clone(), stamp });
                 return Err(Trouble::Changed);
             }
         } else {
-            let put = if self.flush { rename_new } else { platform::link_new };
+            let put = if self.flush { rename_new } else { link_new };
             match put(ours, theirs) {
-                Err(Errno::EXIST) => match tree.find(theirs.0, theirs.1) {
-                    Ok(node) if node.kind != FileType::Directory => return Err(Trouble::Changed),
-                    Ok(_) if tree.remove_folder(path) => rename_new(ours, theirs)?,
-                    Ok(_) => return Err(SkipReason::InTheWay.into()),
-                    Err(_) => return Err(SkipReason::NameClash.into()),
-                },
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    match tree.find(&parent, theirs.1) {
+                        Ok(node) if node.kind != Kind::Directory => return Err(Trouble::Changed),
+                        Ok(_) if tree.remove_folder(path) => rename_new(ours, theirs)?,
+                        Ok(_) => return Err(SkipReason::InTheWay.into()),
+                        Err(_) => return Err(SkipReason::NameClash.into()),
+                    }
+                }
                 renamed => renamed?,
             }
             *slot = None;
         }
-        let stamp = stat(theirs.0, theirs.1).map(|node| node.stamp).unwrap_or_default();
+        let stamp = parent.stat(theirs.1).map(Stamp::from).unwrap_or_default();
         Ok((stamp, replaces.map(|old| Displaced { name, path: path.clone(), stamp: *old })))
     }
 
@@ -141,7 +141,7 @@ impl Staged {
         let mut slot = self.name.lock();
         let name = slot.as_mut().ok_or(Trouble::Changed)?;
         let opened = if self.stamp.get().is_some() {
-            self.tree.open_staged(name)?
+            self.tree.staging.open_file(name)?
         } else {
             self.tree.create_staged(name, self.is_new && !self.flush)?
         };
@@ -158,12 +158,11 @@ impl Sink for Staged {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.meter.add(bytes.len());
         let write = |file: Arc<File>| {
-            check_room()?;
             let turn = self.writing.lock();
-            file.write_all_at(bytes, offset)?;
+            files::write_at(&file, offset, bytes)?;
             drop(turn);
             if bytes.len() >= EARLY_FLUSH_BYTES_MIN {
-                platform::start_flush(file.as_fd(), offset, bytes.len());
+                files::start_flush(&file, offset, bytes.len());
             }
             io::Result::Ok(())
         };
@@ -172,7 +171,7 @@ impl Sink for Staged {
     }
 
     fn read_old_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.old.as_ref().ok_or(io::ErrorKind::Unsupported)?.read_at(offset, buffer)
+        self.old.as_ref().ok_or(ErrorKind::Unsupported)?.read_at(offset, buffer)
     }
 
     fn finish(&self) -> io::Result<()> {
@@ -181,7 +180,7 @@ impl Sink for Staged {
             if self.flush {
                 file.sync_all()?;
             }
-            let stamp = stat(&*file, "")?.stamp;
+            let stamp = Node::of(&file)?.into();
             self.stamp.get_or_init(|| stamp);
             Ok(())
         });
@@ -197,7 +196,7 @@ impl Source for Staged {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.cause.note(self.open())?.read_exact_at(buffer, offset)
+        files::read_at(&*self.cause.note(self.open())?, offset, buffer)
     }
 
     fn finish(&self) -> io::Result<()> {
@@ -209,7 +208,7 @@ impl Source for Staged {
 impl Drop for Staged {
     fn drop(&mut self) {
         if let Some(name) = self.name.get_mut() {
-            let _ = fs::unlinkat(&self.tree.staging, &*name, AtFlags::empty());
+            let _ = self.tree.staging.remove_file(name);
         }
     }
 }

@@ -4,23 +4,19 @@
 //! one step, and only then checked. If it was written to meanwhile, it goes back.
 
 use std::{
-    fs::{File, Permissions},
-    os::{fd::AsFd, unix::fs::PermissionsExt},
+    fs::File,
+    io::ErrorKind,
     sync::atomic::{AtomicU64, Ordering},
     time::{Duration, SystemTime},
 };
 
 use cranny_format::{DocPath, document::Attributes};
-use rustix::{
-    fs::{self, AtFlags, Dir, FileType, Mode, OFlags},
-    io::Errno,
+use cranny_platform::{
+    directory::{Kind, Node, Spot, rename_new},
+    files,
 };
 
-use super::{
-    Stamp, Tree, Trouble,
-    platform::{self, Node, rename_new, stat},
-    tree::{expect, is_dot, open_directory},
-};
+use super::{Stamp, Tree, Trouble, tree::expect};
 use crate::SkipReason;
 
 /// How many names are tried for a file that is set aside.
@@ -40,8 +36,8 @@ impl Tree {
     /// Moves a file out of the folder if it is still as stamped.
     pub fn displace(&self, path: &DocPath, stamp: &Stamp) -> Result<Displaced, Trouble> {
         let (parent, name) = (self.parent(path)?, self.staging_name(Some(stamp)));
-        let (ours, theirs) = ((self.staging.as_fd(), &*name), (parent.as_fd(), path.file_name()));
-        expect(theirs.0, theirs.1, stamp)?;
+        let (ours, theirs) = ((&self.staging, &*name), (&*parent, path.file_name()));
+        expect(parent.stat(theirs.1), stamp)?;
         self.spelling.forget();
         rename_new(theirs, ours)?;
         if self.is_unwritten(&name, stamp) {
@@ -57,32 +53,33 @@ impl Tree {
     /// beside its old path.
     pub fn discard(&self, file: &Displaced) {
         if self.is_unwritten(&file.name, &file.stamp) {
-            let _ = fs::unlinkat(&self.staging, &file.name, AtFlags::empty());
+            let _ = self.staging.remove_file(&file.name);
         } else {
             // If this fails, the next run finds the file among the leftovers.
-            let _ = self.set_aside_from((self.staging.as_fd(), &file.name), &file.path);
+            let _ = self.set_aside_from((&self.staging, &file.name), &file.path);
         }
     }
 
     /// Clears out what earlier runs left in the staging directory.
     pub fn discard_leftovers(&self) -> Result<(), Trouble> {
         let rescued = DocPath::new("rescued").expect("a valid path");
-        for entry in Dir::read_from(&self.staging)? {
+        for entry in self.staging.entries()? {
             let entry = entry?;
-            let name = entry.file_name().to_string_lossy();
-            if is_dot(&entry) || name.contains(&format!("{:x}.", self.run)) {
+            let name = entry.name.to_string_lossy();
+            if name.contains(&format!("{:x}.", self.run)) {
                 continue;
             }
-            let Node { kind, stamp, .. } = stat(&self.staging, &name)?;
-            if kind == FileType::Directory {
+            let node = self.staging.stat(&name)?;
+            if node.kind == Kind::Directory {
                 self.discard_bay(&name)?;
                 continue;
             }
+            let stamp = Stamp::from(node);
             let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
             if was_displaced && !name.ends_with(&describe_displaced(&stamp)) {
-                self.set_aside_from((self.staging.as_fd(), &name), &rescued)?;
+                self.set_aside_from((&self.staging, &name), &rescued)?;
             } else {
-                fs::unlinkat(&self.staging, &*name, AtFlags::empty())?;
+                self.staging.remove_file(&name)?;
             }
         }
         Ok(())
@@ -90,21 +87,21 @@ impl Tree {
 
     /// Renames a file to a free name beside it.
     pub fn set_aside(&self, path: &DocPath) -> Result<(), Trouble> {
-        self.set_aside_from((self.parent(path)?.as_fd(), path.file_name()), path)
+        self.set_aside_from((&*self.parent(path)?, path.file_name()), path)
     }
 
     /// Gives a file new attributes, and returns its new stamp.
     pub fn retouch(&self, path: &DocPath, old: &Stamp, new: Attributes) -> Result<Stamp, Trouble> {
         let file = self.open_file(path, old)?;
         set_attributes(&file, new);
-        Ok(stat(&file, "")?.stamp)
+        Ok(Node::of(&file)?.into())
     }
 
-    fn set_aside_from(&self, from: platform::Spot<'_>, beside: &DocPath) -> Result<(), Trouble> {
+    fn set_aside_from(&self, from: Spot<'_>, beside: &DocPath) -> Result<(), Trouble> {
         let parent = self.descend(beside.parent().as_ref(), true).or(self.descend(None, false))?;
         for number in 1..ASIDE_NAMES_MAX {
-            match rename_new(from, (parent.as_fd(), &aside_name(beside.file_name(), number))) {
-                Err(Errno::EXIST) => {}
+            match rename_new(from, (&*parent, &aside_name(beside.file_name(), number))) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                 renamed => return Ok(renamed?),
             }
         }
@@ -112,7 +109,7 @@ impl Tree {
     }
 
     pub(super) fn is_unwritten(&self, name: &str, since: &Stamp) -> bool {
-        stat(&self.staging, name).is_ok_and(|node| node.stamp.is_unwritten_since(since))
+        self.staging.stat(name).is_ok_and(|node| Stamp::from(node).is_unwritten_since(since))
     }
 
     /// Creates a staged file. With `in_bay` it goes in this thread's bay, and `name` says so.
@@ -120,37 +117,29 @@ impl Tree {
         static THREADS: AtomicU64 = AtomicU64::new(0);
         thread_local!(static BAY: u64 = THREADS.fetch_add(1, Ordering::Relaxed) % BAYS);
 
-        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let create = |name: &str| fs::openat(&self.staging, name, flags, Mode::RUSR | Mode::WUSR);
+        let create = |name: &str| self.staging.create_private_file(name);
         if !in_bay {
-            return Ok(create(name)?.into());
+            return Ok(create(name)?);
         }
         let bay = format!("{:x}.bay{}", self.run, BAY.with(|bay| *bay));
         let path = format!("{bay}/{name}");
         let file = create(&path).or_else(|_| {
-            let _ = fs::mkdirat(&self.staging, &bay, Mode::RWXU);
+            let _ = self.staging.make_private_directory(&bay);
             create(&path)
         })?;
         *name = path;
-        Ok(file.into())
+        Ok(file)
     }
 
     /// A bay never holds a user's file.
     fn discard_bay(&self, name: &str) -> Result<(), Trouble> {
-        let bay = open_directory(&self.staging, name)?;
-        for entry in Dir::read_from(&bay)? {
-            let entry = entry?;
-            if !is_dot(&entry) {
-                fs::unlinkat(&bay, entry.file_name(), AtFlags::empty())?;
-            }
+        let bay = self.staging.enter(name)?;
+        for entry in bay.entries()? {
+            bay.remove_file(&entry?.name.to_string_lossy())?;
         }
-        Ok(fs::unlinkat(&self.staging, name, AtFlags::REMOVEDIR)?)
+        Ok(self.staging.remove_directory(name)?)
     }
 
-    pub(super) fn open_staged(&self, name: &str) -> Result<File, Trouble> {
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(fs::openat(&self.staging, name, flags, Mode::empty())?.into())
-    }
     /// A fresh name. It describes the user's file that may come to lie there, so that a later run
     /// can tell whether that was written to.
     pub(super) fn staging_name(&self, displaces: Option<&Stamp>) -> String {
@@ -175,8 +164,7 @@ fn aside_name(name: &str, number: u32) -> String {
 /// to go without the file.
 pub(super) fn set_attributes(file: &File, attributes: Attributes) {
     // A file that its owner cannot read could not sync any further.
-    let mode = u32::from(attributes.mode) & 0o777 | 0o400;
-    let _ = file.set_permissions(Permissions::from_mode(mode));
+    let _ = files::set_mode(file, attributes.mode | 0o400);
     let distance = Duration::from_nanos(attributes.modified_ns.unsigned_abs());
     let _ = file.set_modified(match attributes.modified_ns {
         0.. => SystemTime::UNIX_EPOCH + distance,

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use cranny_format::document::Attributes;
+use cranny_platform::directory::Node;
 use serde::{Deserialize, Serialize};
 
 /// Kernels advance file times in ticks of up to 10 ms.
@@ -23,6 +24,12 @@ pub struct Stamp {
     /// When the inode last changed. No program can set this.
     pub changed_ns: i64,
     pub mode: u16,
+}
+
+impl From<Node> for Stamp {
+    fn from(Node { inode, born_ns, size, modified_ns, changed_ns, mode, .. }: Node) -> Self {
+        Self { inode, born_ns, size, modified_ns, changed_ns, mode }
+    }
 }
 
 impl Stamp {

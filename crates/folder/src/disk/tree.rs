@@ -3,22 +3,15 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    io::{self, ErrorKind},
+    ops::Deref,
     path::Path,
 };
 
 use cranny_format::DocPath;
-use rustix::{
-    fs::{self, AtFlags, Dir, FileType, Mode, OFlags},
-    io::Errno,
-};
+use cranny_platform::directory::{Directory, Kind, Node};
 
-use super::{
-    Local, Stamp, Trouble, marker,
-    platform::{self, Node, stat},
-    quirks::found_as,
-    spelling::Spelling,
-};
+use super::{Local, Stamp, Trouble, marker, spelling::Spelling};
 use crate::{Error, SkipReason, examine::ancestors};
 
 /// The directory, inside the client's, for files on their way in or out.
@@ -26,9 +19,9 @@ const STAGING_DIRECTORY: &str = "staging";
 
 /// An open folder. If its drive goes away, calls fail: they never reach the bare mount point.
 pub struct Tree {
-    root: OwnedFd,
+    root: Directory,
     device: u64,
-    pub(super) staging: OwnedFd,
+    pub(super) staging: Directory,
     /// Starts the names of staged files, which tells them from those that a crash left.
     pub(super) run: u128,
     pub(super) spelling: Spelling,
@@ -39,15 +32,17 @@ pub type Identity = (u64, u64, i64);
 
 /// The directory that holds a path.
 pub(super) enum Parent<'a> {
-    Root(BorrowedFd<'a>),
-    Below(OwnedFd),
+    Root(&'a Directory),
+    Below(Directory),
 }
 
-impl AsFd for Parent<'_> {
-    fn as_fd(&self) -> BorrowedFd<'_> {
+impl Deref for Parent<'_> {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
         match self {
-            Self::Root(root) => *root,
-            Self::Below(directory) => directory.as_fd(),
+            Self::Root(root) => root,
+            Self::Below(directory) => directory,
         }
     }
 }
@@ -56,35 +51,32 @@ impl Tree {
     /// Opens a folder if its marker names `owner` (`None`: anyone).
     pub fn open(root: &Path, owner: Option<&str>, run: u128) -> crate::Result<Self> {
         let (top, client) = marker::open(root, owner)?;
-        let open = || -> rustix::io::Result<Self> {
-            let staging = open_directory(&client, STAGING_DIRECTORY).or_else(|_| {
-                let _ = fs::mkdirat(&client, STAGING_DIRECTORY, Mode::RWXU);
-                open_directory(&client, STAGING_DIRECTORY)
+        let open = || -> io::Result<Self> {
+            let staging = client.enter(STAGING_DIRECTORY).or_else(|_| {
+                let _ = client.make_private_directory(STAGING_DIRECTORY);
+                client.enter(STAGING_DIRECTORY)
             })?;
-            let spelling = Spelling::probe(client.as_fd())?;
-            Ok(Self { device: stat(&top, "")?.device, root: top, staging, run, spelling })
+            let spelling = Spelling::probe(&client)?;
+            Ok(Self { device: top.node()?.device, root: top, staging, run, spelling })
         };
-        open().map_err(|errno| Error::Paused(format!("the folder cannot be used: {errno}")))
+        open().map_err(|error| Error::Paused(format!("the folder cannot be used: {error}")))
     }
 
     /// Which directory this is.
     pub fn identity(&self) -> Option<Identity> {
-        let stamp = stat(&self.root, "").ok()?.stamp;
-        Some((self.device, stamp.inode, stamp.born_ns))
+        self.root.node().ok().map(|root| (root.device, root.inode, root.born_ns))
     }
 
     /// What is at a path now.
     pub fn look(&self, path: &DocPath) -> Local {
         let look = || -> Result<Local, Trouble> {
             let parent = self.parent(path)?;
-            let node = self.find(parent.as_fd(), path.file_name())?;
-            if node.kind != FileType::Directory {
-                return Ok(describe(&node));
+            let node = self.find(&parent, path.file_name())?;
+            if node.kind != Kind::Directory {
+                return Ok(describe(node));
             }
-            let directory = self.enter(parent.as_fd(), path.file_name())?;
-            let mut entries = Dir::new(directory)?;
-            let other = entries.find(|entry| entry.as_ref().map_or(true, |entry| !is_dot(entry)));
-            Ok(Local::Folder { empty: other.transpose()?.is_none() })
+            let directory = self.enter(&parent, path.file_name())?;
+            Ok(Local::Folder { empty: directory.entries()?.next().transpose()?.is_none() })
         };
         match look() {
             Ok(local) => local,
@@ -95,11 +87,9 @@ impl Tree {
 
     /// Opens a file for reading if it is still as stamped.
     pub fn open_file(&self, path: &DocPath, stamp: &Stamp) -> Result<File, Trouble> {
-        // Without `NONBLOCK`, a pipe put in the file's place would hang the call.
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = fs::openat(self.parent(path)?, path.file_name(), flags, Mode::empty())?;
-        expect(&file, "", stamp)?;
-        Ok(file.into())
+        let file = self.parent(path)?.open_file(path.file_name())?;
+        expect(Node::of(&file), stamp)?;
+        Ok(file)
     }
 
     /// Makes a directory and those above it.
@@ -111,19 +101,19 @@ impl Tree {
     pub fn remove_folder(&self, path: &DocPath) -> bool {
         let remove = || -> Result<(), Trouble> {
             let parent = self.parent(path)?;
-            self.find(parent.as_fd(), path.file_name())?;
+            self.find(&parent, path.file_name())?;
             self.spelling.forget();
-            Ok(fs::unlinkat(parent, path.file_name(), AtFlags::REMOVEDIR)?)
+            Ok(parent.remove_directory(path.file_name())?)
         };
         matches!(remove(), Ok(()) | Err(Trouble::Changed))
     }
 
     /// Whether [`Self::flush_disk`] works.
-    pub const CAN_FLUSH_DISK: bool = platform::CAN_FLUSH_DISK;
+    pub const CAN_FLUSH_DISK: bool = Directory::CAN_FLUSH_DISK;
 
     /// Makes everything written to the folder's disk durable.
     pub fn flush_disk(&self) -> Result<(), Trouble> {
-        Ok(platform::flush_disk(self.root.as_fd())?)
+        Ok(self.root.flush_disk()?)
     }
 
     /// Makes the names of these paths durable, with those of any new folders above them.
@@ -133,10 +123,9 @@ impl Tree {
     ) -> Result<(), Trouble> {
         let above = |path| ancestors(path).map(Some).chain([None]);
         for folder in paths.flat_map(above).collect::<BTreeSet<_>>() {
-            match self.descend(folder.as_ref(), false).map(fs::fsync) {
-                // Some network disks cannot flush a directory, and one that is gone has no names.
-                Ok(Ok(()) | Err(Errno::INVAL)) | Err(_) => {}
-                Ok(Err(errno)) => return Err(errno.into()),
+            // One that is gone has no names.
+            if let Ok(directory) = self.descend(folder.as_ref(), false) {
+                directory.flush()?;
             }
         }
         Ok(())
@@ -152,10 +141,10 @@ impl Tree {
         path: Option<&DocPath>,
         make: bool,
     ) -> Result<Parent<'_>, Trouble> {
-        let mut directory = Parent::Root(self.root.as_fd());
+        let mut directory = Parent::Root(&self.root);
         for name in path.into_iter().flat_map(|path| path.as_str().split('/')) {
-            directory = Parent::Below(match self.enter(directory.as_fd(), name) {
-                Err(Trouble::Changed) if make => self.make(directory.as_fd(), name)?,
+            directory = Parent::Below(match self.enter(&directory, name) {
+                Err(Trouble::Changed) if make => self.make(&directory, name)?,
                 entered => entered?,
             });
         }
@@ -163,27 +152,27 @@ impl Tree {
     }
 
     /// Describes a name, which is `Changed` if it is not there in that spelling.
-    pub(super) fn find(&self, directory: BorrowedFd<'_>, name: &str) -> Result<Node, Trouble> {
-        let node = stat(directory, name)?;
+    pub(super) fn find(&self, directory: &Directory, name: &str) -> Result<Node, Trouble> {
+        let node = directory.stat(name)?;
         if self.spelling.is_exact(directory, name)? { Ok(node) } else { Err(Trouble::Changed) }
     }
 
-    fn make(&self, directory: BorrowedFd<'_>, name: &str) -> Result<OwnedFd, Trouble> {
-        match fs::mkdirat(directory, found_as(directory, name), Mode::from_raw_mode(0o777)) {
-            Ok(()) | Err(Errno::EXIST) => {}
-            Err(errno) => return Err(errno.into()),
+    fn make(&self, directory: &Directory, name: &str) -> Result<Directory, Trouble> {
+        match directory.make_directory(name) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {}
         }
         self.enter(directory, name).map_err(|trouble| match trouble {
             Trouble::Changed if self.find(directory, name).is_ok() => SkipReason::InTheWay.into(),
-            Trouble::Changed if stat(directory, name).is_ok() => SkipReason::NameClash.into(),
+            Trouble::Changed if directory.stat(name).is_ok() => SkipReason::NameClash.into(),
             other => other,
         })
     }
 
-    fn enter(&self, directory: BorrowedFd<'_>, name: &str) -> Result<OwnedFd, Trouble> {
-        let entered = match open_directory(directory, name) {
-            Err(Errno::NOTDIR | Errno::LOOP) => {
-                let is_link = stat(directory, name)?.kind == FileType::Symlink;
+    fn enter(&self, directory: &Directory, name: &str) -> Result<Directory, Trouble> {
+        let entered = match directory.enter(name) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => {
+                let is_link = directory.stat(name)?.kind == Kind::Link;
                 return Err(if is_link { SkipReason::BehindLink.into() } else { Trouble::Changed });
             }
             entered => entered?,
@@ -191,34 +180,23 @@ impl Tree {
         if !self.spelling.is_exact(directory, name)? {
             return Err(Trouble::Changed);
         }
-        if stat(&entered, "")?.device != self.device {
+        if entered.node()?.device != self.device {
             return Err(SkipReason::OtherDisk.into());
         }
         Ok(entered)
     }
 }
 
-/// Opens a directory that is not a link.
-pub(super) fn open_directory(parent: impl AsFd, name: &str) -> rustix::io::Result<OwnedFd> {
-    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    fs::openat(&parent, found_as(parent.as_fd(), name), flags, Mode::empty())
-}
-
-/// Checks that a name, or with an empty name the descriptor, is a file with this stamp.
-pub(super) fn expect(at: impl AsFd, name: &str, stamp: &Stamp) -> Result<(), Trouble> {
-    if describe(&stat(at, name)?) == Local::File(*stamp) { Ok(()) } else { Err(Trouble::Changed) }
+/// Checks that what was found is a file with this stamp.
+pub(super) fn expect(found: io::Result<Node>, stamp: &Stamp) -> Result<(), Trouble> {
+    if describe(found?) == Local::File(*stamp) { Ok(()) } else { Err(Trouble::Changed) }
 }
 
 /// Describes anything but a directory.
-pub(super) fn describe(node: &Node) -> Local {
+pub(super) fn describe(node: Node) -> Local {
     match node.kind {
-        FileType::RegularFile => Local::File(node.stamp),
-        FileType::Symlink => Local::Blocked(SkipReason::Link),
-        _ => Local::Blocked(SkipReason::Special),
+        Kind::File => Local::File(node.into()),
+        Kind::Link => Local::Blocked(SkipReason::Link),
+        Kind::Directory | Kind::Other => Local::Blocked(SkipReason::Special),
     }
-}
-
-/// Whether an entry is `.` or `..`.
-pub(super) fn is_dot(entry: &fs::DirEntry) -> bool {
-    matches!(entry.file_name().to_bytes(), b"." | b"..")
 }

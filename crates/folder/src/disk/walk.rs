@@ -1,15 +1,9 @@
 //! Visiting everything in the folder.
 
-use std::os::fd::AsFd;
-
 use cranny_format::DocPath;
-use rustix::fs::{Dir, FileType};
+use cranny_platform::directory::Kind;
 
-use super::{
-    CLIENT_DIRECTORY, Local, Tree, Trouble,
-    platform::stat,
-    tree::{describe, is_dot},
-};
+use super::{CLIENT_DIRECTORY, Local, Tree, Trouble, tree::describe};
 use crate::{
     Error, Result, SkipReason, Skipped,
     ignores::{IGNORE_FILE, Ignores},
@@ -82,25 +76,22 @@ impl Tree {
     ) -> Result<Listing, Trouble> {
         let directory = self.descend(folder, false)?;
         let mut listing = Listing { empty: true, ..Listing::default() };
-        for entry in Dir::read_from(directory.as_fd())? {
+        for entry in directory.entries()? {
             let entry = entry?;
-            if is_dot(&entry) {
-                continue;
-            }
             listing.empty = false;
-            let listed = entry.file_name().to_string_lossy();
+            let listed = entry.name.to_string_lossy();
             let name = self.spelling.meant(&listed);
             let text = folder.map_or_else(|| name.to_string(), |folder| format!("{folder}/{name}"));
-            let found = stat(directory.as_fd(), &listed);
-            let kind = found.as_ref().map_or(entry.file_type(), |node| node.kind);
-            let is_folder = kind == FileType::Directory;
+            let found = directory.stat(&listed);
+            let kind = found.as_ref().map_or(entry.kind, |node| node.kind);
+            let is_folder = kind == Kind::Directory;
             if [CLIENT_DIRECTORY, IGNORE_FILE].contains(&&*text) || ignores.names(&text, is_folder)
             {
                 continue;
             }
-            let path = match entry.file_name().to_str() {
-                Ok(_) => DocPath::new(&text).map_err(|error| error.to_string()),
-                Err(_) => Err("it is not UTF-8".to_owned()),
+            let path = match entry.name.to_str() {
+                Some(_) => DocPath::new(&text).map_err(|error| error.to_string()),
+                None => Err("it is not UTF-8".to_owned()),
             };
             match (path, found.map_err(Trouble::from)) {
                 (Err(rule), _) => {
@@ -111,7 +102,7 @@ impl Tree {
                 (Ok(_), Err(Trouble::Changed)) => {}
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
                 (Ok(path), Ok(_)) if is_folder => listing.folders.push(path),
-                (Ok(path), Ok(node)) => visit(&path, describe(&node)),
+                (Ok(path), Ok(node)) => visit(&path, describe(node)),
             }
         }
         Ok(listing)

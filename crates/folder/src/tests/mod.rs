@@ -3,7 +3,9 @@
 mod basics;
 mod choices;
 mod merging;
+mod names;
 mod past;
+mod races;
 mod random;
 mod traps;
 

@@ -1,26 +1,12 @@
 //! Faults that have cost the users of other sync products their data.
 
-use std::{io::Write, os::unix::fs::symlink, process::Command};
+use std::{os::unix::fs::symlink, process::Command};
 
 use cranny_engine::StoreErrorKind;
+use cranny_platform::quirks::FULL;
 
 use super::*;
-use crate::{
-    ConflictKind, Error, Event,
-    disk::quirks::{FOLDS, FULL},
-    watch,
-};
-
-/// Runs a pass, and calls `meanwhile` when it begins to transfer content.
-async fn sync_while(desk: &Desk, meanwhile: impl FnOnce()) {
-    let held = desk.hold_content();
-    let interfere = async {
-        held.wait_for(1).await;
-        meanwhile();
-        held.release();
-    };
-    futures::join!(desk.sync(), interfere);
-}
+use crate::{ConflictKind, Error, Event, watch};
 
 fn copy_tree(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
@@ -46,85 +32,6 @@ fn an_unmounted_drive_pauses_and_deletes_nothing() {
         a.until("it catches up", || a.status().is_in_sync()).await;
         b.sync().await;
         assert_eq!((a.names(), b.versions()), (b.names(), 2));
-    });
-}
-
-#[test]
-fn saving_by_moving_the_old_file_away_is_one_edit() {
-    for backup in ["story~", "story.bak"] {
-        with_two(async |a, b| {
-            a.write("story", "1");
-            sync_all(&[a, b]).await;
-            let doc = a.doc("story");
-            a.start(Watch::Nudges);
-            a.rename("story", backup);
-            a.rescan();
-            a.world.sleep(Duration::from_millis(400)).await;
-            a.write("story", "2");
-            a.touch(&path("story"));
-            sync_all(&[a, b]).await;
-            assert_eq!((b.read("story").unwrap(), b.doc("story")), ("2".into(), doc));
-            assert_eq!(b.space().history(doc).unwrap().len(), 2);
-        });
-    }
-}
-
-/// Syncs `desk` as if its disk ignored case and accents.
-async fn sync_folding(desk: &Desk) {
-    FOLDS.set(true);
-    desk.sync().await;
-    desk.sync().await;
-    FOLDS.set(false);
-}
-
-#[test]
-fn a_change_of_case_reaches_a_disk_that_ignores_case() {
-    with_two(async |a, b| {
-        a.write("Desk/Notes.txt", "1");
-        sync_all(&[a, b]).await;
-        for (from, to) in [("Desk/Notes.txt", "Desk/notes.txt"), ("Desk", "desk")] {
-            a.rename(from, to);
-            a.sync().await;
-            sync_folding(b).await;
-            assert_eq!(b.tree(), a.tree());
-        }
-        b.rename("desk/notes.txt", "desk/NOTES.txt");
-        sync_folding(b).await;
-        a.sync().await;
-        assert_eq!((a.names(), a.versions()), (vec!["desk/NOTES.txt".to_owned()], 4));
-    });
-}
-
-#[test]
-fn names_that_a_disk_confuses_are_reported_and_both_kept() {
-    for (one, other) in [("Notes", "notes"), ("caf\u{e9}", "cafe\u{301}"), ("A/x", "a/y")] {
-        with_two(async |a, b| {
-            a.write(one, "1");
-            sync_all(&[a, b]).await;
-            a.write(other, "2");
-            a.sync().await;
-            sync_folding(b).await;
-            assert_eq!(b.skipped(), [(other.to_owned(), SkipReason::NameClash)]);
-            assert_eq!(b.contents(), ["1"]);
-            a.sync().await;
-            assert_eq!((a.contents(), a.versions()), (vec!["1".into(), "2".into()], 2));
-
-            b.sync().await;
-            assert_eq!(b.tree(), a.tree(), "an exact disk holds both");
-        });
-    }
-}
-
-#[test]
-fn a_respelled_name_stays_one_document() {
-    with_two(async |a, b| {
-        a.write("caf\u{e9}", "1");
-        sync_all(&[a, b]).await;
-        let doc = a.doc("caf\u{e9}");
-        b.rename("caf\u{e9}", "cafe\u{301}");
-        sync_folding(b).await;
-        a.sync().await;
-        assert_eq!((a.names().len(), a.doc("cafe\u{301}")), (1, doc));
     });
 }
 
@@ -237,24 +144,6 @@ fn nothing_goes_through_a_link() {
 }
 
 #[test]
-fn a_file_becomes_a_folder_while_it_is_edited() {
-    for (old, new) in [("plan", "plan/part"), ("plan/part", "plan")] {
-        with_two(async |a, b| {
-            a.write(old, "base");
-            sync_all(&[a, b]).await;
-            a.remove("plan");
-            a.write(new, "a's");
-            assert!(a.sync().await.conflicts.is_empty());
-            b.write(old, "b's");
-            sync_all(&[b, a]).await;
-            assert_eq!(a.contents(), ["a's", "b's"]);
-            assert_eq!(a.tree(), b.tree());
-            assert!(a.status().is_in_sync() && b.status().is_in_sync());
-        });
-    }
-}
-
-#[test]
 fn an_overflowing_or_failing_watcher_misses_nothing() {
     with_two(async |a, _| {
         a.start(Watch::Nudges);
@@ -310,70 +199,6 @@ fn stores_that_go_back_in_time_delete_no_file() {
         a.world.sleep(PATIENCE).await;
         assert!(b.folder.sync().await.is_err());
         assert_eq!([a.contents(), b.contents()], [["1"], ["1"]]);
-    });
-}
-
-#[test]
-fn the_longest_name_can_be_fetched_and_conflict() {
-    with_two(async |a, b| {
-        let name = "\u{8a9e}".repeat(85);
-        a.write(&name, "base");
-        sync_all(&[a, b]).await;
-        a.write(&name, "a's");
-        b.write(&name, "b's");
-        sync_all(&[a, b]).await;
-        assert_eq!(a.contents(), ["a's", "b's"]);
-        assert_eq!(a.tree(), b.tree());
-    });
-}
-
-#[test]
-fn a_write_during_a_download_survives() {
-    for exists in [true, false] {
-        with_two(async |a, b| {
-            if exists {
-                a.write("story", "base");
-                sync_all(&[a, b]).await;
-            }
-            a.write("story", "a's");
-            a.sync().await;
-            sync_while(b, || b.write("story", "b's")).await;
-            sync_all(&[b, a]).await;
-            assert_eq!(a.contents(), ["a's", "b's"]);
-            assert_eq!(a.tree(), b.tree());
-        });
-    }
-}
-
-#[test]
-fn a_write_to_a_file_that_was_open_when_replaced_survives() {
-    with_two(async |a, b| {
-        a.write("log", "base");
-        sync_all(&[a, b]).await;
-        let mut open = fs::File::options().append(true).open(b.at("log")).unwrap();
-        a.write("log", "a's");
-        b.start(Watch::Nudges);
-        a.sync().await;
-        b.until("it is replaced", || b.read("log").unwrap() == "a's").await;
-        open.write_all(b" and b's").unwrap();
-        b.until("it is rescued", || b.names().len() == 2).await;
-        assert_eq!(b.read("log.local-1").unwrap(), "base and b's");
-    });
-}
-
-#[test]
-fn a_file_that_changes_while_it_is_uploaded_never_arrives_mixed() {
-    with_two(async |a, b| {
-        let [first, last] = [1, 2].map(|seed| noise(seed, 200 << 20));
-        a.write("busy", &first);
-        a.write("calm", "1");
-        sync_while(a, || a.write("busy", &last)).await;
-        b.sync().await;
-        assert_eq!(b.read("calm").unwrap(), "1");
-        assert!(fs::read(b.at("busy")).map_or(true, |bytes| bytes == first || bytes == last));
-        a.sync().await;
-        b.sync().await;
-        assert!(fs::read(b.at("busy")).unwrap() == last);
     });
 }
 

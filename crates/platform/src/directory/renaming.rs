@@ -1,3 +1,4 @@
+<<<<<<< Updated upstream
 //! The system calls that differ between platforms.
 
 use std::os::fd::{AsFd, BorrowedFd};
@@ -94,20 +95,52 @@ pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> Result<()> {
             Err(_) => fs::renameat(from.0, from.1, to.0, to.1),
         },
         result => result,
+=======
+//! Moving files between open directories without overwriting any.
+
+use std::io;
+
+use rustix::{
+    fs::{self, AtFlags, RenameFlags},
+    io::Errno,
+};
+
+use super::Directory;
+use crate::quirks::found_as;
+
+/// A name in an open directory.
+pub type Spot<'a> = (&'a Directory, &'a str);
+
+/// Renames a file, failing with `AlreadyExists` if the new name is taken.
+pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
+    match rename_with(from, (to.0, &found_as(to.0, to.1)), RenameFlags::NOREPLACE) {
+        Err(errno) if is_unsupported(errno) => match to.0.stat(to.1) {
+            Ok(_) => Err(Errno::EXIST.into()),
+            Err(_) => rename(from, to),
+        },
+        renamed => Ok(renamed?),
+>>>>>>> Stashed changes
     }
 }
 
 /// Like [`rename_new`], for one of many files that nothing else can see.
 ///
 /// Linux makes renames between directories take turns across the whole disk. Links run side by side.
+<<<<<<< Updated upstream
 pub fn link_new(from: Spot<'_>, to: Spot<'_>) -> Result<()> {
     match fs::linkat(from.0, from.1, to.0, found_as(to.0, to.1), AtFlags::empty()) {
         Ok(()) => fs::unlinkat(from.0, from.1, AtFlags::empty()),
+=======
+pub fn link_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
+    match link(from, (to.0, &found_as(to.0, to.1))) {
+        Ok(()) => from.0.remove_file(from.1),
+>>>>>>> Stashed changes
         Err(_) => rename_new(from, to),
     }
 }
 
 /// Swaps two files: at once where the disk can, or else by way of a third name beside `ours`.
+<<<<<<< Updated upstream
 pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> Result<()> {
     match fs::renameat_with(ours.0, ours.1, theirs.0, theirs.1, RenameFlags::EXCHANGE) {
         Err(errno) if is_unsupported(errno) => {
@@ -132,3 +165,34 @@ fn is_unsupported(errno: Errno) -> bool {
 fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
 }
+=======
+pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> io::Result<()> {
+    match rename_with(ours, theirs, RenameFlags::EXCHANGE) {
+        Err(errno) if is_unsupported(errno) => {
+            let name = format!("spare{}", ours.1);
+            let spare = (ours.0, name.as_str());
+            // A second link keeps the path filled throughout. Not every disk has links.
+            link(theirs, spare).or_else(|_| rename(theirs, spare))?;
+            rename(ours, theirs).inspect_err(|_| drop(rename_new(spare, theirs)))?;
+            rename(spare, ours)
+        }
+        exchanged => Ok(exchanged?),
+    }
+}
+
+fn rename((from, old): Spot<'_>, (to, new): Spot<'_>) -> io::Result<()> {
+    Ok(fs::renameat(&from.0, old, &to.0, new)?)
+}
+
+fn rename_with((from, old): Spot<'_>, (to, new): Spot<'_>, how: RenameFlags) -> Result<(), Errno> {
+    fs::renameat_with(&from.0, old, &to.0, new, how)
+}
+
+fn link((from, old): Spot<'_>, (to, new): Spot<'_>) -> io::Result<()> {
+    Ok(fs::linkat(&from.0, old, &to.0, new, AtFlags::empty())?)
+}
+
+fn is_unsupported(errno: Errno) -> bool {
+    matches!(errno, Errno::INVAL | Errno::NOSYS | Errno::NOTSUP)
+}
+>>>>>>> Stashed changes

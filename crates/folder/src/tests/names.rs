@@ -1,0 +1,78 @@
+//! Names that disks confuse, respell or cannot hold.
+
+use cranny_platform::quirks::FOLDS;
+
+use super::*;
+
+/// Syncs `desk` as if its disk ignored case and accents.
+async fn sync_folding(desk: &Desk) {
+    FOLDS.set(true);
+    desk.sync().await;
+    desk.sync().await;
+    FOLDS.set(false);
+}
+
+#[test]
+fn a_change_of_case_reaches_a_disk_that_ignores_case() {
+    with_two(async |a, b| {
+        a.write("Desk/Notes.txt", "1");
+        sync_all(&[a, b]).await;
+        for (from, to) in [("Desk/Notes.txt", "Desk/notes.txt"), ("Desk", "desk")] {
+            a.rename(from, to);
+            a.sync().await;
+            sync_folding(b).await;
+            assert_eq!(b.tree(), a.tree());
+        }
+        b.rename("desk/notes.txt", "desk/NOTES.txt");
+        sync_folding(b).await;
+        a.sync().await;
+        assert_eq!((a.names(), a.versions()), (vec!["desk/NOTES.txt".to_owned()], 4));
+    });
+}
+
+#[test]
+fn names_that_a_disk_confuses_are_reported_and_both_kept() {
+    for (one, other) in [("Notes", "notes"), ("caf\u{e9}", "cafe\u{301}"), ("A/x", "a/y")] {
+        with_two(async |a, b| {
+            a.write(one, "1");
+            sync_all(&[a, b]).await;
+            a.write(other, "2");
+            a.sync().await;
+            sync_folding(b).await;
+            assert_eq!(b.skipped(), [(other.to_owned(), SkipReason::NameClash)]);
+            assert_eq!(b.contents(), ["1"]);
+            a.sync().await;
+            assert_eq!((a.contents(), a.versions()), (vec!["1".into(), "2".into()], 2));
+
+            b.sync().await;
+            assert_eq!(b.tree(), a.tree(), "an exact disk holds both");
+        });
+    }
+}
+
+#[test]
+fn a_respelled_name_stays_one_document() {
+    with_two(async |a, b| {
+        a.write("caf\u{e9}", "1");
+        sync_all(&[a, b]).await;
+        let doc = a.doc("caf\u{e9}");
+        b.rename("caf\u{e9}", "cafe\u{301}");
+        sync_folding(b).await;
+        a.sync().await;
+        assert_eq!((a.names().len(), a.doc("cafe\u{301}")), (1, doc));
+    });
+}
+
+#[test]
+fn the_longest_name_can_be_fetched_and_conflict() {
+    with_two(async |a, b| {
+        let name = "\u{8a9e}".repeat(85);
+        a.write(&name, "base");
+        sync_all(&[a, b]).await;
+        a.write(&name, "a's");
+        b.write(&name, "b's");
+        sync_all(&[a, b]).await;
+        assert_eq!(a.contents(), ["a's", "b's"]);
+        assert_eq!(a.tree(), b.tree());
+    });
+}

@@ -1,0 +1,137 @@
+//! An open directory, whose names are reached without following links.
+//!
+//! A path can come to mean something else between two calls. An open directory cannot, and if its
+//! drive goes away, calls fail: they never reach the bare mount point.
+
+mod node;
+mod renaming;
+
+use std::{
+    ffi::OsString,
+    fs::File,
+    io,
+    os::{fd::OwnedFd, unix::ffi::OsStringExt},
+    path::Path,
+};
+
+use rustix::{
+    fs::{self, AtFlags, Dir, Mode, OFlags},
+    io::Errno,
+};
+
+pub use self::{
+    node::{Kind, Node},
+    renaming::{Spot, exchange, link_new, rename_new},
+};
+use crate::quirks::found_as;
+
+/// An open directory.
+pub struct Directory(OwnedFd);
+
+/// One name in a directory.
+pub struct Entry {
+    /// The name as the disk spells it.
+    pub name: OsString,
+    /// What it is, or [`Kind::Other`] on a disk whose listings do not say.
+    pub kind: Kind,
+}
+
+impl Directory {
+    /// Whether [`Self::flush_disk`] works on this system.
+    pub const CAN_FLUSH_DISK: bool = cfg!(target_os = "linux");
+
+    /// Opens a directory by its path, which may lead through links.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        Ok(Self(fs::open(path, flags, Mode::empty())?))
+    }
+
+    /// Opens a directory in this one. Anything else, a link included, is `NotADirectory`.
+    pub fn enter(&self, name: &str) -> io::Result<Self> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        match fs::openat(&self.0, &*found_as(self, name), flags, Mode::empty()) {
+            Err(Errno::LOOP) => Err(Errno::NOTDIR.into()),
+            opened => Ok(Self(opened?)),
+        }
+    }
+
+    /// Describes the directory itself.
+    pub fn node(&self) -> io::Result<Node> {
+        node::stat(&self.0, "")
+    }
+
+    /// Describes what has this name.
+    pub fn stat(&self, name: &str) -> io::Result<Node> {
+        node::stat(&self.0, &found_as(self, name))
+    }
+
+    /// Everything in it, without `.` and `..`.
+    pub fn entries(&self) -> io::Result<impl Iterator<Item = io::Result<Entry>> + use<>> {
+        Ok(Dir::read_from(&self.0)?.filter_map(|entry| match entry {
+            Ok(entry) if matches!(entry.file_name().to_bytes(), b"." | b"..") => None,
+            Ok(entry) => Some(Ok(Entry {
+                name: OsString::from_vec(entry.file_name().to_bytes().to_vec()),
+                kind: Kind::of(entry.file_type()),
+            })),
+            Err(errno) => Some(Err(errno.into())),
+        }))
+    }
+
+    /// Opens a file for reading. It does not wait, even if a pipe has taken the file's place.
+    pub fn open_file(&self, name: &str) -> io::Result<File> {
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(fs::openat(&self.0, name, flags, Mode::empty())?.into())
+    }
+
+    /// Opens a file for adding to its end, creating it if need be.
+    pub fn append_to(&self, name: &str) -> io::Result<File> {
+        self.create_with(name, OFlags::WRONLY | OFlags::APPEND | OFlags::NOFOLLOW)
+    }
+
+    /// Creates a file that only this user can read. It fails if the name is taken.
+    pub fn create_private_file(&self, name: &str) -> io::Result<File> {
+        self.create_with(name, OFlags::RDWR | OFlags::EXCL)
+    }
+
+    /// Makes a directory with the user's usual permissions.
+    pub fn make_directory(&self, name: &str) -> io::Result<()> {
+        Ok(fs::mkdirat(&self.0, &*found_as(self, name), Mode::from_raw_mode(0o777))?)
+    }
+
+    /// Makes a directory that only this user can enter.
+    pub fn make_private_directory(&self, name: &str) -> io::Result<()> {
+        Ok(fs::mkdirat(&self.0, name, Mode::RWXU)?)
+    }
+
+    /// Removes anything but a directory.
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        Ok(fs::unlinkat(&self.0, name, AtFlags::empty())?)
+    }
+
+    /// Removes a directory that is empty.
+    pub fn remove_directory(&self, name: &str) -> io::Result<()> {
+        Ok(fs::unlinkat(&self.0, name, AtFlags::REMOVEDIR)?)
+    }
+
+    /// Makes its creations, renames and removals durable, where the disk can: some network disks
+    /// cannot flush a directory.
+    pub fn flush(&self) -> io::Result<()> {
+        match fs::fsync(&self.0) {
+            Err(Errno::INVAL) => Ok(()),
+            flushed => Ok(flushed?),
+        }
+    }
+
+    /// Makes everything written to its file system durable.
+    pub fn flush_disk(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        return Ok(fs::syncfs(&self.0)?);
+        #[cfg(not(target_os = "linux"))]
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn create_with(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::CREATE | OFlags::CLOEXEC;
+        Ok(fs::openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+    }
+}
