@@ -1,25 +1,3 @@
-<<<<<<< Updated upstream
-//! Makes an ordinary disk act like an awkward one, in this crate's tests only.
-//!
-//! Mounting a full or case-blind file system takes privileges that tests do not have.
-
-#[cfg(not(test))]
-pub use plain::*;
-#[cfg(test)]
-pub use simulated::*;
-
-#[cfg(not(test))]
-mod plain {
-    use std::{io, os::fd::BorrowedFd};
-
-    /// The name under which the disk finds `name`.
-    pub fn found_as<'a>(_directory: BorrowedFd<'_>, name: &'a str) -> &'a str {
-        name
-    }
-
-    /// Fails if the disk has no room for more bytes.
-    pub fn check_room() -> io::Result<()> {
-=======
 //! Makes an ordinary disk act like an awkward one. Only tests turn on the `quirks` feature.
 //!
 //! Mounting a full or case-blind file system takes privileges that tests do not have.
@@ -42,19 +20,10 @@ mod plain {
 
     /// Fails if the disk has no room for more bytes.
     pub(crate) fn check_room() -> io::Result<()> {
->>>>>>> Stashed changes
         Ok(())
     }
 }
 
-<<<<<<< Updated upstream
-#[cfg(test)]
-mod simulated {
-    use std::{cell::Cell, io, os::fd::BorrowedFd};
-
-    use unicode_normalization::UnicodeNormalization;
-
-=======
 #[cfg(feature = "quirks")]
 mod simulated {
     use std::{borrow::Cow, cell::Cell, io};
@@ -63,7 +32,6 @@ mod simulated {
 
     use crate::directory::Directory;
 
->>>>>>> Stashed changes
     thread_local! {
         /// Whether names that differ only in case or in how accents are written are one name.
         pub static FOLDS: Cell<bool> = const { Cell::new(false) };
@@ -71,17 +39,6 @@ mod simulated {
         pub static FULL: Cell<bool> = const { Cell::new(false) };
     }
 
-<<<<<<< Updated upstream
-    pub fn found_as(directory: BorrowedFd<'_>, name: &str) -> String {
-        let fold = |name: &str| name.nfc().collect::<String>().to_lowercase();
-        let listing = FOLDS.get().then(|| rustix::fs::Dir::read_from(directory).ok()).flatten();
-        let names = listing.into_iter().flatten().flatten();
-        let mut names = names.map(|entry| entry.file_name().to_string_lossy().into_owned());
-        names.find(|other| fold(other) == fold(name)).unwrap_or_else(|| name.to_owned())
-    }
-
-    pub fn check_room() -> io::Result<()> {
-=======
     pub(crate) fn found_as<'a>(directory: &Directory, name: &'a str) -> Cow<'a, str> {
         let fold = |name: &str| name.nfc().collect::<String>().to_lowercase();
         let listing = FOLDS.get().then(|| directory.entries().ok()).flatten();
@@ -91,7 +48,6 @@ mod simulated {
     }
 
     pub(crate) fn check_room() -> io::Result<()> {
->>>>>>> Stashed changes
         if FULL.get() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }
