@@ -46,6 +46,8 @@ pub(crate) struct History {
     pub cloned_links: BTreeSet<Name>,
     /// The devices at which a drawn run has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
+    /// How many attempts to leave for a journey are under way.
+    pub departures: usize,
     pub strikes: Vec<Strike>,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,

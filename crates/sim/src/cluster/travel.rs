@@ -10,6 +10,13 @@ impl Node {
     /// Saves what is queued, and then destroys the device's keys and database, as `cranny travel`
     /// does. Once it has begun to destroy them, it tries until it is through.
     pub async fn travel(&self) -> Result<()> {
+        self.history().departures += 1;
+        let outcome = self.leave().await;
+        self.history().departures -= 1;
+        outcome
+    }
+
+    async fn leave(&self) -> Result<()> {
         self.call(async |space| {
             space.refresh().await?;
             space.tend().await?;

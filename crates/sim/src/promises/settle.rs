@@ -94,6 +94,7 @@ impl Cluster {
     /// Does what users are told to do. Returns the members, or what is still unfinished.
     async fn attend(&self) -> Result<Vec<Node>, String> {
         let nodes = self.nodes();
+        let is_anyone_leaving = self.history().departures > 0;
         take_census(self);
         nodes.iter().for_each(check_fate);
         let is_stranded = |node: &&Node| node.fate().is_none() && may_have_lost_pickup(node);
@@ -116,14 +117,15 @@ impl Cluster {
             }
             return Err("no admin is left, and the kit does not recover".into());
         };
+        let space = admin.space();
         for store in self.world().stores().iter().filter(|store| store.is_destroyed()) {
             let spec = StoreSpec { state: StoreState::Destroyed, ..store.spec() };
-            if !admin.space().stores().contains(&spec) {
-                admin.space().set_store(spec).map_err(|error| error.to_string())?;
+            if !space.stores().contains(&spec) {
+                space.set_store(spec).map_err(|error| error.to_string())?;
             }
         }
         for device in self.devices_to_revoke(admin) {
-            let report = admin.space().revocation(device);
+            let report = space.revocation(device);
             if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {
                 let since = self.history().since(&[device], NOW);
                 admin.revoke_ids(&[device], since).await.map_err(|error| error.to_string())?;
@@ -144,20 +146,25 @@ impl Cluster {
         let members: Vec<Node> =
             open.iter().copied().filter(|node| !is_out(node)).cloned().collect();
         recover_history(admin, &members).await.map_err(|error| error.to_string())?;
+        let theirs = space.heads();
         for member in &members {
             let space = member.try_space().ok_or("a member has stopped")?;
             let status = space.status();
             if status.saved < status.written || !space.is_caught_up() {
                 return Err(format!("{member} stays queued or behind: {status:?}"));
             }
-            if space.heads() != admin.space().heads() {
-                let (ours, theirs) = (space.heads(), admin.space().heads());
+            let ours = space.heads();
+            if ours != theirs {
                 // A manifest that holds only a view rings no bell. A failure shows in the next round.
                 let refreshes =
                     members.iter().map(|it| it.call(async |space| space.refresh().await));
                 drop(timeout(SETTLE_TIME_MAX, join_all(refreshes)).await);
                 return Err(format!("{member} has heads {ours:?}, and {admin} has {theirs:?}"));
             }
+        }
+        // Until then it is not known who the members are.
+        if is_anyone_leaving {
+            return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
     }
