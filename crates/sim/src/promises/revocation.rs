@@ -3,7 +3,7 @@
 //! The thief is given the best of luck: live keys taken before the revocation began, every copy of
 //! the disk that ever existed, and every answer that a stale store could give.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Loot, Reach, Served};
 use cranny_engine::{Space, Stage, Traffic, VersionRef};
@@ -14,6 +14,9 @@ use crate::{
     Exchange, MachineId, Node, Verb, World,
     cluster::{history::History, thief::crack_at_once},
 };
+
+/// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
+const EPOCH_LEASE_MAX: Duration = Duration::from_secs(8);
 
 /// Checks each stage the first time that any device reports it, and `done` for each that asked.
 pub(crate) fn check_reports(node: &Node, space: &Space) {
@@ -106,7 +109,8 @@ pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Exc
     for served in report.gains().filter(|served| !holds_only_keys(served)).chain(logs) {
         demand!(
             Revocation,
-            is_excused(node, served, excuse),
+            is_excused(node, served, excuse)
+                || excuse == Excuse::UntilSweep && is_commit_after_done(node, device, served),
             "{node} reports {device:?} done, but its keys open a {:?}: {}",
             served.kind,
             tell_writes(node.world(), store_index(served), served.name)
@@ -210,6 +214,19 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let settled = |write: &&Exchange| write.at + store.profile().staleness < node.world().now();
     let unrecorded = may_be_unrecorded && !writes.iter().filter(settled).any(is_deletion);
     by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
+}
+
+/// Whether this is a commit that was already on its way when `done` was first reported, and that
+/// nobody had to see by then. The revocation is taken up again, so it must be gone in the end.
+fn is_commit_after_done(node: &Node, device: DeviceId, served: &Served) -> bool {
+    let store = node.world().store(store_index(served));
+    let Some(done_at) = node.history().cases[&device].done_at else { return false };
+    let is_late = |put: &Exchange| {
+        put.request.sent_at + store.profile().latency_tail < put.at.min(done_at)
+            && done_at < put.at + store.profile().staleness + EPOCH_LEASE_MAX
+    };
+    let writes = writes_to(node.world(), store.index(), served.name);
+    served.kind == Kind::Commit && writes.iter().all(is_late)
 }
 
 /// A restored store can bring a deleted share back, and a thief who has the shares can put them back.
