@@ -171,6 +171,7 @@ impl Space {
         }
         let place = epoch.stratum.key.commit();
         let commit = place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng());
+        self.edit_local(|local| local.commits_sent.insert(epoch.id(), epoch.stratum.clone()))?;
         self.reach.put_quorum(&epoch.stratum.homes, place.name, commit).await?;
         self.update(|state, update| {
             state.adopt(update, epoch.clone())?;
@@ -186,6 +187,7 @@ impl Space {
                     .retain(|device, role| epoch.stratum.roles.get(device) != Some(role));
                 local.last_rotation = (number, epoch.recipients.clone());
                 local.grants_incomplete = true;
+                local.commits_sent.clear();
             });
             Litter { name: self.keys.draft(number).name, stores: old_homes, when: When::Saved(0) }
                 .record(update);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{
     DeviceId, DocId, StoreId,
     enrolment::Role,
-    epoch::{EpochId, StoreSpec},
+    epoch::{EpochId, StoreSpec, Stratum},
     keys::{MemberKey, Secret},
     manifest::Vector,
 };
@@ -42,6 +42,8 @@ pub struct Local {
     pub(crate) last_rotation: (u32, BTreeSet<DeviceId>),
     /// Whether some home store may lack a grant of that rotation.
     pub(crate) grants_incomplete: bool,
+    /// The epochs whose commits this device has sent since its last rotation that succeeded.
+    pub(crate) commits_sent: BTreeMap<EpochId, Stratum>,
     /// Emptied epochs whose objects came back on a store.
     pub(crate) resurfaced: BTreeSet<(EpochId, StoreId)>,
     /// The revoked devices that could not have learned the present pickup's names.
@@ -88,6 +90,7 @@ impl Local {
             unshares: BTreeSet::new(),
             last_rotation: (0, BTreeSet::new()),
             grants_incomplete: false,
+            commits_sent: BTreeMap::new(),
             resurfaced: BTreeSet::new(),
             pickup_postdates: BTreeSet::new(),
             viewed_at: wall,

@@ -101,7 +101,9 @@ impl State {
         }
 
         let key = EpochKey(Secret::random(rng));
-        let parents: Vec<_> = standing.tips.iter().map(|tip| tip.id()).collect();
+        let doubtful = self.doubtful_epochs();
+        let tips = standing.tips.iter().map(|tip| &tip.stratum);
+        let parents: Vec<_> = tips.chain(&doubtful).map(|parent| parent.id).collect();
         let mut stratum = Stratum {
             id: EpochId::new(&key, &parents),
             key,
@@ -114,8 +116,8 @@ impl State {
             receives_moves: false,
             emptied: false,
         };
-        stratum.receives_moves =
-            self.live_epochs().any(|id| must_move(&self.epochs.strata[&id], &stratum));
+        let live = self.live_epochs().map(|id| &*self.epochs.strata[&id]);
+        stratum.receives_moves = live.chain(&doubtful).any(|old| must_move(old, &stratum));
         let mut rotations = self.rotation_counts();
         *rotations.entry(self.me).or_insert(0) += 1;
         let is_admin = |id: &&DeviceId| self.roster.role(**id, &stratum) == Some(Role::Admin);
@@ -131,7 +133,7 @@ impl State {
                 &stores,
                 &stratum.excluded,
             ),
-            ancestors: self.lineage(),
+            ancestors: [self.lineage(), doubtful].concat(),
             issuer: self.me,
             rotations,
             admins: recipients
@@ -152,6 +154,24 @@ impl State {
             appointments: self.open_appointments(),
             stratum,
         })
+    }
+
+    /// The epochs whose commits this device sent in vain. Such a put may have landed, or may yet, so
+    /// the next epoch follows them, and they are drained and emptied like any other.
+    fn doubtful_epochs(&self) -> Vec<Stratum> {
+        let mut doubtful: Vec<Stratum> = Vec::new();
+        for stratum in self.local.commits_sent.values() {
+            let is_followed = |id: &EpochId| {
+                self.epochs.strata.contains_key(id) && !self.standing.shunned.contains(id)
+                    || doubtful.iter().any(|earlier| earlier.id == *id)
+            };
+            if !self.epochs.strata.contains_key(&stratum.id)
+                && stratum.parents.iter().all(is_followed)
+            {
+                doubtful.push(stratum.clone());
+            }
+        }
+        doubtful
     }
 
     /// The appointments of the open epochs, lowest first. A device that one of them missed is

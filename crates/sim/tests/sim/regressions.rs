@@ -4,10 +4,11 @@
 use cranny_crack::Vandalism;
 use cranny_engine::{Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
+    Name,
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, NOW, Node, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Rule, Verb};
 
 use crate::script::*;
 
@@ -102,6 +103,67 @@ fn an_interrupted_rotation_is_not_committed_after_its_recipients_done() {
         until(cluster, "it starts anew", || took(cluster, "an overtaken rotation was abandoned"))
             .await;
         assert!(!is_stored(cluster, new.commit().name));
+    });
+}
+
+/// Has `ben` rotate with a commit that lands only when the returned rule is released.
+async fn delay_commit(cluster: &Cluster, ben: &Node, ana: &Node, laptop: &Node) -> (Rule, Name) {
+    let begin = || ben.space().set_role(laptop.id(), ReadOnly);
+    let (grant, new) = hold_rotation(cluster, ben, ana, begin).await;
+    let commit = on(cluster, Action::Late, (ben, Verb::Put), named([new.commit().name]));
+    grant.release();
+    caught(cluster, &commit, 3).await;
+    ben.machine().pause();
+    (commit, new.commit().name)
+}
+
+#[test]
+fn the_late_commit_of_an_abandoned_rotation_is_gone_at_done() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
+        let (old, no_move) =
+            (epoch(&ana), on(cluster, Action::Hold, (&ana, Verb::Delete), is_move));
+        ana.revoke(&laptop).await.unwrap();
+        until(cluster, "ana rotates", || epoch(&ana) != old).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        ben.start();
+        until(cluster, "ben starts anew", || epoch(&ana).depth > old.depth + 1).await;
+        assert!(took(cluster, "an overtaken rotation was abandoned"));
+        commit.release();
+        until(cluster, "the commit lands", || is_stored(cluster, name)).await;
+        no_move.release();
+        ana.reach(&laptop, Stage::Done).await;
+        assert!(!is_stored(cluster, name));
+    });
+}
+
+#[test]
+fn limit_a_commit_that_lands_after_done_reopens_the_revocation_until_it_is_gone() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
+        revoke(&ana, &laptop).await;
+        commit.release();
+        until(cluster, "the commit lands", || is_stored(cluster, name)).await;
+        ben.machine().resume();
+        let stage = || ana.space().revocation(laptop.id()).unwrap().stage;
+        until(cluster, "done is withdrawn", || stage() < Stage::Done).await;
+        ana.reach(&laptop, Stage::Done).await;
+        assert!(!is_stored(cluster, name));
+    });
+}
+
+#[test]
+fn a_device_that_sets_out_as_the_run_ends_is_waited_for() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let leaves = async {
+            cluster.world().sleep(secs(1)).await;
+            laptop.travel().await.unwrap();
+        };
+        let (members, ()) = tokio::join!(biased; cluster.settle(), leaves);
+        assert_eq!(members.len(), 1);
     });
 }
 
