@@ -60,8 +60,16 @@ requests makes a seed draw another run.
 | A stolen admin's branch that had been given up came back when an admin appointed later rotated, since the branch did not list it. That admin fell into the thief's epoch. | revocation | The branch's record is dropped once its issuer is silenced. |
 | A forwarder skipped an abandoned upload whose record a vandal had erased, so a stray copy stayed under the old key for good. | revocation | It deletes those names too. |
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
+| A thief erased the first entry of a log, and the admin that ran the move never saw the rest. Another closing had archived them, so nobody forwarded or deleted them. | revocation | An admin that reads two closings of one epoch deletes the entries that only the longer counts. |
 
 ## Choices
+
+**Two ways to find a stray upload.** The holder of a missed closing rescues every upload that may be
+only in it, and an admin rescues those that it first learns of from a second closing's pages. Neither
+covers the other. The second needs the pages, which a thief can destroy, and an admin online. The first
+needs the closing's manifest to be missed, and a concurrent one is not. Comparing the two closings'
+heads would serve both, but concurrent closings always differ there, so every upload of their authors
+would be copied again. The two share the copying and the deleting.
 
 **Forks.** Three drawn runs in 6,000 diverged after a clone, and 19 in 6,000 failed when every run had
 clones. The guess had been an overwritten closing. The traces showed one assumption behind most: that

@@ -67,14 +67,12 @@ impl Space {
                 Err(Error::Missing | Error::Format(_))
                     if surpassed || state.archive.belows().any(|below| below == closing.below) =>
                 {
-                    state.archive.discard_unread(update, hash);
-                    Ok(())
+                    state.give_up_closing(update, hash, &closing)
                 }
                 // No admin is left that would replace it. Waiting would leave the thief in for good.
                 Err(Error::Missing) if state.is_last_admin() || state.is_astray(closing.below) => {
                     update.rare.push("a destroyed archive was given up");
-                    state.archive.discard_unread(update, hash);
-                    Ok(())
+                    state.give_up_closing(update, hash, &closing)
                 }
                 Err(Error::Missing) => {
                     Err(Error::Waiting("the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one"))

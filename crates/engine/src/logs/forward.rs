@@ -7,14 +7,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     Signed, VersionId,
-    checkpoint::Closing,
     document::{Chunk, UploadId, Version},
     enrolment::Role,
-    epoch::EpochId,
     manifest::{Fact, Manifest},
 };
 
-use super::{Draft, strays::OldCopies};
+use super::Draft;
 use crate::{
     Error, Result, Safeguard, Space, VersionRef,
     reach::Need,
@@ -22,13 +20,10 @@ use crate::{
         State,
         catalogue::VersionRow,
         chains::{ManifestRow, Verified},
-        uploads::{self, UploadRow},
+        uploads::UploadRow,
     },
     tables::{self, Table},
-    upkeep::{
-        Next,
-        litter::{Litter, When},
-    },
+    upkeep::{Next, litter::OldCopies},
 };
 
 /// The most bytes of manifests that one entry carries.
@@ -131,10 +126,7 @@ impl Space {
             draft.carried.push(signed);
         }
         let then = |state: &mut State, update: &mut _| {
-            let when = When::Saved(state.chains.get(self.me).head.sequence);
-            old_copies
-                .into_iter()
-                .for_each(|(name, stores)| Litter { name, stores, when }.record(update));
+            state.discard_once_saved(update, old_copies);
             Ok(())
         };
         let published = self.publish_with(|_| Ok(draft), then).await;
@@ -231,27 +223,6 @@ impl Space {
             }
         }
         Ok(())
-    }
-
-    /// The uploads that may have no record but a missed closing, which was published in `epoch`.
-    fn uploads_only_in(&self, missed: &Closing, epoch: EpochId) -> Result<Vec<UploadId>> {
-        let ahead: BTreeSet<_> = self.with(|state| {
-            let later = state.archive.latest().filter(|(_, later)| later.below > missed.below);
-            let reached = |device| later.and_then(|(_, later)| later.heads.get(device));
-            let heads = missed.heads.iter();
-            let ahead = heads
-                .filter(|(id, head)| reached(*id).is_none_or(|it| it.sequence < head.sequence));
-            ahead.map(|(device, _)| *device).collect()
-        });
-        let mut found = Vec::new();
-        for row in uploads::stored(&self.db) {
-            let row = row?;
-            let is_its = |(owner, _, born)| {
-                ahead.contains(&owner) && (born == epoch || missed.logs.contains_key(&born))
-            };
-            found.extend(row.reserved.is_some_and(is_its).then_some(row.id));
-        }
-        Ok(found)
     }
 
     /// A version that puts back what `lost` superseded.

@@ -1,46 +1,66 @@
-//! Uploads that a move may have passed by, because the closing that started it lacked their record.
+//! Rescuing uploads that a move passed by, because the closing that started it lacked their record.
 
-use cranny_format::{Name, StoreId, document::UploadId};
+use std::collections::BTreeSet;
+
+use cranny_format::{checkpoint::Closing, document::UploadId, epoch::EpochId};
 
 use crate::{
     Result, Space, Traffic,
-    state::uploads::UploadRow,
+    state::{
+        State,
+        uploads::{self, UploadRow},
+    },
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
+    upkeep::litter::OldCopies,
 };
-
-/// Objects to delete once their new copies are on record, each with the stores that may hold it.
-pub(super) type OldCopies = Vec<(Name, Vec<StoreId>)>;
 
 impl Space {
     /// Rescues the uploads that only a concurrent closing held. Nobody forwards their manifests,
     /// since those are archived.
     pub(super) async fn rescue_strays(&self) -> Result<()> {
-        if !self.is_caught_up()
-            || self.with(|state| state.local.cloned || state.check_writable().is_err())
-        {
+        if !self.is_caught_up() || !self.with(State::owes_rescue) {
             return Ok(());
         }
-        let strays: Vec<UploadId> =
-            tables::values(&self.db, Table::Stray.key(())).collect::<Result<_>>()?;
-        if !strays.is_empty() {
-            self.reach.rare("an upload was known only to a concurrent closing");
-            // A blob that a compactor has just freed may still be served.
-            self.refresh().await?;
-        }
+        let strays = self.with(|state| state.archive.strays.clone());
+        self.reach.rare("an upload was known only to a concurrent closing");
+        // A blob that a compactor has just freed may still be served.
+        self.refresh().await?;
         for id in strays {
             let mut old_copies = OldCopies::new();
             self.rescue_upload(id, &mut old_copies).await?;
             self.update(|state, update| {
-                let when = When::Saved(state.chains.get(self.me).head.sequence);
-                for (name, stores) in old_copies {
-                    Litter { name, stores, when }.record(update);
-                }
+                state.discard_once_saved(update, old_copies);
+                state.archive.strays.remove(&id);
                 update.tx.remove(Table::Stray.key(id));
                 Ok(())
             })?;
         }
         Ok(())
+    }
+
+    /// The uploads that may have no record but a missed closing, which was published in `epoch`.
+    pub(super) fn uploads_only_in(
+        &self,
+        missed: &Closing,
+        epoch: EpochId,
+    ) -> Result<Vec<UploadId>> {
+        let ahead: BTreeSet<_> = self.with(|state| {
+            let later = state.archive.latest().filter(|(_, later)| later.below > missed.below);
+            let reached = |device| later.and_then(|(_, later)| later.heads.get(device));
+            let heads = missed.heads.iter();
+            let ahead = heads
+                .filter(|(id, head)| reached(*id).is_none_or(|it| it.sequence < head.sequence));
+            ahead.map(|(device, _)| *device).collect()
+        });
+        let mut found = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            let is_its = |(owner, _, born)| {
+                ahead.contains(&owner) && (born == epoch || missed.logs.contains_key(&born))
+            };
+            found.extend(row.reserved.is_some_and(is_its).then_some(row.id));
+        }
+        Ok(found)
     }
 
     /// Copies an upload's blobs out of the closed epochs. Returns false if it is finished and some

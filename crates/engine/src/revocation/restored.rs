@@ -29,6 +29,13 @@ impl Space {
     pub(crate) async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
         // A link that cannot be swept yet is marked, and its own duty keeps trying.
         let links = self.sweep_links(store).await;
+        self.withdraw_cuts_undone_by(store).await?;
+        self.sweep_emptied_epochs(store, search).await?;
+        links
+    }
+
+    /// Has the cut-offs repeated whose pickup shares a store serves again.
+    async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
                 let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
@@ -46,6 +53,11 @@ impl Space {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
+    async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
         let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
         for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
         {
@@ -66,7 +78,7 @@ impl Space {
             }
             self.sweep_again(&stratum, store).await?;
         }
-        links
+        Ok(())
     }
 
     /// Sweeps each store that was restored while a job ran, which no marker shows. The caller has

@@ -1,10 +1,14 @@
 //! Closings, and applying the archives that they point to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, Hash, Signed,
     checkpoint::{Closing, Head, Record},
+    document::UploadId,
     enrolment::Consent,
     epoch::EpochId,
     keys::Identity,
@@ -13,10 +17,9 @@ use cranny_format::{
 
 use super::{
     State, Update,
-    facts::{Origin, raise},
+    facts::Origin,
     forks::Comparison,
     snapshot::{is_restated, restated},
-    uploads::UploadRow,
 };
 use crate::{
     Db, Result,
@@ -30,6 +33,8 @@ pub(crate) struct Archive {
     pub unread: BTreeMap<Hash, Arc<Closing>>,
     /// Read in full, and not replaced. Concurrent closings merge by union.
     pub current: BTreeMap<Hash, Arc<Closing>>,
+    /// The uploads that an archive told of after their epoch was closed, until they are rescued.
+    pub strays: BTreeSet<UploadId>,
 }
 
 impl Archive {
@@ -37,6 +42,7 @@ impl Archive {
         Ok(Self {
             unread: tables::values(db, Table::NewClosing.key(())).collect::<Result<_>>()?,
             current: tables::values(db, Table::Closing.key(())).collect::<Result<_>>()?,
+            strays: tables::values(db, Table::Stray.key(())).collect::<Result<_>>()?,
         })
     }
 
@@ -68,7 +74,7 @@ impl Archive {
         }
     }
 
-    pub fn discard_unread(&mut self, update: &mut Update, hash: Hash) {
+    fn discard_unread(&mut self, update: &mut Update, hash: Hash) {
         self.unread.remove(&hash);
         update.tx.remove(Table::NewClosing.key(hash));
     }
@@ -125,7 +131,7 @@ impl State {
         let is_kit = self.me == self.standing.top.settings.kit.0.id();
         let is_newcomer = is_kit || !self.local.floor.is_empty();
         let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
-        self.note_strays(update, &record.facts)?;
+        self.note_stray_uploads(update, &record.facts)?;
         let known = self.extent(update);
         for fact in proven.iter().flatten().filter(is_proven) {
             self.apply(update, recent, fact)?;
@@ -135,20 +141,6 @@ impl State {
         self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {
             self.raise_from_archive(update, author, head, origin.seen_at);
-        }
-        Ok(())
-    }
-
-    /// Has an admin remember the uploads that it learns of only after their epoch was closed.
-    fn note_strays(&self, update: &mut Update, facts: &[Fact]) -> Result<()> {
-        for fact in facts {
-            if let Fact::Reserve { upload, epoch, .. } = fact
-                && self.standing.closed.contains(epoch)
-                && self.is_acting_admin()
-                && update.tx.get::<UploadRow>(&Table::Upload.key(*upload))?.is_none()
-            {
-                update.tx.put(Table::Stray.key(*upload), upload);
-            }
         }
         Ok(())
     }
@@ -175,12 +167,7 @@ impl State {
             .heads
             .keys()
             .try_for_each(|device| self.forget_archived(update, closing, *device))?;
-        for (epoch, logs) in &closing.logs {
-            let key = Table::ClosedLogs.key(*epoch);
-            let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
-            raise(&mut lengths, logs);
-            update.tx.put(key, &lengths);
-        }
+        self.note_log_lengths(update, closing)?;
         self.archive.discard_replaced(update, closing);
         // A sleeper's closing is replaced too, though by one that it never saw.
         for (old_hash, old) in self.archive.current.clone() {
@@ -198,6 +185,17 @@ impl State {
         update.standing_changed = true;
         self.chains.unchecked = true;
         self.release_waiting(update)
+    }
+
+    /// Goes on without a closing's pages. It still tells how far the logs went.
+    pub fn give_up_closing(
+        &mut self,
+        update: &mut Update,
+        hash: Hash,
+        closing: &Closing,
+    ) -> Result<()> {
+        self.archive.discard_unread(update, hash);
+        if self.is_astray(closing.below) { Ok(()) } else { self.note_log_lengths(update, closing) }
     }
 
     fn raise_from_archive(

@@ -15,6 +15,7 @@ pub(crate) mod local;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
+mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
 pub(crate) mod uploads;

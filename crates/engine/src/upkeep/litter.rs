@@ -9,7 +9,7 @@ use crate::{
     Result, Space, Traffic,
     logs::EpochLease,
     reach::Rest,
-    state::Update,
+    state::{State, Update},
     tables::{self, Table},
     tasks::concurrently,
 };
@@ -35,6 +35,9 @@ pub(crate) enum When {
     Emptied(EpochId),
 }
 
+/// Objects to delete once their new copies are on record, each with the stores that may hold it.
+pub(crate) type OldCopies = Vec<(Name, Vec<StoreId>)>;
+
 /// Litter, and how many times it has been recorded.
 type Row = (Litter, u64);
 
@@ -55,6 +58,14 @@ impl Litter {
         }
         update.tx.put(key, &(self, times));
         update.standing_changed = true;
+    }
+}
+
+impl State {
+    /// Arranges to delete objects once all that this device has written so far is saved.
+    pub fn discard_once_saved(&self, update: &mut Update, copies: OldCopies) {
+        let when = When::Saved(self.chains.get(self.me).head.sequence);
+        copies.into_iter().for_each(|(name, stores)| Litter { name, stores, when }.record(update));
     }
 }
 

@@ -168,7 +168,7 @@ impl Space {
                 || state.local.intents.values().any(|intent| !intent.stated)
         };
         Ok(self.owes_rotation()
-            || self.with(|state| as_admin(state) || as_revoker(state))
+            || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.owes_pickup_move()
             || self.owes_links()?
             || !self.missed_manifests()?.is_empty())

@@ -10,6 +10,7 @@ mod drift;
 mod envelope;
 mod forks;
 mod hostile;
+mod leftovers;
 mod links;
 mod merge;
 mod news;

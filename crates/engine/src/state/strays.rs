@@ -1,0 +1,67 @@
+//! What a job may have passed by, because the closing that started it lacked the record.
+//!
+//! That shows when an admin reads a second closing of the same epoch: one that was written beside
+//! the first, or one that a thief had erased.
+
+use cranny_format::{
+    checkpoint::Closing,
+    manifest::{Fact, Vector},
+};
+
+use super::{State, Update, facts::raise, uploads::UploadRow};
+use crate::{Result, tables::Table};
+
+/// The most entries of one epoch that a closing can have deleted in this way. Logs are archived long
+/// before, so only a stolen admin would claim more.
+const STRAY_ENTRIES_MAX: usize = 100_000;
+
+impl State {
+    /// Has an admin remember the uploads that it learns of only after their epoch was closed.
+    pub(super) fn note_stray_uploads(&mut self, update: &mut Update, facts: &[Fact]) -> Result<()> {
+        for fact in facts {
+            if let Fact::Reserve { upload, epoch, .. } = fact
+                && self.standing.closed.contains(epoch)
+                && self.is_acting_admin()
+                && update.tx.get::<UploadRow>(&Table::Upload.key(*upload))?.is_none()
+            {
+                update.tx.put(Table::Stray.key(*upload), upload);
+                self.archive.strays.insert(*upload);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this device has stray uploads to rescue, and can.
+    pub fn owes_rescue(&self) -> bool {
+        !self.archive.strays.is_empty() && !self.local.cloned && self.check_writable().is_ok()
+    }
+
+    /// Adds a closing's log lengths to those known. Where a log was closed at less than it is known
+    /// to have reached, an admin deletes the rest.
+    pub fn note_log_lengths(&self, update: &mut Update, closing: &Closing) -> Result<()> {
+        let (closes, is_admin) = (self.epochs.ancestors(closing.below), self.is_acting_admin());
+        for (epoch, theirs) in &closing.logs {
+            let key = Table::ClosedLogs.key(*epoch);
+            let known: Option<Vector> = update.tx.get(&key)?;
+            let mut longest = known.clone().unwrap_or_default();
+            raise(&mut longest, theirs);
+            update.tx.put(key, &longest);
+
+            let Some(stratum) = self.epochs.strata.get(epoch).filter(|_| is_admin) else {
+                continue;
+            };
+            let closed_before = known.as_ref().filter(|_| self.standing.closed.contains(epoch));
+            for closed in closed_before.into_iter().chain(closes.contains(epoch).then_some(theirs))
+            {
+                let strays = longest.iter().flat_map(|(device, length)| {
+                    // A job deletes one entry more than its closing saw.
+                    let first = closed.get(device).map_or(0, |seen| seen.saturating_add(1));
+                    (first..=*length).map(|position| stratum.key.log(*device, position).name)
+                });
+                let copies = strays.take(STRAY_ENTRIES_MAX).map(|it| (it, stratum.homes.clone()));
+                self.discard_once_saved(update, copies.collect());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Objects under old keys that no job knows to delete.
+
+use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_format::{Name, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
+
+use crate::script::*;
+
+/// A thief erases the first entry of a device's log, which hides the rest. Returns their names.
+async fn behead_log(cluster: &Cluster, thief: &Node, author: &Node) -> Vec<Name> {
+    let mut log = log_of(author);
+    log.truncate(log_end(cluster, author));
+    [thief, author].into_iter().for_each(Node::crash);
+    thief.tamper(log.remove(0), None).await;
+    cluster.world().sleep(STALENESS).await;
+    log
+}
+
+/// Has an admin archive its writes while a second admin is off. A thief then hides that closing, and
+/// the second admin finishes the thief's revocation. Returns the first admin and its hidden entries.
+async fn hide_a_closing(cluster: &Cluster, destroys_pages: bool) -> (Node, Vec<Name>) {
+    let (admin, [deputy, laptop, other]) = team(cluster, [Admin, Writer, Writer]).await;
+    deputy.crash();
+    let old = epoch(&admin);
+    let pages = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+    admin.space().set_role(other.id(), ReadOnly).unwrap();
+    until(cluster, "the keys change", || epoch(&admin) != old).await;
+    for title in ["first", "second", "third"] {
+        admin.write(title, "").await.unwrap();
+    }
+    cluster.world().sleep(secs(60)).await;
+    other.machine().pause();
+    let spare = epoch_key(&admin).spare_closing().name;
+    let hidden = behead_log(cluster, &laptop, &admin).await;
+    let pages = pages.caught().into_iter().map(|put| put.name).filter(|_| destroys_pages);
+    for name in pages.chain([spare]) {
+        laptop.tamper(name, None).await;
+    }
+    cluster.world().sleep(STALENESS).await;
+    deputy.start();
+    deputy.opened().await.unwrap();
+    deputy.sync().await.unwrap();
+    revoke(&deputy, &laptop).await;
+    (admin, hidden)
+}
+
+async fn assert_deleted(cluster: &Cluster, names: &[Name]) {
+    until(cluster, "all are deleted", || !names.iter().any(|it| is_stored(cluster, *it))).await;
+}
+
+#[test]
+fn entries_that_only_an_erased_closing_counted_are_deleted() {
+    for destroys_pages in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, hidden) = hide_a_closing(cluster, destroys_pages).await;
+            assert!(hidden.iter().all(|name| is_stored(cluster, *name)));
+            admin.start();
+            assert_deleted(cluster, &hidden).await;
+        });
+    }
+}
+
+#[test]
+fn entries_that_only_a_concurrent_closing_counted_are_deleted() {
+    play(setup(), async |cluster| {
+        let (founder, [second, author, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+        founder.crash();
+        for title in ["first", "second", "third"] {
+            author.write(title, "").await.unwrap();
+        }
+        sees(cluster, &second, "third").await;
+        let hidden = behead_log(cluster, &laptop, &author).await;
+        // The second admin's closing is written, and gets no further than its outbox.
+        let pages = on(cluster, Action::Watch, (&second, Verb::Put), is_content);
+        second.revoke(&laptop).await.unwrap();
+        caught(cluster, &pages, 1).await;
+        let closing =
+            on(cluster, Action::Fail(Unreachable), (&second, Verb::Put), named(log_of(&second)));
+        caught(cluster, &closing, 1).await;
+        second.crash();
+        closing.release();
+
+        founder.start();
+        founder.opened().await.unwrap();
+        revoke(&founder, &laptop).await;
+        assert!(hidden.iter().all(|name| is_stored(cluster, *name)));
+        second.start();
+        assert_deleted(cluster, &hidden).await;
+    });
+}
+
+#[test]
+fn each_copy_that_lands_after_a_move_is_deleted() {
+    play(Setup { stores: 5, ..setup() }, async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        // Two copies save the write. The third and both stand-ins are each found late on their own.
+        let mut copies = 0;
+        let slow = on(cluster, Action::Hold, (&writer, Verb::Put), move |request| {
+            copies += usize::from(is_content(request));
+            is_content(request) && copies > 2
+        });
+        writer.write("plan", "secret").await.unwrap();
+        caught(cluster, &slow, 3).await;
+        writer.machine().pause();
+        revoke(&admin, &laptop).await;
+        slow.release();
+        let blob = slow.caught()[0].name;
+        until(cluster, "they land", || is_stored(cluster, blob)).await;
+        cluster.world().sleep(STALENESS).await;
+        writer.machine().resume();
+        assert_deleted(cluster, &[blob]).await;
+    });
+}
+
+#[test]
+fn a_carried_entry_is_deleted_without_a_move_though_its_last_copy_was_late() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        let (old, entry) = (epoch(&admin), log_of(&writer)[log_end(cluster, &writer)]);
+        let hold = |is_last: bool| {
+            let filter = move |it: &Request| it.name == entry && (it.store == 2) == is_last;
+            on(cluster, Action::HoldReply, (&writer, Verb::Put), filter)
+        };
+        let (quorum, last) = (hold(false), hold(true));
+        let meanwhile = async {
+            caught(cluster, &quorum, 2).await;
+            admin.space().set_role(other.id(), ReadOnly).unwrap();
+            until(cluster, "the keys change", || epoch(&admin) != old).await;
+            // No closing follows, so only the writer can delete its entry.
+            admin.crash();
+            cluster.world().sleep(2 * STALENESS).await;
+            let is_carrier = named(log_of(&writer));
+            let carrier = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), is_carrier);
+            quorum.release();
+            caught(cluster, &carrier, 1).await;
+            last.release();
+            cluster.world().sleep(STALENESS).await;
+            carrier.release();
+        };
+        // The write is queued, and is saved once it has been carried.
+        drop(tokio::join!(biased; writer.write("title", ""), meanwhile));
+        assert_deleted(cluster, &[entry]).await;
+    });
+}
