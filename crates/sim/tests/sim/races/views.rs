@@ -2,7 +2,7 @@
 
 use cranny_engine::{Error, Safeguard, StoreErrorKind::Unreachable};
 use cranny_format::{
-    DocId, Name, Signed, VersionId,
+    DocId, Signed, VersionId,
     document::{self, Body, Version},
     enrolment::Role::*,
     manifest::{Fact, LogEntry, Manifest},
@@ -183,21 +183,21 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
                         .iter()
                         .filter_map(|name| Some((*name, truth.get(name)?.clone()))),
                 );
-                cluster.store(0).restore(served.clone());
+                // The admin puts its log back, so the store swaps again before each get.
+                let store = cluster.store(0);
+                store.restore(served.clone());
+                let lying = on(cluster, Action::Watch, (&admin, Verb::Get), move |_| {
+                    store.restore(served.clone());
+                    true
+                });
                 let read = admin.call(async |space| space.read(version).await).await;
                 assert_eq!(
                     read,
                     if stores == 1 { Err(Error::Missing) } else { Ok(b"names".to_vec()) }
                 );
                 let check = admin.call(async |space| space.check(false).await).await.unwrap();
-                // Only a log entry that the admin has put since the swap can be good.
-                let is_new =
-                    |name: &&Name| cluster.store(0).peek(**name).as_ref() != served.get(name);
-                let new = log_of(&admin).iter().filter(is_new).count() as u64;
-                assert!(
-                    new < check.objects && check.bad_copies + new >= check.objects,
-                    "{check:?}, {new}"
-                );
+                assert!(check.objects > 0 && check.bad_copies >= check.objects, "{check:?}");
+                lying.release();
             }
             assert!(took(cluster, "tampering reported"));
             cluster.store(0).restore(truth);
