@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cranny_engine::VersionRef;
+use cranny_engine::{Space, VersionRef};
+use cranny_format::DeviceId;
 
 use super::{
     demand,
@@ -56,7 +57,7 @@ impl Watch {
             if from == due
                 || !node.state().tended
                 || node.is_leaving()
-                || came_too_late(node)
+                || came_too_late(node, nodes)
                 || may_have_lost_pickup(node)
             {
                 continue;
@@ -77,14 +78,24 @@ impl Watch {
     }
 }
 
-/// Whether a device came in through one whose revocation had been asked for, and is not done. By
-/// then it has either gone with that one, or been spared and is timed again.
-fn came_too_late(node: &Node) -> bool {
+/// Whether a device is revoked unawares: it came in through one whose revocation was already
+/// known somewhere and is not done, and no device that knows of that revocation spares it.
+fn came_too_late(node: &Node, nodes: &[Node]) -> bool {
     let (device, entered_at, history) = (node.id(), node.state().entered_at, node.history());
-    let mut asked = history.cases.iter().filter(|(_, case)| {
-        case.done_at.is_none() && case.asked_at.is_some_and(|at| at < entered_at)
+    let is_spared_by = |lost: DeviceId, space: Space| {
+        let devices = space.devices();
+        let lists = |id, revoked| devices.iter().any(|it| (it.id, it.revoked) == (id, revoked));
+        lists(lost, true) && lists(device, false)
+    };
+    let mut asked = history.cases.iter().filter(|(lost, case)| {
+        case.done_at.is_none()
+            && case.asked_at.is_some_and(|at| at < entered_at)
+            && history.listed_revoked.contains(lost)
+            && history.descends_from(device, **lost)
     });
-    !history.copied.contains(&device) && asked.any(|(lost, _)| history.descends_from(device, *lost))
+    let spaces = || nodes.iter().filter_map(Node::try_space);
+    !history.copied.contains(&device)
+        && asked.any(|(lost, _)| !spaces().any(|space| is_spared_by(*lost, space)))
 }
 
 /// Checks that a device that has settled holds every saved write.

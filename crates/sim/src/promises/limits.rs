@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 
 use cranny_engine::VersionRef;
 use cranny_format::{
+    Name,
     enrolment::Role,
     pickup::{Share, read_quorum},
 };
 
 use crate::{
-    Cluster, Node, SimStore,
+    Cluster, Node, Request, SimStore, Verb,
     cluster::history::{History, Strike},
 };
 
@@ -103,33 +104,56 @@ pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
     })
 }
 
-/// Whether too few shares remain, and something other than the engine can have removed them.
+/// Whether too few shares remain, and enough would but for the stated limits.
 pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
     let Some(shares) = shares_of(node) else { return false };
-    let history = node.history();
-    shares.iter().filter(|(_, whole)| *whole).count() < read_quorum(shares.len())
-        && (shares.iter().any(|(home, _)| home.damage().lost_at.is_some())
-            || history.strikes.iter().any(|strike| strike.pickups)
-            || node.device().is_some_and(|device| history.copied.contains(&device)))
+    let needed = read_quorum(shares.len());
+    shares.iter().filter(|share| share.whole).count() < needed
+        && shares.iter().filter(|share| share.whole || may_be_gone(node, share)).count() >= needed
+}
+
+/// Whether a share's store has lost data, or a vandal has spoiled the share. A backup may also name
+/// a store that has since stopped being a home, and a clone that leaves destroys its twin's shares.
+fn may_be_gone(node: &Node, share: &HeldShare) -> bool {
+    let (Some(device), history) = (node.device(), node.history()) else { return true };
+    let mut anchors = history.anchors.get(&device).into_iter().flatten();
+    let is_rehoused = anchors.any(|anchor| !anchor.ticket.homes.contains(&share.home.spec().id));
+    let is_twin = |from| from != node.machine().id() && history.devices.get(&from) == Some(&device);
+    let spoils = |Request { from, store, verb, name, .. }| {
+        (store, name) == (share.home.index(), share.name)
+            && (verb == Verb::Delete && is_twin(from)
+                || verb != Verb::Get && history.strikes.iter().any(|strike| strike.from == from))
+    };
+    share.home.damage().lost_at.is_some()
+        || is_rehoused && history.copied.contains(&device)
+        || node.world().with_log(|log| log.iter().any(|exchange| spoils(exchange.request)))
 }
 
 /// Whether a store is out that the device cannot do without. One that joined during an outage, or
 /// has lost a share, depends on the other two home stores until all three are up.
 pub(super) fn is_short_of_shares(node: &Node) -> bool {
     shares_of(node).is_some_and(|shares| {
-        let at_hand = shares.iter().filter(|(home, whole)| *whole && home.is_up());
-        shares.iter().any(|(home, _)| !home.is_up()) && at_hand.count() < read_quorum(shares.len())
+        let at_hand = shares.iter().filter(|share| share.whole && share.home.is_up());
+        shares.iter().any(|share| !share.home.is_up())
+            && at_hand.count() < read_quorum(shares.len())
     })
 }
 
-/// The home stores of the pickup on the device's disk, and whether each has its share.
-fn shares_of(node: &Node) -> Option<Vec<(SimStore, bool)>> {
+/// One share of the pickup that a device's disk names.
+struct HeldShare {
+    home: SimStore,
+    name: Name,
+    /// Whether its store has it.
+    whole: bool,
+}
+
+fn shares_of(node: &Node) -> Option<Vec<HeldShare>> {
     let anchor = node.machine().with_disk(|disk| disk.anchor.clone())?;
     let shares = anchor.homes.iter().enumerate().map(|(index, home)| {
         let home = node.world().store(u32::from_be_bytes(home.id.0) as usize);
         let place = anchor.ticket.share(index, &anchor.unwrap_key);
         let whole = home.peek(place.name).is_some_and(|bytes| place.open::<Share>(bytes).is_ok());
-        (home, whole)
+        HeldShare { home, name: place.name, whole }
     });
     Some(shares.collect())
 }
