@@ -147,8 +147,8 @@ impl Roster {
             || member(author).is_some_and(|owner| member(target) == Some(owner))
     }
 
-    /// The devices that these revocations put out: those named, those that a revoked device
-    /// enrolled and that were not spared, and those whose sponsors do not lead back to a root.
+    /// The devices that these revocations put out: those named, and those with no line of sponsors
+    /// back to a root in which each named one has spared the next. More revocations never put out fewer.
     pub fn revoked_by(&self, revocations: &Revocations) -> BTreeSet<DeviceId> {
         let mut children: BTreeMap<Option<DeviceId>, Vec<DeviceId>> = BTreeMap::new();
         for (id, device) in &self.devices {
@@ -157,13 +157,13 @@ impl Roster {
         let mut revoked: BTreeSet<_> = revocations.keys().copied().collect();
         let mut sponsors = vec![None];
         while let Some(sponsor) = sponsors.pop() {
-            let lost = sponsor.filter(|sponsor| revoked.contains(sponsor));
+            let spared = sponsor.and_then(|sponsor| revocations.get(&sponsor));
             for child in children.remove(&sponsor).unwrap_or_default() {
-                let spares = |lost| revocations.get(&lost).is_some_and(|s| s.contains(&child));
-                if lost.is_some_and(|lost| !spares(lost)) {
+                if spared.is_none_or(|spared| spared.contains(&child)) {
+                    sponsors.push(Some(child));
+                } else {
                     revoked.insert(child);
                 }
-                sponsors.push(Some(child));
             }
         }
         revoked.extend(children.into_values().flatten());

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{
     DeviceId, Signed, StoreId,
     enrolment::Role,
-    epoch::{Appointment, Epoch, EpochId, StoreSpec, StoreState, Stratum},
+    epoch::{Appointment, Epoch, EpochId, Revocations, StoreSpec, StoreState, Stratum},
     keys::{Identity, Secret},
     limits::HOMES_MAX,
     names::EpochKey,
@@ -62,16 +62,7 @@ impl State {
     /// The epoch that this device would issue now. Its key is fresh, never derived from the last.
     pub fn successor(&self, rng: &mut impl CryptoRng) -> Result<Epoch> {
         let (standing, top) = (&self.standing, &self.standing.top);
-        let mut revocations = standing.revocations.clone();
-        let is_kit = self.me == top.settings.kit.0.id();
-        if standing.frozen && is_kit {
-            let issuers: BTreeMap<_, _> = standing
-                .tips
-                .iter()
-                .map(|tip| (tip.issuer, self.children_of(tip.issuer)))
-                .collect();
-            accumulate(&mut revocations, &issuers);
-        }
+        let revocations = self.revocations_to_issue();
         let excluded = self.roster.revoked_by(&revocations);
         let recipients: BTreeSet<_> =
             self.roster.devices.keys().filter(|id| !excluded.contains(id)).copied().collect();
@@ -172,6 +163,28 @@ impl State {
             }
         }
         doubtful
+    }
+
+    /// What the next epoch revokes. It hands out every earlier key, so where it decides a feud it also
+    /// shuts out whomever the side that stays has, which may have reported that `done`. If neither
+    /// stays, nobody knows which was the thief, and both count.
+    fn revocations_to_issue(&self) -> Revocations {
+        let standing = &self.standing;
+        let mut revocations = standing.revocations.clone();
+        if !standing.frozen {
+            return revocations;
+        }
+        let is_kit = self.me == standing.top.settings.kit.0.id();
+        let (losers, winners): (Vec<_>, Vec<_>) = (standing.tips.iter())
+            .partition(|tip| is_kit || self.local.intents.contains_key(&tip.issuer));
+        for tip in if winners.is_empty() { &losers } else { &winners } {
+            accumulate(&mut revocations, &tip.revocations);
+        }
+        if is_kit {
+            let issuers = losers.iter().map(|tip| (tip.issuer, self.children_of(tip.issuer)));
+            accumulate(&mut revocations, &BTreeMap::from_iter(issuers));
+        }
+        revocations
     }
 
     /// The appointments of the open epochs, lowest first. A device that one of them missed is

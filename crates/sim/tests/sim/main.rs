@@ -8,6 +8,7 @@ mod closings;
 mod credentials;
 mod drift;
 mod envelope;
+mod feuds;
 mod forks;
 mod hostile;
 mod leftovers;

@@ -1,0 +1,76 @@
+//! Revocations that cross. Whoever any of them has put out must stay out.
+
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Cluster, NOW, Node, Rule, Verb};
+
+use crate::script::*;
+
+/// Two admins revoke each other, neither hears of the other's rotation, and both are lost. Ana also
+/// revokes the laptop, and saves a plan that it must never read.
+async fn feud(cluster: &Cluster, [ana, ben]: [&Node; 2], laptop: &Node) {
+    let first = epoch(ana);
+    let unheard = named(log_of(ben).into_iter().chain([anchor(ana).ticket.notice().name]));
+    let rules = [
+        on(cluster, Action::Fail(Unreachable), (ben, Verb::Put), unheard),
+        on(cluster, Action::Fail(Unreachable), (ben, Verb::Delete), |_| true),
+    ];
+    let begin = || ben.space().revoke(&[ana.id()], NOW);
+    let (grant, rival) = hold_rotation(cluster, ben, laptop, begin).await;
+    let commit = on(cluster, Action::Hold, (ben, Verb::Put), named([rival.commit().name]));
+    grant.release();
+    caught(cluster, &commit, 3).await;
+    ben.go_away();
+    rules.iter().for_each(Rule::release);
+
+    ana.revoke_all(&[ben.clone(), laptop.clone()], NOW).await.unwrap();
+    until(cluster, "Ana rotates", || epoch(ana) != first).await;
+    ana.write("plan", "secret").await.unwrap();
+    ana.go_away();
+    commit.release();
+    cluster.world().sleep(2 * STALENESS).await;
+}
+
+#[test]
+fn the_kit_lets_in_no_device_that_one_side_of_a_feud_revoked() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let loot = laptop.steal_keys().unwrap();
+        feud(cluster, [&ana, &ben], &laptop).await;
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        assert!(recovered.entry("plan").is_some());
+        assert_eq!(haul(cluster, loot).await.documents.len(), 0);
+    });
+}
+
+#[test]
+fn a_third_admin_lets_in_no_device_that_the_side_it_keeps_revoked() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, cleo, laptop]) = team(cluster, [Admin, Admin, Writer]).await;
+        let grants = on(cluster, Action::Watch, (&cleo, Verb::Put), named(grants(&cleo, &laptop)));
+        cleo.crash();
+        feud(cluster, [&ana, &ben], &laptop).await;
+        cleo.start();
+        sees(cluster, &cleo, "plan").await;
+        let refusal = cleo.write("reply", "").await.unwrap_err();
+        assert!(refusal.to_string().contains("revoked each other"), "{refusal}");
+        revoke(&cleo, &ben).await;
+        assert_eq!(grants.caught().len(), 0);
+    });
+}
+
+#[test]
+fn naming_a_thiefs_device_does_not_bring_back_what_that_one_enrolled() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let second = cluster.join_mine(&laptop, Writer).await;
+        let third = cluster.join_mine(&second, Writer).await;
+        admin.sync().await.unwrap();
+        admin.revoke_all(&[laptop], Some(0)).await.unwrap();
+        admin.reach(&third, Stage::Done).await;
+        admin.revoke(&second).await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(admin.stage(&third), Some(Stage::Done));
+    });
+}
