@@ -61,6 +61,10 @@ requests makes a seed draw another run.
 | A forwarder skipped an abandoned upload whose record a vandal had erased, so a stray copy stayed under the old key for good. | revocation | It deletes those names too. |
 | Introductions were built from stored commits. A thief who erased one left the missed device saving into a dead epoch. | delivery | Each commit repeats the signed appointments of the open epochs. |
 | A thief erased the first entry of a log, and the admin that ran the move never saw the rest. Another closing had archived them, so nobody forwarded or deleted them. | revocation | An admin that reads two closings of one epoch deletes the entries that only the longer counts. |
+| Two admins had revoked each other, and the epoch that decided between them kept only the revocations that both had made. It granted every earlier key to a device that one of them had reported `done`. | revocation | It also revokes whomever the side that stays has. The kit takes both sides'. |
+| Naming a device that was already revoked with its sponsor spared its own enrolments, and so brought them back, even after `done`. The kit named the rival admins, listed such a device as a recipient, and put no grant for it. | revocation, views | A device stays only if its whole line of sponsors was spared. |
+| A settled device read its introduction only while the bell said that its epoch was followed. Another ring overwrote that one, and the device stayed in a dead epoch. | views | It also looks every 10 s, and any ring starts a longer watch. |
+| The kit missed an admin, and the recovered device went offline before it could merge. That admin reported `done` with the kit's commit readable. Found by reasoning from the last. | revocation | The kit rotates again before the recovery ends. |
 
 ## Choices
 
@@ -85,6 +89,12 @@ through the warden key. A pointer in the parent epoch would let a stolen admin h
 The devices that hold both epochs hand the keys over instead (`logs/rivals.rs`), and the new admin may
 merge even when the other branch is the one written in. `forks.rs`, `recovery.rs` and `branches.rs` in
 `crates/sim/tests/sim` force each order.
+
+**Deciding a feud.** Keeping only the revocations that both sides made protects bystanders from the
+thief's. But a commit holds every earlier key, so it also lets in whomever the honest side put out, and
+the kit cannot tell which side that is. A stolen admin can cut bystanders off anyway, so revoking them
+costs only what the thief could already inflict. With timing redrawn after the kit's start, the two
+failing runs went from 0 of 60 passing to 60 of 60.
 
 **Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
 `done` while they are away, and for good after a recovery. Making each issuer wait S and rescan
@@ -119,12 +129,10 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-`docs/testing.md` lists every failure of the last sweeps by seed. Two have a known cause and no fix.
+`docs/testing.md` lists every failure of the last sweeps by seed. One has a known cause and no fix.
 
 - A follower's patience with its relay, and its wait before a takeover, start again in each epoch.
   Seven rotations in 20 s kept one from ever running out. The waits should carry over between epochs.
-- If the kit is used while admins revoke each other, a surviving admin can miss the kit's branch. It
-  then never merges it, and can report `done` with a commit of that branch still readable.
 
 ## Left as limits
 

@@ -83,6 +83,8 @@ pub(crate) struct Session {
     pub covered: Option<Duration>,
     /// When the latest successful look for new grants was sent.
     pub epoch_checked: Option<Duration>,
+    /// When a look for grants must next include the introduction.
+    pub introduction_due: Duration,
     /// Since when this run's slow flag has been up in each epoch.
     pub slow_flags: BTreeMap<EpochId, Duration>,
     /// Whether the latest look for grants found a rotation of this device's that was never committed.

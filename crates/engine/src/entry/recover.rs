@@ -24,6 +24,9 @@ use crate::{
 /// After this many readings, enrolments that are still missing count as erased.
 const READINGS_MAX: usize = 3;
 
+/// The most rotations that follow up the kit's first. A stolen admin could branch off after each.
+const FOLLOW_UPS_MAX: usize = 3;
+
 impl Space {
     /// Where the recovery kit can start from now, whatever has become of older grants and stores.
     pub fn signpost(&self) -> Result<Signpost> {
@@ -40,7 +43,7 @@ impl Space {
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
-    /// had revoked each other. `env.disk` must be empty, also when trying again.
+    /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when trying again.
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
         let Signpost { space, issuer, number, homes } = kit.signpost;
         let reach = Reach::new(env.clone(), &homes, None);
@@ -85,21 +88,55 @@ impl Space {
         epoch.admins.push(keys.identity());
         as_kit.begin_rotation(epoch).await?;
         let excluded = as_kit.top().stratum.excluded.clone();
+        // The pickup shows meanwhile.
+        as_kit.gather_branches().await;
         as_kit.edit_local(|local| {
             local.pickup_postdates = excluded;
             (local.last_rotation, local.grants_incomplete) = Default::default();
         })?;
-        // A rotation that ran beside this one has no grant for the new device, so the kit waits until
-        // every such one is committed or abandoned, and collects it. The pickup shows meanwhile.
-        as_kit.clock().sleep_until(as_kit.now() + as_kit.with(State::drain_time)).await;
-        while as_kit.recheck_epoch().await.is_err_and(|error| error.is_transient()) {
-            as_kit.clock().sleep(reach.lease_length()).await;
-        }
         as_kit.close().await;
 
         env.disk.save_anchor(&anchor)?;
         let reach = Reach::new(env, &anchor.homes, Some(anchor.clone()));
         Self::assemble(reach, space, keys, db, true)
+    }
+
+    /// Rotates again while the kit's epoch has missed a device or a branch. Those know nothing of the
+    /// new admin, nor it of them, and only the kit is heard by all.
+    async fn gather_branches(&self) {
+        for _ in 0..FOLLOW_UPS_MAX {
+            // By then every rotation that ran beside the kit's is committed or abandoned.
+            self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
+            loop {
+                match self.follow_up().await {
+                    Ok(true) => break,
+                    Err(error) if error.is_transient() => {
+                        self.clock().sleep(self.reach.lease_length()).await;
+                    }
+                    // The new device is in, and carries on from here.
+                    Ok(false) | Err(_) => return,
+                }
+            }
+        }
+    }
+
+    /// Issues another epoch if one is needed, and says whether it was.
+    async fn follow_up(&self) -> Result<bool> {
+        self.recheck_epoch().await?;
+        match self.catch_up().await {
+            // An archive may stay unreadable until the new admin's user acts.
+            Err(Error::Waiting(_)) => return Ok(false),
+            read => read?,
+        }
+        let is_split = |state: &State| {
+            state.standing.tips.len() > 1 || state.misses_a_device(&state.standing.top)
+        };
+        let draft = self.find_draft().await?;
+        if draft.is_none() && !self.with(is_split) {
+            return Ok(false);
+        }
+        self.reach.rare("a recovery had missed a device or a branch");
+        self.issue_next(draft).await.map(|()| true)
     }
 
     /// Reads the space. An admin may close and delete logs while they are being read, and then they

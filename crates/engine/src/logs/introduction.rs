@@ -5,7 +5,7 @@
 //! go on saving into a dead epoch. So the admin also hands it the appointments that lead up to its
 //! own, at a place that only the device, its owner and the admins can name.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -17,6 +17,10 @@ use cranny_format::{
 
 use super::Lead;
 use crate::{Result, Space, Traffic, reach::Need, state::State};
+
+/// How long a settled device may look for grants and not at its introduction. Any ring starts a watch
+/// that outlasts this and a lease, so the introduction is found even if its own ring was overwritten.
+const SETTLED_PAUSE: Duration = Duration::from_secs(10);
 
 impl State {
     /// Whether `device` looks for this admin's grants before it has read `next`. Once the epochs
@@ -48,15 +52,8 @@ impl Space {
         &self,
         known: &BTreeSet<Lead>,
     ) -> Result<Option<BTreeSet<Lead>>> {
-        // Every later rotation knows of a device that a settled epoch granted to. One beside that
-        // epoch may not, and whoever merges the two says so on the bell.
-        let is_rung =
-            self.with_session(|session| session.tidings.superseded) == Some(self.top().id());
-        if !is_rung
-            && self.with(|state| {
-                state.standing.is_settled() && state.standing.top.recipients.contains(&self.me)
-            })
-        {
+        let sent = self.now();
+        if !self.may_be_introduced() {
             return Ok(None);
         }
         let Some(name) = self.introduction_name(self.me)? else { return Ok(None) };
@@ -67,7 +64,22 @@ impl Space {
         for signed in found.values.iter().flatten() {
             leads.extend(appointed(signed, self.space, &leads));
         }
-        Ok((leads.len() > known.len()).then_some(leads))
+        if leads.len() > known.len() {
+            return Ok(Some(leads));
+        }
+        self.with_session(|session| session.introduction_due = sent + SETTLED_PAUSE);
+        Ok(None)
+    }
+
+    /// Every later rotation knows of a device that a settled epoch granted to. One beside that epoch
+    /// may not, and whoever merges the two rings the bell.
+    fn may_be_introduced(&self) -> bool {
+        let (top, is_settled) = self.with(|it| (it.standing.top.clone(), it.standing.is_settled()));
+        let (rung, due) = self.with_session(|it| (it.tidings.superseded, it.introduction_due));
+        !is_settled
+            || !top.recipients.contains(&self.me)
+            || rung == Some(top.id())
+            || self.now() >= due
     }
 
     /// The name derives from the device's first ticket, so that no move of its pickup changes it.

@@ -66,17 +66,20 @@ impl Space {
         }) {
             self.catch_up().await?;
         }
+        self.issue_next(draft).await?;
+        self.with_session(|session| session.own_rotation_unfinished = false);
+        Ok(Next::Again)
+    }
+
+    /// Finishes this device's `draft`, or issues a new epoch if there is none or it was overtaken.
+    pub(crate) async fn issue_next(&self, draft: Option<Epoch>) -> Result<()> {
         match draft {
             Some(draft) if !self.is_overtaken(&draft) => {
                 self.reach.rare("a rotation was resumed");
-                self.issue(&draft).await?;
+                self.issue(&draft).await
             }
-            overtaken => {
-                self.begin_rotation(self.draft_after(overtaken)?).await?;
-            }
+            overtaken => self.begin_rotation(self.draft_after(overtaken)?).await,
         }
-        self.with_session(|session| session.own_rotation_unfinished = false);
-        Ok(Next::Again)
     }
 
     /// The epoch to issue now. It skips the number of a draft that was overtaken.

@@ -77,3 +77,47 @@ fn a_grant_that_an_abandoned_rotation_left_on_one_store_is_completed() {
         });
     }
 }
+
+#[test]
+fn a_settled_admin_finds_its_introduction_though_the_ring_was_overwritten() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, deputy, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        let lost = grants(&ana, &ben);
+        [&ben, &deputy, &other].into_iter().for_each(Node::crash);
+        // Two rotations make Ana's branch the one to write in. Ben never hears of it.
+        for (device, role) in [(&deputy, Admin), (&other, ReadOnly)] {
+            let before = epoch(&ana);
+            ana.space().set_role(device.id(), role).unwrap();
+            until(cluster, "a rotation", || epoch(&ana) != before).await;
+        }
+        cluster.world().sleep(secs(1)).await;
+        ana.go_away();
+        for store in cluster.world().stores() {
+            lost[1..].iter().for_each(|name| store.poke(*name, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        ben.start();
+        ben.opened().await.unwrap();
+        let heir = cluster.join(&ben, Admin).await;
+        cluster.world().sleep(secs(90)).await;
+        ben.go_away();
+
+        // A note of rivals is left only if the merge is slow.
+        let key = epoch_key(&heir);
+        let note = named([key.rivals().name]);
+        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
+        let late = on(cluster, Action::Late, (&heir, Verb::Put), named([key.bell().name]));
+        heir.write("queued", "").await.unwrap_err();
+        heir.machine().pause();
+        let ring = on(cluster, Action::Watch, (&deputy, Verb::Put), named([key.bell().name]));
+        deputy.start();
+        caught(cluster, &ring, 3).await;
+        deputy.write("plan", "").await.unwrap();
+        assert!(took(cluster, "concurrent epochs were merged"));
+        deputy.machine().pause();
+        late.release();
+        cluster.world().sleep(2 * STALENESS).await;
+        heir.machine().resume();
+        sees(cluster, &heir, "plan").await;
+    });
+}

@@ -96,9 +96,33 @@ fn a_settled_admin_that_the_kit_missed_hears_of_the_recovered_one() {
         let note = named([epoch_key(&heir).rivals().name]);
         cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         founder.go_away();
+        let settled = epoch(&heir);
         recovered.machine().resume();
-        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        recovered.opened().await.unwrap();
+        until(cluster, "a merge", || epoch(&recovered).depth > settled.depth).await;
         recovered.write("plan", "").await.unwrap();
         sees(cluster, &heir, "plan").await;
+    });
+}
+
+#[test]
+fn the_kit_reaches_an_admin_that_it_missed_before_the_recovery_ends() {
+    play(setup(), async |cluster| {
+        let (founder, [laptop]) = team(cluster, [Writer]).await;
+        laptop.crash();
+        let recovered = cluster.recover();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), |_| true);
+        caught(cluster, &pickup, 4).await;
+        recovered.machine().pause();
+        let heir = cluster.join(&founder, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        founder.go_away();
+        recovered.machine().resume();
+        recovered.opened().await.unwrap();
+        recovered.crash();
+        laptop.start_idle();
+        laptop.opened().await.unwrap();
+        revoke(&heir, &laptop).await;
+        assert!(heir.space().devices().iter().any(|it| it.id == recovered.id()));
     });
 }
