@@ -1,8 +1,9 @@
 //! Paths that never sync, in gitignore syntax.
 
-use std::{fs, io, path::Path, sync::LazyLock};
+use std::{collections::BTreeSet, fs, io, path::Path, sync::LazyLock};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{Error, Result};
 
@@ -40,6 +41,8 @@ System Volume Information/
 **/.git/objects/**/tmp_*
 ";
 
+const NOT_UTF8: &str = "it is not UTF-8 text; save it again in that encoding";
+
 static DEFAULTS: LazyLock<Gitignore> =
     LazyLock::new(|| compile(DEFAULT_RULES).expect("the default rules are valid"));
 
@@ -53,6 +56,10 @@ impl Ignores {
     pub fn load(root: &Path) -> Result<Self> {
         let path = root.join(IGNORE_FILE);
         match fs::read_to_string(&path) {
+            Ok(text) if text.contains('\0') => Err(Error::io(&path, NOT_UTF8)),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(Error::io(&path, NOT_UTF8))
+            }
             Ok(text) => Ok(Self(Some(compile(&text).map_err(|error| Error::io(&path, error))?))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self(None)),
             Err(error) => Err(Error::io(&path, error)),
@@ -76,7 +83,15 @@ impl Ignores {
 fn compile(rules: &str) -> Result<Gitignore, ignore::Error> {
     let mut builder = GitignoreBuilder::new(".");
     for line in rules.trim_start_matches('\u{feff}').split(['\n', '\r']) {
-        builder.add_line(None, line)?;
+        // Git never matches `./private`, and here that slip would upload the folder.
+        let line = match line.strip_prefix("./") {
+            Some(rest) => format!("/{rest}"),
+            None => line.to_owned(),
+        };
+        // An editor and a disk may write one accent in different ways.
+        for spelling in BTreeSet::from([line.nfc().collect(), line.nfd().collect(), line]) {
+            builder.add_line(None, &spelling)?;
+        }
     }
     builder.build()
 }
@@ -93,6 +108,24 @@ mod tests {
         }
         for path in ["a.txt", "Cargo.lock", ".gitignore", ".git/HEAD", ".git/refs/heads/#1#"] {
             assert!(!ignores.covers(path, false), "{path}");
+        }
+    }
+
+    #[test]
+    fn rules_match_as_they_were_meant() {
+        let ignores = Ignores(Some(compile("./private\nt\u{e9}moins/\ncafe\u{301}").unwrap()));
+        for path in ["private/a", "te\u{301}moins/a", "t\u{e9}moins/a", "caf\u{e9}"] {
+            assert!(ignores.covers(path, false), "{path}");
+        }
+        assert!(!ignores.covers("city/private", false));
+    }
+
+    #[test]
+    fn rules_in_another_encoding_are_refused() {
+        let root = tempfile::tempdir().unwrap();
+        for bytes in [&b"a\0\n\0"[..], b"\xff\xfea\0", b"caf\xe9"] {
+            fs::write(root.path().join(IGNORE_FILE), bytes).unwrap();
+            assert!(Ignores::load(root.path()).err().unwrap().to_string().contains(NOT_UTF8));
         }
     }
 
