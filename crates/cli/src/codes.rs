@@ -25,7 +25,7 @@ pub fn refusal(kind: &str, text: &str, error: FormatError) -> Failure {
     match other.filter(|_| !mentions_code(kind, text)) {
         Some((other, usage)) => Failure::error(format!("that is a cranny-{other} code"))
             .hint(format!("It goes with `{usage}`.")),
-        None => Failure::error(format!("that is not a whole {kind} code: {error}")).hint(format!(
+        None => Failure::error(format!("that is not one whole {kind} code: {error}")).hint(format!(
             "Check it from \"cranny-{kind}-\" on. Case, spaces and line breaks do not matter, but \
              on a command line they need quotes around them."
         )),

@@ -19,6 +19,7 @@ use crate::{
 
 const CHECKSUM_BYTES: usize = 5;
 const LENGTH_BYTES: usize = 2;
+const DAMAGED: FormatError = FormatError::Code("a character is wrong or missing");
 
 /// Lets one device ask one sponsor for entry, once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,17 +64,23 @@ pub struct Signpost {
 }
 
 impl Kit {
-    /// Reads a kit from text, starting from the last signpost in the text if there is one.
+    /// Reads a kit from text, starting from the latest signpost in the text if there is one.
     pub fn read(text: &str) -> Result<Self, FormatError> {
         let mut kit: Self = text.parse()?;
-        let letters = letters(text);
-        if let Some(at) = letters.rfind(&prefix("signpost")) {
-            let signpost: Signpost = letters[at..].parse()?;
-            if signpost.space != kit.signpost.space {
+        let (letters, space) = (letters(text), kit.signpost.space);
+        let signposts: Vec<_> = bodies("signpost", &letters)
+            .map(|body| decode::<Signpost>(after_version(&body.ok_or(DAMAGED)?)?))
+            .collect();
+        // Earlier ones may be the command that printed it, or outdated.
+        match signposts.last() {
+            Some(Err(_)) => return Err(FormatError::Code("its last signpost is damaged")),
+            Some(Ok(last)) if last.space != space => {
                 return Err(FormatError::Code("its signpost belongs to another space"));
             }
-            kit.signpost = signpost;
+            _ => {}
         }
+        let own = signposts.into_iter().flatten().filter(|signpost| signpost.space == space);
+        kit.signpost = own.max_by_key(|signpost| signpost.number).unwrap_or(kit.signpost);
         Ok(kit)
     }
 }
@@ -86,22 +93,34 @@ pub fn write_code(kind: &str, record: &impl Serialize) -> String {
     format!("cranny-{kind}-{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
 }
 
-/// Finds a code of the given kind in text, and parses it.
+/// Finds the one code of the given kind in text, and parses it.
 pub fn read_code<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, FormatError> {
-    const DAMAGED: FormatError = FormatError::Code("a character is wrong or missing");
     if text.len() > CODE_BYTES_MAX {
         return Err(FormatError::TooLarge);
     }
-    let (letters, prefix) = (letters(text), prefix(kind));
-    let mut starts = letters.match_indices(&prefix).peekable();
-    starts.peek().ok_or(FormatError::Code("it does not start as such a code does"))?;
-    let mut bodies = starts.filter_map(|(at, _)| checked_body(kind, &letters[at + prefix.len()..]));
-    decode(after_version(&bodies.next().ok_or(DAMAGED)?)?)
+    if !mentions_code(kind, text) {
+        return Err(FormatError::Code("it does not start as such a code does"));
+    }
+    let letters = letters(text);
+    let mut bodies = bodies(kind, &letters).flatten();
+    let body = bodies.next().ok_or(DAMAGED)?;
+    // Taking the first could put a folder's files into the wrong space.
+    if bodies.any(|other| other != body) {
+        return Err(FormatError::Code("the text holds several, so keep only the one you mean"));
+    }
+    decode(after_version(&body)?)
 }
 
 /// Whether text holds the start of a code of the given kind.
 pub fn mentions_code(kind: &str, text: &str) -> bool {
     letters(text).contains(&prefix(kind))
+}
+
+/// What follows each start of a code, unless it is damaged.
+fn bodies(kind: &str, letters: &str) -> impl Iterator<Item = Option<Vec<u8>>> {
+    let prefix = prefix(kind);
+    let starts: Vec<_> = letters.match_indices(&prefix).map(|(at, _)| at + prefix.len()).collect();
+    starts.into_iter().map(move |at| checked_body(kind, &letters[at..]))
 }
 
 fn prefix(kind: &str) -> String {
@@ -157,3 +176,26 @@ code!(Invite, "invite");
 code!(Kit, "kit");
 code!(Signpost, "signpost");
 code!(Link, "link");
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::keys::DeviceKeys;
+
+    #[test]
+    fn a_kit_starts_from_its_latest_signpost_in_whatever_order_they_were_saved() {
+        let mut rng = StdRng::seed_from_u64(0);
+        let (space, issuer) =
+            (SpaceId::random(&mut rng), DeviceKeys::new(Secret::random(&mut rng)).identity());
+        let signpost = |number| Signpost { space, issuer, number, homes: Vec::new() };
+        let kit = Kit { secret: Secret::random(&mut rng), signpost: signpost(0) };
+        let read = |rest: String| Kit::read(&format!("{kit}\n$ cranny signpost news\n{rest}"));
+        let (old, new) = (signpost(1), signpost(2));
+        assert_eq!(read(format!("{new}\n{old}")).unwrap().signpost, new);
+        assert_eq!(read(format!("{old}\n{new}")).unwrap().signpost, new);
+        let cut = read(format!("{old}\n{}", &new.to_string()[..40]));
+        assert!(cut.unwrap_err().to_string().contains("signpost is damaged"));
+    }
+}
