@@ -106,7 +106,10 @@ impl Options {
         let mut tokens = self.tokens.clone();
         if let Some(path) = &self.token_file {
             let text = fs::read_to_string(path).map_err(|error| about(path, &error))?;
-            let lines = text.lines().filter_map(|line| line.split_whitespace().next());
+            let lines = text
+                .trim_start_matches('\u{feff}')
+                .lines()
+                .filter_map(|line| line.split_whitespace().next());
             tokens.extend(lines.filter(|word| !word.starts_with('#')).map(str::to_owned));
         }
         tokens.retain(|token| !token.is_empty());

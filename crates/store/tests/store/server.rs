@@ -167,3 +167,14 @@ async fn removing_a_token_from_the_file_cancels_it() {
     fs::write(&file, "").unwrap();
     until(async || client.get(NAME, 1, Control).await.is_err_and(|e| e.kind == Refused)).await;
 }
+
+#[tokio::test]
+async fn a_token_file_may_be_saved_as_on_windows() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("tokens");
+    fs::write(&file, "\u{feff}first\r\n").unwrap();
+    let options = Options { token_file: Some(file), ..Options::local(dir.path().join("s")) };
+    let server = Server::start(options, Faults::default()).await.unwrap();
+    let client = Connector::direct().connect(&cranny_store::spec(&server.url(), "first").unwrap());
+    assert_eq!(client.get(NAME, 1, Control).await, Ok(None));
+}
