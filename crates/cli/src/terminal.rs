@@ -2,12 +2,14 @@
 
 use std::{
     fs::File,
-    io::{self, BufWriter, IsTerminal, Read, Stdout, Write},
+    io::{self, BufRead, BufWriter, IsTerminal, Read, Stdout, Write},
     path::Path,
     time::{Duration, Instant},
 };
 
 use cranny_format::limits::CODE_BYTES_MAX;
+use cranny_platform::terminal::SavedModes;
+use tokio::task::spawn_blocking;
 
 /// How often progress is printed where it cannot be redrawn, as in a log.
 const LOGGED_PROGRESS_EVERY: Duration = Duration::from_secs(10);
@@ -23,6 +25,14 @@ pub fn tell(text: &str) {
 /// Prints a line on standard output. A reader that has gone away is no reason to stop.
 pub fn print(text: &str) {
     let _ = writeln!(io::stdout(), "{text}");
+}
+
+/// Asks for a line of text.
+pub fn read_line(prompt: &str) -> io::Result<Vec<u8>> {
+    let mut line = Vec::new();
+    write!(io::stderr(), "{prompt}")?;
+    io::stdin().lock().read_until(b'\n', &mut line)?;
+    Ok(line)
 }
 
 /// The bytes of a file that holds a code. `-` is standard input.
@@ -46,8 +56,13 @@ pub fn columns() -> Option<usize> {
 }
 
 /// Standard output, with a line of progress below it.
+///
+/// A failure to print is noted and does not stop the command, whose work may matter more.
 pub struct Terminal {
     out: BufWriter<Stdout>,
+    first_failure: Option<io::Error>,
+    /// Set while a passphrase is being typed. Its reader turns echo off, and may never return.
+    modes: Option<SavedModes>,
     progress_shown: bool,
     progress_logged: Instant,
 }
@@ -57,20 +72,42 @@ impl Terminal {
     pub fn new() -> Self {
         Self {
             out: BufWriter::new(io::stdout()),
+            first_failure: None,
+            modes: None,
             progress_shown: false,
             progress_logged: Instant::now(),
         }
     }
 
     /// Prints a result. It appears at the next [`Self::flush`].
-    pub fn line(&mut self, text: &str) -> io::Result<()> {
+    pub fn line(&mut self, text: &str) {
         self.clear_progress();
-        writeln!(self.out, "{text}")
+        let written = writeln!(self.out, "{text}");
+        self.note(written);
     }
 
     /// Shows the results so far, and makes way for whatever comes on standard error.
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.out.flush()
+    pub fn flush(&mut self) {
+        let flushed = self.out.flush();
+        self.note(flushed);
+    }
+
+    /// Why some result was not printed.
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.first_failure.as_ref()
+    }
+
+    /// Whether the reader has seen enough and gone, as `head` does.
+    pub fn is_unread(&self) -> bool {
+        self.failure().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+    }
+
+    /// Reads a line that is not shown. Echo comes back even if the command ends meanwhile.
+    pub async fn read_secret(&mut self, prompt: String) -> io::Result<Vec<u8>> {
+        self.modes = Some(SavedModes::save()?);
+        let typed = spawn_blocking(|| rpassword::prompt_password(prompt)).await;
+        self.modes = None;
+        Ok(typed??.into_bytes())
     }
 
     /// Replaces the line of progress.
@@ -89,6 +126,10 @@ impl Terminal {
         if std::mem::take(&mut self.progress_shown) {
             let _ = write!(io::stderr(), "\r\x1b[K");
         }
+    }
+
+    fn note(&mut self, printed: io::Result<()>) {
+        self.first_failure = self.first_failure.take().or(printed.err());
     }
 }
 

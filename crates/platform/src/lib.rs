@@ -14,3 +14,4 @@ pub mod quirks;
 #[cfg(feature = "sleep")]
 pub mod sleep;
 pub mod socket;
+pub mod terminal;

@@ -55,6 +55,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         words::path(session.root())
     ));
     cx.say(json!({"recovery_kit": kit.to_string()}), kit.to_string());
+    if let Err(error) = cx.let_output_drain().await {
+        // The kit cannot be shown later, and a space without one is a trap.
+        cx.device().forget(session.slot).await?;
+        let failure = Failure::error(format!("cannot print the recovery kit: {error}"));
+        return Err(failure.hint("No space was created.").into());
+    }
     cx.explain(
         "\nPrint it or write it down, and keep it away from this device. It is not shown again.\n\
          It restores the space if every device is lost, and whoever holds it can read everything.",

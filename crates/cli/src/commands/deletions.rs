@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let session = cx.session(&args.folder).await?;
+    let session = cx.whole_session(&args.folder).await?;
     cx.catch_up(&session).await?;
     let held = session.folder.scan().await?.held_deletions;
     if args.confirm {

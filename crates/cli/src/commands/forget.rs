@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let slot = cx.device().slot_of(&cx.path(&args.folder))?;
+    let slot = cx.whole_slot(&args.folder)?;
     let folder = words::path(slot.folder());
     if slot.is_in_use() && !args.force {
         let session = cx.session(slot.folder()).await?;

@@ -29,7 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let session = cx.session(&args.folder).await?;
+    let session = cx.whole_session(&args.folder).await?;
     let role = match args {
         Args { admin: true, .. } => Role::Admin,
         Args { read_only: true, .. } => Role::ReadOnly,

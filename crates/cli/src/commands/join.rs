@@ -10,7 +10,8 @@ use crate::{context::Context, failure::Failure, words};
 /// Enter a space with an invite
 ///
 /// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. Files already
-/// in the folder are kept, so it is also the way back for a device that was cloned or lost its keys.
+/// in the folder are kept and shared, so it is also the way back for a device that was cloned or
+/// lost its keys.
 #[derive(clap::Args)]
 pub struct Args {
     /// The code that `cranny invite` printed, or - to read it from standard input
@@ -33,6 +34,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         false => Selection::only(args.only.clone()),
     };
     let (device, folder) = (cx.device(), cx.path(&args.folder));
+    cx.check_proxy()?;
+    cx.confirm_adoption(&folder).await?;
     let slot =
         cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
     let admitted = cx.within(device.admitted(&slot));

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
+use super::follow::warn_if_empty;
 use crate::{context::Context, words};
 
 /// How far the listing may run ahead of its reader.
@@ -30,9 +31,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 format!("{:>9}  {}{remark}", words::size(file.size), words::safe(&entry.path)),
             );
         }
-        if (index + 1) % LINES_AHEAD_MAX == 0 {
-            cx.let_output_drain().await?;
+        if (index + 1) % LINES_AHEAD_MAX == 0 && cx.let_output_drain().await.is_err() {
+            // The client says why, unless its reader has only seen enough.
+            break;
         }
     }
-    Ok(())
+    under.map_or(Ok(()), |path| warn_if_empty(&session, &path, cx))
 }

@@ -46,7 +46,8 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     let link: Link = codes::parse("link", &text)?;
     let cannot_write = || format!("cannot write {:?}", args.outfile);
     let target = path::absolute(&args.outfile).with_context(cannot_write)?;
-    if target.is_dir() || args.outfile == Path::new("-") {
+    // A pipe or a device would be replaced, not written to.
+    if target.metadata().is_ok_and(|found| !found.is_file()) || args.outfile == Path::new("-") {
         let failure = Failure::new(Kind::Usage, format!("{:?} names no file", args.outfile));
         return Err(failure.hint("A link carries no name, so give the file one.").into());
     }

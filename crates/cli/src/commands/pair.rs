@@ -119,6 +119,7 @@ async fn admit(caller: &Caller, offered: &[Session]) -> Result<()> {
 }
 
 async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<()> {
+    cx.check_proxy()?;
     let greeting = cx.retry(|| Greeting::send(cx.device(), code.clone())).await?;
     show_words(&greeting.words(), cx);
     cx.explain(

@@ -11,7 +11,7 @@ use crate::{codes, context::Context, words};
 /// Restore a space from its recovery kit, with this device as an admin
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the space's files go. Files already there are kept
+    /// Where the space's files go. Files already there are kept and shared
     folder: PathBuf,
     /// A text file that holds the kit and any signposts after it, or - to read it from standard input
     #[arg(long, value_name = "FILE")]
@@ -22,6 +22,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let text = cx.read_text(&args.kit_file).await?;
     let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
     let folder = cx.path(&args.folder);
+    cx.check_proxy()?;
+    cx.confirm_adoption(&folder).await?;
     let recovered = cx.retry(|| cx.device().recover(kit.clone(), &folder));
     let session = cx.showing(|| "Recovering the space".to_owned(), recovered).await?;
     let fetched = cx.retry(|| session.folder.sync());

@@ -34,7 +34,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         RoleName::Writer => Role::Writer,
         RoleName::ReadOnly => Role::ReadOnly,
     };
-    let session = cx.session(&args.folder).await?;
+    let session = cx.whole_session(&args.folder).await?;
     cx.retry(|| session.space.refresh()).await?;
     let roster = session.space.devices();
     let target = if args.member { Target::Member } else { Target::Typed }(args.who.clone());

@@ -68,6 +68,7 @@ impl Context {
     }
 
     /// Waits until the client has printed everything, so that a long listing needs little memory.
+    /// Fails if it could not.
     pub async fn let_output_drain(&self) -> Result<()> {
         self.ask(Question::CaughtUp).await.map(drop)
     }

@@ -101,6 +101,16 @@ impl Context {
         self.invocation.env.iter().find(|(key, _)| key == name).map(|(_, value)| value.clone())
     }
 
+    /// Refuses to reach a new store by another way than the user's proxy, which could expose them.
+    pub fn check_proxy(&self) -> Result<(), Failure> {
+        let wanted = &self.invocation.proxies;
+        if wanted.is_empty() || *wanted == cranny_store::proxy_settings() {
+            return Ok(());
+        }
+        Err(Failure::error("Cranny is already running here, and not through your proxy")
+            .hint("Stop it, or start it with the same settings. `cranny service` includes them."))
+    }
+
     /// Whether the device's keys are out of memory.
     pub fn is_locked(&self) -> bool {
         matches!(self.device().profile(), Err(Error::Locked))

@@ -6,11 +6,14 @@ use std::{
 };
 
 use anyhow::Result;
-use cranny_device::{Session, Slot};
+use cranny_device::{Session, Slot, resolve};
 use cranny_format::DocPath;
 
 use super::Context;
-use crate::failure::{Failure, Kind};
+use crate::{
+    failure::{Failure, Kind},
+    words,
+};
 
 impl Context {
     /// The space that holds `folder`, or else every space.
@@ -21,9 +24,38 @@ impl Context {
         })
     }
 
-    /// The spaces that hold these folders, or every space if there are none.
+    /// The space whose very folder was typed. Someone who names a part of one expects the command to
+    /// stop there, so a command that cannot must refuse.
+    pub fn whole_slot(&self, typed: &Path) -> Result<Slot> {
+        let path = resolve(&self.path(typed))?;
+        let slot = self.device().slot_of(&path)?;
+        if slot.folder() != path {
+            let why = format!("{typed:?} is only part of a space, and this acts on all of it");
+            let hint = format!("If you mean that, name {}.", words::path(slot.folder()));
+            return Err(Failure::new(Kind::Usage, why).hint(hint).into());
+        }
+        Ok(slot)
+    }
+
+    /// Opens the space of [`Self::whole_slot`].
+    pub async fn whole_session(&self, typed: &Path) -> Result<Session> {
+        self.session(self.whole_slot(typed)?.folder()).await
+    }
+
+    /// Asks before files that are in no space yet become everyone's.
+    pub async fn confirm_adoption(&self, folder: &Path) -> Result<()> {
+        let has_files = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        if !has_files || self.device().slot_of(folder).is_ok() {
+            return Ok(());
+        }
+        let folder = words::path(folder);
+        self.confirm(&format!("{folder} is not empty. Share all of it with everyone in the space?"))
+            .await
+    }
+
+    /// The spaces at these folders, or every space if there are none.
     pub fn chosen_slots(&self, folders: &[PathBuf]) -> Result<Vec<Slot>> {
-        let chosen = folders.iter().map(|folder| Ok(self.device().slot_of(&self.path(folder))?.id));
+        let chosen = folders.iter().map(|folder| Ok(self.whole_slot(folder)?.id));
         let chosen: Vec<_> = chosen.collect::<Result<_>>()?;
         let mut slots = self.device().slots()?;
         slots.retain(|slot| folders.is_empty() || chosen.contains(&slot.id));

@@ -3,13 +3,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     env,
-    io::{self, BufRead, IsTerminal, Write},
+    io::{self, IsTerminal},
     time::Duration,
 };
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
-    time::Instant,
+    task::spawn_blocking,
+    time::{Instant, timeout_at},
 };
 
 use super::protocol::{Answer, Frame, Invocation, Question, receive, send};
@@ -36,8 +37,9 @@ pub struct Client {
     /// What a resumable command printed under this host, and under earlier ones.
     printed: Vec<String>,
     printed_before: BTreeSet<String>,
-    /// What the user answered under an earlier host.
+    /// What the user answered under this host, and under earlier ones.
     answers: BTreeMap<Question, Answer>,
+    answers_before: BTreeMap<Question, Answer>,
 }
 
 impl Client {
@@ -51,6 +53,7 @@ impl Client {
             printed: Vec::new(),
             printed_before: BTreeSet::new(),
             answers: BTreeMap::new(),
+            answers_before: BTreeMap::new(),
         }
     }
 
@@ -79,29 +82,27 @@ impl Client {
         let mut from_host = BufReader::new(from_host);
         let mut started = false;
         self.printed_before.extend(self.printed.drain(..));
+        self.answers_before.append(&mut self.answers);
         send(&mut to_host, &self.invocation()).await.ok()?;
         while let Ok(frame) = receive(&mut from_host).await {
-            let printed = match frame {
-                Frame::End(outcome) => {
-                    return Some(outcome.and(self.terminal.flush().or_else(unprinted)));
-                }
-                Frame::Started => {
-                    started = true;
-                    Ok(())
-                }
+            match frame {
+                Frame::End(outcome) => return Some(outcome.and(self.finish_printing())),
+                Frame::Started => started = true,
                 Frame::Ask(question) => {
-                    let answer = self.answer(question).await;
-                    // If the host has left, the next read says so.
-                    let _ = send(&mut to_host, &answer).await;
-                    Ok(())
+                    // Without an answer, the host ends the command at the same timeout.
+                    if let Some(answer) = self.answer(question).await {
+                        // If the host has left, the next read says so.
+                        let _ = send(&mut to_host, &answer).await;
+                    }
                 }
                 frame => self.print(frame),
-            };
-            let idle = from_host.buffer().is_empty();
-            if let Err(error) =
-                printed.and_then(|()| if idle { self.terminal.flush() } else { Ok(()) })
-            {
-                return Some(unprinted(error));
+            }
+            if from_host.buffer().is_empty() {
+                self.terminal.flush();
+            }
+            // Any other command goes on, since its exit status must say how it ended.
+            if self.is_daemon() && self.terminal.is_unread() {
+                return Some(Ok(()));
             }
         }
         let lost = Failure::unfinished("the process that was running this command has stopped");
@@ -119,71 +120,76 @@ impl Client {
             args: env::args_os().collect(),
             dir: env::current_dir().ok().map(Into::into),
             env: env::vars_os().filter_map(text).filter(wanted).collect(),
+            proxies: cranny_store::proxy_settings(),
             timeout: self.deadline.map(|deadline| deadline.duration_since(Instant::now())),
             interactive: !self.json && io::stdin().is_terminal() && io::stderr().is_terminal(),
             columns: terminal::columns(),
         }
     }
 
-    fn print(&mut self, frame: Frame) -> io::Result<()> {
+    fn print(&mut self, frame: Frame) {
         match frame {
             Frame::Line(line) if !self.printed_before.contains(&line) => {
-                self.terminal.line(&line)?;
+                self.terminal.line(&line);
                 self.printed.extend((self.manner == Manner::Resumable).then_some(line));
             }
             Frame::Milestone { key, line } if self.milestones.insert(key.clone()) => {
-                self.terminal.line(&line)?;
+                self.terminal.line(&line);
             }
             Frame::Note(text) => {
                 self.terminal.clear_progress();
-                self.terminal.flush()?;
+                self.terminal.flush();
                 terminal::tell(&text);
             }
             Frame::Progress(text) if !self.json => {
-                self.terminal.flush()?;
+                self.terminal.flush();
                 self.terminal.progress(&text);
             }
             _ => {}
         }
-        Ok(())
     }
 
-    async fn answer(&mut self, question: Question) -> Answer {
-        self.terminal.clear_progress();
-        self.terminal.flush().map_err(|error| error.to_string())?;
-        if let Some(answer) = self.answers.get(&question) {
-            return answer.clone();
+    fn finish_printing(&mut self) -> Result<(), Failure> {
+        self.terminal.flush();
+        match self.terminal.failure().filter(|_| !self.terminal.is_unread()) {
+            Some(error) => Err(Failure::error(format!("cannot print the result: {error}"))),
+            None => Ok(()),
         }
-        let asked = question.clone();
-        let answer = tokio::task::spawn_blocking(move || find_out(asked)).await;
-        let answer =
-            answer.unwrap_or_else(|error| Err(error.into())).map_err(|error| error.to_string());
+    }
+
+    /// The user's answer, or `None` if the timeout comes first.
+    async fn answer(&mut self, question: Question) -> Option<Answer> {
+        self.terminal.clear_progress();
+        self.terminal.flush();
+        let answer = match (self.answers_before.remove(&question), self.deadline) {
+            (Some(answer), _) => answer,
+            (None, None) => self.find_out(question.clone()).await,
+            (None, Some(deadline)) => {
+                let answer = timeout_at(deadline, self.find_out(question.clone())).await;
+                // This ends the prompt's line.
+                answer.inspect_err(|_| terminal::tell("")).ok()?
+            }
+        };
         // A passphrase is not kept: after `cranny lock`, this process must hold no way in.
-        if !matches!(question, Question::Secret(_)) {
+        if matches!(question, Question::Line(_) | Question::File(_)) {
             self.answers.insert(question, answer.clone());
         }
-        answer
+        Some(answer)
     }
-}
 
-fn find_out(question: Question) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    match question {
-        Question::CaughtUp => {}
-        Question::Secret(prompt) => bytes = rpassword::prompt_password(prompt)?.into_bytes(),
-        Question::Line(prompt) => {
-            write!(io::stderr(), "{prompt}")?;
-            io::stdin().lock().read_until(b'\n', &mut bytes)?;
-        }
-        Question::File(path) => bytes = terminal::read_code_file(path.as_ref())?,
-    }
-    Ok(bytes)
-}
-
-/// A reader that has seen enough, as `head` has, is no failure.
-fn unprinted(error: io::Error) -> Result<(), Failure> {
-    match error.kind() {
-        io::ErrorKind::BrokenPipe => Ok(()),
-        _ => Err(Failure::error(format!("cannot print the result: {error}"))),
+    async fn find_out(&mut self, question: Question) -> Answer {
+        let found = async {
+            match question {
+                Question::CaughtUp => {
+                    self.terminal.failure().map_or(Ok(Vec::new()), |error| Err(error.kind().into()))
+                }
+                Question::Secret(prompt) => self.terminal.read_secret(prompt).await,
+                Question::Line(text) => spawn_blocking(move || terminal::read_line(&text)).await?,
+                Question::File(path) => {
+                    spawn_blocking(move || terminal::read_code_file(path.as_ref())).await?
+                }
+            }
+        };
+        found.await.map_err(|error| error.to_string())
     }
 }

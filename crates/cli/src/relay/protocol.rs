@@ -1,6 +1,6 @@
 //! What a client and a host say to each other: one JSON value a line.
 
-use std::{ffi::OsString, io, time::Duration};
+use std::{collections::BTreeMap, ffi::OsString, io, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,6 +19,8 @@ pub struct Invocation {
     pub dir: Option<OsString>,
     /// The variables that a command may read.
     pub env: Vec<(String, String)>,
+    /// The proxies that the user has set.
+    pub proxies: BTreeMap<String, String>,
     /// What is left of `--timeout`.
     pub timeout: Option<Duration>,
     /// Whether someone can answer a prompt.
@@ -55,7 +57,7 @@ pub enum Question {
     Secret(String),
     /// The bytes of a small file, which may be a pipe that only the client has. `-` is its input.
     File(OsString),
-    /// Nothing, once everything so far is printed.
+    /// Nothing, once everything so far is printed. It fails if something could not be.
     CaughtUp,
 }
 

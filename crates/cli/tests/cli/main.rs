@@ -12,4 +12,6 @@ mod real_stores;
 mod relay;
 mod revoking;
 mod sleep;
+mod slips;
 mod stores;
+mod terminal;

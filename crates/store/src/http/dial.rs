@@ -1,7 +1,7 @@
 //! Opens connections: directly or through a proxy, with or without TLS.
 
 use std::{
-    env, io,
+    io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::{Arc, LazyLock},
     time::Duration,
@@ -29,7 +29,7 @@ use tower_service::Service;
 
 use super::{
     connection::{Connection, Forward, Stream},
-    explain, timed_out, unreachable,
+    explain, proxy_settings, timed_out, unreachable,
 };
 
 /// How long a connection may take to open. Tor needs several slow round trips.
@@ -51,10 +51,8 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn from_env() -> Self {
-        let read = |name: &str| {
-            let values = [name, &name.to_uppercase()].map(env::var);
-            values.into_iter().flatten().find(|value| !value.is_empty()).unwrap_or_default()
-        };
+        let mut settings = proxy_settings();
+        let mut read = |name: &str| settings.remove(name).unwrap_or_default();
         let proxies = Matcher::builder()
             .all(read("all_proxy"))
             .http(read("http_proxy"))

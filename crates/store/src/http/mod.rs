@@ -7,6 +7,7 @@
 mod connection;
 mod dial;
 mod pool;
+mod proxies;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use url::{Position, Url};
 
 pub(crate) use dial::Dialer;
 use pool::Pool;
+pub use proxies::proxy_settings;
 
 use crate::trouble::{explain, timed_out, too_large, unreachable};
 

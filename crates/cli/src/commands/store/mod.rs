@@ -56,6 +56,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// The store at a typed URL, with the credential from the URL or the user's environment.
 pub fn typed_store(url: &str, cx: &Context) -> Result<StoreSpec, Failure> {
+    cx.check_proxy()?;
     let spec = cranny_store::spec_from_vars(url, |name| cx.env(name));
     spec.map_err(|error| Failure::new(Kind::Usage, error))
 }

@@ -1,0 +1,96 @@
+//! Slips at the command line, which must not end in a wrong answer or a leak.
+
+use std::{fs::File, io, os::unix::net::UnixListener, process::Stdio};
+
+use crate::harness::{Device, World};
+
+/// A pipe whose reader has gone, as after `| head`.
+fn unread() -> Stdio {
+    io::pipe().unwrap().1.into()
+}
+
+fn full_disk() -> Stdio {
+    File::create("/dev/full").unwrap().into()
+}
+
+fn status_printing_to(output: Stdio, device: &Device, line: &str) -> Option<i32> {
+    device.command(line).stdout(output).output().unwrap().status.code()
+}
+
+#[test]
+fn a_revocation_that_nobody_reads_exits_with_0_only_when_done() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    world.set_outage(true);
+    assert_eq!(status_printing_to(unread(), &desk, "revoke laptop --timeout 5s"), Some(75));
+    world.set_outage(false);
+    assert_eq!(status_printing_to(unread(), &desk, "revoke laptop"), Some(0));
+    assert_eq!(desk.state_of("news", "laptop"), ["revoked"]);
+}
+
+#[test]
+fn a_log_on_a_full_disk_does_not_stop_the_syncing() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let mut daemon = laptop.command("run --timeout 2m").stdout(full_disk()).spawn().unwrap();
+    laptop.sees("news/draft.txt", "first words");
+    daemon.kill().and_then(|()| daemon.wait()).unwrap();
+}
+
+#[test]
+fn no_space_is_created_if_its_kit_cannot_be_printed() {
+    let world = World::new();
+    let desk = world.device("ana/desk");
+    let create = format!("create news --staleness 0s --store {}", world.urls()[0]);
+    for output in [unread(), full_disk()] {
+        assert_eq!(status_printing_to(output, &desk, &create), Some(1));
+        assert!(desk.json("status").is_empty());
+    }
+    desk.ok(&create);
+}
+
+#[test]
+fn naming_a_subfolder_never_acts_on_the_whole_space() {
+    let world = World::new();
+    let desk = world.founder();
+    desk.write("news/public/notice.txt", "for outsiders");
+    for command in ["invite", "forget --force", "travel --force", "deletions --confirm"] {
+        assert!(desk.exits(2, &format!("{command} news/public")).err.contains("only part"));
+    }
+    desk.ok("invite news/public/..");
+    assert!(desk.exits(0, "ls news/pubic").err.contains("nothing at pubic"));
+}
+
+#[test]
+fn a_new_store_is_never_reached_around_the_users_proxy() {
+    let world = World::new();
+    let mut desk = world.device("ana/desk");
+    let _daemon = desk.daemon();
+    // The daemon has no proxy, and the command is refused before anything is dialled.
+    desk.env = vec![("ALL_PROXY", "socks5://127.0.0.1:9050")];
+    let create = format!("create news --store {}", world.urls()[0]);
+    assert!(desk.exits(1, &create).err.contains("not through your proxy"));
+    assert!(desk.ok("service").contains("\nEnvironment=\"all_proxy=socks5://127.0.0.1:9050\"\n"));
+}
+
+#[test]
+fn a_file_with_the_kits_of_two_spaces_recovers_neither() {
+    let world = World::new();
+    let (desk, spare) = (world.device("ana/desk"), world.device("ana/spare"));
+    let (news, sources) = (world.create(&desk, "news"), world.create(&desk, "sources"));
+    spare.write("kits.txt", &format!("News: {news}\r\nSources: {sources}\r\n"));
+    assert!(spare.exits(1, "recover sources --kit-file kits.txt").err.contains("several"));
+    spare.write("kits.txt", &format!("My Cranny kit: {sources}\r\nAgain: {sources}\r\n"));
+    spare.ok("recover sources --kit-file kits.txt");
+}
+
+#[test]
+fn opening_a_link_replaces_only_a_regular_file() {
+    let world = World::new();
+    let desk = world.founder();
+    let link = &desk.json("share news/draft.txt")[0]["link"];
+    let _socket = UnixListener::bind(desk.dir.join("out")).unwrap();
+    desk.exits(2, &format!("open {} out", link.as_str().unwrap()));
+}

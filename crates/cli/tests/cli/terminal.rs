@@ -1,0 +1,137 @@
+//! Prompts, on a real terminal.
+
+use std::{
+    fs::File,
+    io::{Read, Write},
+    process::{Child, Command},
+};
+
+use rustix::{
+    fs::{OFlags, fcntl_setfl},
+    process::{Pid, Signal, kill_process},
+    pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt},
+    termios::{LocalModes, tcgetattr},
+};
+
+use crate::harness::{Device, World, field, until};
+
+/// A command with a terminal of its own. It is killed when dropped.
+struct Seat {
+    child: Child,
+    keyboard: File,
+    /// Kept open, so that its modes outlast the command.
+    terminal: File,
+    unread: Vec<u8>,
+}
+
+impl Seat {
+    fn new(device: &Device, line: &str) -> Self {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keyboard = openpt(flags).unwrap();
+        unlockpt(&keyboard).unwrap();
+        let terminal = File::from(ioctl_tiocgptpeer(&keyboard, flags).unwrap());
+        fcntl_setfl(&keyboard, OFlags::NONBLOCK).unwrap();
+        let (cranny, side) = (device.command(line), || terminal.try_clone().unwrap());
+        let mut command = Command::new("setsid");
+        command.arg("--ctty").arg(cranny.get_program()).args(cranny.get_args());
+        command.current_dir(&device.dir).env_clear().env("HOME", &device.dir);
+        let child = command.stdin(side()).stdout(side()).stderr(side()).spawn().unwrap();
+        Self { child, keyboard: keyboard.into(), terminal, unread: Vec::new() }
+    }
+
+    /// Waits for `text`, and returns all that was shown since the last call.
+    #[track_caller]
+    fn shows(&mut self, text: &str) -> String {
+        until(text, || {
+            // It ends with `WouldBlock` once it has read all that there is.
+            let _ = self.keyboard.read_to_end(&mut self.unread);
+            String::from_utf8_lossy(&self.unread).contains(text)
+        });
+        String::from_utf8_lossy(&std::mem::take(&mut self.unread)).into_owned()
+    }
+
+    #[track_caller]
+    fn answers(&mut self, prompt: &str, line: &str) {
+        self.shows(prompt);
+        writeln!(self.keyboard, "{line}").unwrap();
+    }
+
+    fn echoes(&self) -> bool {
+        let modes = tcgetattr(&self.terminal).unwrap().local_modes;
+        modes.contains(LocalModes::ECHO | LocalModes::ICANON | LocalModes::ISIG)
+    }
+
+    #[track_caller]
+    fn exits(&mut self, status: i32) {
+        until("a command to end", || self.child.try_wait().unwrap().is_some());
+        assert_eq!(self.child.wait().unwrap().code(), Some(status), "{}", self.shows(""));
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn sealed(world: &World) -> Device {
+    let mut desk = world.device("ana/desk");
+    desk.env = vec![("CRANNY_NEW_PASSPHRASE", "open sesame")];
+    desk.ok("passphrase");
+    desk
+}
+
+#[test]
+fn echo_comes_back_when_a_passphrase_prompt_times_out() {
+    let world = World::new();
+    let mut seat = Seat::new(&sealed(&world), "sync --timeout 3s");
+    seat.shows("Passphrase");
+    seat.exits(75);
+    assert!(seat.echoes());
+    assert!(seat.shows("Not finished").contains("--timeout ran out"));
+}
+
+#[test]
+fn a_passphrase_is_never_shown_and_echo_comes_back_however_its_prompt_ends() {
+    let world = World::new();
+    let desk = sealed(&world);
+    for (keys, status) in [("open sesame\n", 0), ("open", 75)] {
+        let mut seat = Seat::new(&desk, "sync");
+        until("echo to go off", || !seat.echoes());
+        seat.keyboard.write_all(keys.as_bytes()).unwrap();
+        if status != 0 {
+            kill_process(Pid::from_child(&seat.child), Signal::TERM).unwrap();
+        }
+        seat.exits(status);
+        assert!(seat.echoes() && !seat.shows("").contains("open"));
+    }
+}
+
+#[test]
+fn the_same_wrong_answer_twice_is_asked_for_again() {
+    let world = World::new();
+    let (desk, laptop, phone) =
+        (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.admit(&phone, "news", "--mine", "");
+    let mut seat = Seat::new(&desk, "revoke laptop --yes");
+    seat.answers("When did it go missing?", "monday");
+    seat.answers("is not a time", "monday");
+    seat.answers("is not a time", "now");
+    seat.exits(0);
+}
+
+#[test]
+fn joining_asks_before_it_shares_a_folder_that_has_files() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    laptop.write("documents/diary.txt", "private");
+    let invite = &desk.json("invite news")[0]["invite"];
+    let mut seat = Seat::new(&laptop, &format!("join {} documents", invite.as_str().unwrap()));
+    seat.answers("is not empty", "n");
+    seat.exits(1);
+    assert!(laptop.json("sync").is_empty());
+    desk.ok("sync");
+    assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt"]);
+}
