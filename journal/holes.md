@@ -65,8 +65,14 @@ requests makes a seed draw another run.
 | Naming a device that was already revoked with its sponsor spared its own enrolments, and so brought them back, even after `done`. The kit named the rival admins, listed such a device as a recipient, and put no grant for it. | revocation, views | A device stays only if its whole line of sponsors was spared. |
 | A settled device read its introduction only while the bell said that its epoch was followed. Another ring overwrote that one, and the device stayed in a dead epoch. | views | It also looks every 10 s, and any ring starts a longer watch. |
 | The kit missed an admin, and the recovered device went offline before it could merge. That admin reported `done` with the kit's commit readable. Found by reasoning from the last. | revocation | The kit rotates again before the recovery ends. |
+| A note of rivals was put just after the move had deleted that name, by a device that had not seen the closing. Another went into a clone's branch that no admin knew. The old key opened both, and the rings that went with them. | revocation | Neither holds anything that the epoch's key opens. |
 
 ## Choices
+
+**Hints in an old epoch.** Their writers hold no lease there. The last step of a move could have waited
+S + E from the closing and deleted them again. That adds E to each small `done`, and does nothing for a
+branch that no admin clears. The note's keys were wrapped already, and all that the seal gave a thief
+was who wrote and who was missed. Without it a reader tries its key on up to 64 parts.
 
 **Two ways to find a stray upload.** The holder of a missed closing rescues every upload that may be
 only in it, and an admin rescues those that it first learns of from a second closing's pages. Neither

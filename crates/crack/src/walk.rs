@@ -8,11 +8,11 @@ use std::{
 use bytes::Bytes;
 use cranny_engine::{Connector, Disk, Store, Traffic};
 use cranny_format::{
-    DeviceId, FormatError, Hash, Name, Signed,
+    FormatError, Hash, Name, Signed,
     checkpoint::Record,
     decode,
     enrolment::{Answer, Request, Welcome},
-    envelope::{Place, unwrap},
+    envelope::{Place, unbundle, unwrap},
     epoch::{Appointment, Epoch, Grant, Rival},
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
@@ -180,12 +180,13 @@ impl Walk {
                 }
             }
             Target::Rivals(place) => {
-                let notes: Vec<(DeviceId, Bytes)> = place.open(bytes)?;
-                let open = |(_, note): &(_, Bytes)| {
-                    unwrap::<Vec<Rival>>(&keys(loot).ok()?, place.name, note).ok()
-                };
-                let rivals: Vec<_> = notes.iter().filter_map(open).flatten().collect();
-                rivals.iter().for_each(|rival| loot.learn_key(&rival.key));
+                let keys = keys(loot)?;
+                let open = |note: Bytes| unwrap::<Vec<Rival>>(&keys, place.name, &note).ok();
+                let own: Vec<_> = unbundle(&bytes)?.into_iter().filter_map(open).collect();
+                if own.is_empty() {
+                    return Err(FormatError::Forged);
+                }
+                own.iter().flatten().for_each(|rival| loot.learn_key(&rival.key));
             }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }

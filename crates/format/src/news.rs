@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash, StoreId,
+    DeviceId, FORMAT_VERSION, Hash, StoreId, encode,
+    envelope::after_version,
     epoch::EpochId,
     manifest::{LogEntry, Vector},
 };
@@ -23,8 +26,21 @@ pub struct Ring {
     pub nonce: Hash,
     /// Whose log to look at first.
     pub writer: DeviceId,
-    /// Whether a later epoch exists, so that readers should look for grants.
-    pub superseded: bool,
+}
+
+impl Ring {
+    /// What is put at the bell once a later epoch exists, so that readers look for grants.
+    ///
+    /// No lease covers that put, so it can land after the epoch is emptied. It is therefore only a
+    /// nonce, in which a thief with the epoch's key finds nothing to open.
+    pub fn superseded(rng: &mut impl CryptoRng) -> Bytes {
+        encode(&(FORMAT_VERSION, Hash::random(rng))).into()
+    }
+
+    /// Whether a bell's bytes come from [`Self::superseded`]. A sealed ring is much longer.
+    pub fn is_superseded(bell: &[u8]) -> bool {
+        after_version(bell).is_ok_and(|nonce| nonce.len() == size_of::<Hash>())
+    }
 }
 
 /// The hash of the bell's bytes on each home store, or `None` where it is absent.

@@ -14,8 +14,9 @@ use std::{
 use bytes::Bytes;
 use cranny_format::{
     DeviceId,
-    envelope::{unwrap, wrap},
+    envelope::{bundle, unbundle, unwrap, wrap},
     epoch::{Epoch, EpochId, Rival},
+    limits::BUNDLE_PARTS_MAX,
 };
 
 use super::grants::open_commit;
@@ -38,9 +39,6 @@ const REPEAT_PAUSE: Duration = Duration::from_secs(60);
 
 /// Finding the gaps takes a pass over the roster, so it is not done at every change.
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
-
-/// The most devices in one note, which keeps it small. Admins come first, and can reach the rest.
-const TOLD_MAX: usize = 64;
 
 /// Devices, each with the epochs to tell it of, lowest first.
 type Untold = Vec<(DeviceId, Vec<Arc<Epoch>>)>;
@@ -67,7 +65,12 @@ impl State {
                 untold.entry((!is_admin(&device), device)).or_default().push(other.clone());
             }
         }
-        untold.into_iter().take(TOLD_MAX).map(|((_, device), epochs)| (device, epochs)).collect()
+        // Admins come first, and can reach those for whom there is no room.
+        untold
+            .into_iter()
+            .take(BUNDLE_PARTS_MAX)
+            .map(|((_, device), epochs)| (device, epochs))
+            .collect()
     }
 
     /// Whether a device holds `epoch`, and none that follows it.
@@ -108,6 +111,7 @@ impl Space {
         Ok(next)
     }
 
+    /// No lease covers this put, so the note holds nothing that the epoch's key opens.
     async fn put_rivals(&self, epoch: &Epoch, untold: Untold) -> Result<()> {
         let (place, stratum, mut rng) = (epoch.stratum.key.rivals(), &epoch.stratum, self.rng());
         let mut notes = Vec::new();
@@ -121,7 +125,7 @@ impl Space {
             notes.extend(wrapped.ok().map(|bytes| (device, bytes)));
         }
         // Nothing may be put in an epoch that is being cleared, nor for a device revoked meanwhile.
-        self.recheck_epoch().await?;
+        let lease = self.recheck_epoch().await?;
         self.look_for_closings().await?;
         let still: BTreeSet<_> =
             self.with(|state| state.untold(epoch).into_iter().map(|(id, _)| id).collect());
@@ -137,7 +141,8 @@ impl Space {
             }
             Ok(())
         })?;
-        self.reach.put_quorum(&stratum.homes, place.name, place.seal(&notes, &mut rng)).await?;
+        let note = bundle(&Vec::from_iter(notes.into_iter().map(|(_, wrapped)| wrapped)));
+        self.while_current(&lease, self.reach.put_quorum(&stratum.homes, place.name, note)).await?;
         self.put_ring(stratum).await
     }
 
@@ -153,14 +158,14 @@ impl Space {
             return Ok(false);
         };
         let place = top.stratum.key.rivals();
-        let open = |bytes| place.open::<Vec<(DeviceId, Bytes)>>(bytes).ok();
+        let open = |bytes: Bytes| unbundle(&bytes).ok();
         let found = self
             .reach
             .find(&top.stratum.homes, place.name, Need::Quorum, Traffic::Control, open)
             .await?;
-        let mine = found.values.iter().filter_map(|all| all.iter().find(|(to, _)| *to == self.me));
+        let notes = found.values.iter().flatten();
         let notes =
-            mine.filter_map(|(_, note)| unwrap::<Vec<Rival>>(&self.keys, place.name, note).ok());
+            notes.filter_map(|note| unwrap::<Vec<Rival>>(&self.keys, place.name, note).ok());
         let mut adopted = false;
         for rival in Vec::from_iter(notes.flatten()) {
             adopted |= self.adopt_rival(rival).await?;

@@ -26,6 +26,14 @@ use crate::{
     upkeep::litter::{Litter, When},
 };
 
+/// What the home stores have at a bell.
+struct Heard {
+    bells: Bells,
+    rings: Vec<Ring>,
+    /// Whether any says that a later epoch exists.
+    superseded: bool,
+}
+
 /// Whether readers must hear of a manifest promptly. The rest are found by whoever needs them.
 pub(super) fn is_loud(manifest: &Manifest) -> bool {
     let is_quiet = |fact: &Fact| {
@@ -73,7 +81,7 @@ impl Space {
     /// Rings the bell of the leased epoch.
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
-        let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum, false));
+        let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
         self.while_current(lease, put).await?;
         let first_in_a_while = self.with_session(|session| {
             session.tidings.rang = Some((stratum.id, sent));
@@ -91,14 +99,14 @@ impl Space {
 
     /// Rings the bell of an epoch that this device does not write in.
     pub(crate) async fn put_ring(&self, stratum: &Stratum) -> Result<()> {
-        let ring = self.new_ring(stratum, true);
+        let ring = Ring::superseded(&mut self.rng());
         self.reach.put_quorum(&stratum.homes, stratum.key.bell().name, ring).await.map(drop)
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.
-    fn new_ring(&self, stratum: &Stratum, superseded: bool) -> Bytes {
+    fn new_ring(&self, stratum: &Stratum) -> Bytes {
         let (place, mut rng) = (stratum.key.bell(), self.rng());
-        let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me, superseded };
+        let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me };
         place.seal(&ring, &mut rng)
     }
 
@@ -114,10 +122,9 @@ impl Space {
             open.map(|epoch| state.epochs.strata[epoch].clone()).collect()
         });
         for stratum in older {
-            let (bells, rings) = self.read_bell(&stratum).await?;
+            let Heard { bells, superseded, .. } = self.read_bell(&stratum).await?;
             // A reader that finds no bell looks for grants anyway.
-            let silent = bells.values().flatten().next().is_some()
-                && rings.iter().all(|ring| !ring.superseded);
+            let silent = bells.values().flatten().next().is_some() && !superseded;
             if !silent {
                 continue;
             }
@@ -148,13 +155,12 @@ impl Space {
     /// values that were read.
     pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
-        let (bells, rings) = self.read_bell(&self.stratum(epoch)).await?;
+        let Heard { bells, rings, superseded } = self.read_bell(&self.stratum(epoch)).await?;
         let now = self.now();
-        let superseded = rings.iter().any(|ring| ring.superseded);
         self.with_session(|session| session.tidings.superseded = superseded.then_some(epoch));
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         // A device that a rotation missed keeps looking, since no later one rings this bell again.
-        if rings.iter().any(|ring| ring.superseded) || changed && listener.watch_until.is_none() {
+        if superseded || changed && listener.watch_until.is_none() {
             self.recheck_epoch().await?;
         } else if bells.values().any(Option::is_none) {
             self.hold_epoch().await?;
@@ -168,7 +174,7 @@ impl Space {
         Ok(bells)
     }
 
-    async fn read_bell(&self, stratum: &Stratum) -> Result<(Bells, Vec<Ring>)> {
+    async fn read_bell(&self, stratum: &Stratum) -> Result<Heard> {
         self.reach.hold_lease().await?;
         let place = stratum.key.bell();
         let ask =
@@ -177,9 +183,8 @@ impl Space {
         survey.error.map_or(Ok(()), Err)?;
         let present = survey.found.iter().map(|(store, bytes)| (*store, Some(Hash::of(bytes))));
         let bells = present.chain(survey.lacking.iter().map(|store| (*store, None))).collect();
-        Ok((
-            bells,
-            survey.found.into_iter().filter_map(|(_, bytes)| place.open(bytes).ok()).collect(),
-        ))
+        let superseded = survey.found.iter().any(|(_, bytes)| Ring::is_superseded(bytes));
+        let rings = survey.found.into_iter().filter_map(|(_, bytes)| place.open(bytes).ok());
+        Ok(Heard { bells, rings: rings.collect(), superseded })
     }
 }

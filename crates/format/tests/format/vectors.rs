@@ -14,7 +14,7 @@ use cranny_format::{
     document::UploadId,
     encode,
     enrolment::{Answer, Request, Welcome},
-    envelope::{Place, unwrap, wrap},
+    envelope::{Place, bundle, unbundle, unwrap, wrap},
     epoch::{Grant, Rival, Stratum},
     layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
@@ -183,7 +183,8 @@ fn rivals() {
     let (place, rivals) = (epoch_key().rivals(), vec![Rival::of(&epoch())]);
     let fresh = wrap(&admin().wrap_key(), place.name, &rivals, &mut rng()).unwrap();
     let note = frozen_object("rivals-note", place.name, &fresh);
-    check_sealed("rivals", &place, vec![(admin().id(), note.clone())]);
+    let notes = frozen_object("rivals", place.name, &bundle(std::slice::from_ref(&note)));
+    assert_eq!(unbundle(&notes).unwrap(), std::slice::from_ref(&note));
     let opened: Vec<Rival> = open_intact(note, |note| unwrap(&admin(), place.name, &note));
     assert_eq!(opened, rivals);
 }
@@ -191,11 +192,12 @@ fn rivals() {
 #[test]
 fn news() {
     let (term, relay, lag) = (Hash::of(b"term"), admin().id(), Duration::from_secs(4));
-    check_sealed(
-        "bell",
-        &epoch_key().bell(),
-        Ring { nonce: term, writer: relay, superseded: true },
-    );
+    let bell = epoch_key().bell();
+    let ring = Ring { nonce: term, writer: relay };
+    assert!(!Ring::is_superseded(&bell.seal(&ring, &mut rng())));
+    check_sealed("bell", &bell, ring);
+    let superseded = frozen_object("bell-superseded", bell.name, &Ring::superseded(&mut rng()));
+    assert!(Ring::is_superseded(&superseded));
     let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
     let digest = Digest { term, number: 70, entries, logs, complete: true };
     check_sealed("digest", &epoch_key().digest(1, 6), digest.clone());

@@ -2,7 +2,7 @@
 
 use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::{Name, enrolment::Role::*};
-use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -86,6 +86,38 @@ fn entries_that_only_a_concurrent_closing_counted_are_deleted() {
         assert!(hidden.iter().all(|name| is_stored(cluster, *name)));
         second.start();
         assert_deleted(cluster, &hidden).await;
+    });
+}
+
+#[test]
+fn a_note_and_a_ring_that_land_in_an_emptied_epoch_tell_its_thief_nothing() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, sponsor, laptop]) = team(cluster, [Writer; 3]).await;
+        let old = epoch_key(&laptop);
+        let hints = [old.rivals().name, old.bell().name];
+        [&deputy, &laptop].into_iter().for_each(Node::crash);
+        let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
+        joiner.crash();
+        let late: [Rule; 2] =
+            hints.map(|name| on(cluster, Action::Late, (&sponsor, Verb::Put), named([name])));
+        sponsor.sync().await.unwrap();
+        sponsor.write("title", "").await.unwrap_err();
+        for rule in &late {
+            caught(cluster, rule, 3).await;
+        }
+        sponsor.crash();
+        deputy.start();
+        until(cluster, "it is named", || {
+            deputy.try_space().is_some_and(|it| it.status().role == Admin)
+        })
+        .await;
+        revoke(&deputy, &laptop).await;
+
+        let loot = laptop.steal_keys().unwrap();
+        late.iter().for_each(Rule::release);
+        cluster.world().sleep(STALENESS).await;
+        assert!(hints.iter().all(|name| is_stored(cluster, *name)));
+        assert_eq!(haul(cluster, loot).await.gains().next(), None);
     });
 }
 
