@@ -5,16 +5,13 @@
 
 use std::time::Duration;
 
-use cranny_format::{
-    epoch::Stratum,
-    news::{Bells, Digest},
-};
+use cranny_format::news::{Bells, Digest};
 use futures::future::join_all;
 
 use super::{
     Listener,
     backlog::Backlog,
-    lane::Lane,
+    lane::{Lane, Venues},
     pace::{self, DIGEST_PAUSE},
     takeover::Vacancy,
 };
@@ -24,10 +21,8 @@ impl Space {
     /// Reads both lanes once, and relays for a term if one is vacant. Returns the pause to take.
     pub(super) async fn follow_relays(&self, listener: &mut Listener) -> Result<Duration> {
         let began = self.now();
-        let Some(stratum) = listener.epoch.map(|epoch| self.stratum(epoch)) else {
-            return Ok(DIGEST_PAUSE);
-        };
-        let read = self.read_lanes(&stratum, listener).await;
+        let Some(venues) = self.venues(listener) else { return Ok(DIGEST_PAUSE) };
+        let read = self.read_lanes(&venues, listener).await;
         let now = self.now();
         let took = now - listener.due.take().unwrap_or(began).min(began);
         listener.strain.note(took.saturating_sub(self.reach.lease_length() / 2));
@@ -74,8 +69,8 @@ impl Space {
             let vacancy =
                 lane.vacancy.get_or_insert_with(|| Vacancy::new(now, self.takeover_wait(index)));
             let turn = vacancy.still_open(now, listener.strain);
-            // The board that showed the lane vacant was asked for a moment ago.
-            if turn <= now && self.top().id() == stratum.id {
+            // Its relay may only have moved on ahead of the other.
+            if turn <= now && self.recheck_epoch().await?.epoch.id() == venues.current.id {
                 lane.vacancy = None;
                 self.relay(listener, index).await?;
                 return Ok(Duration::ZERO);
@@ -85,15 +80,25 @@ impl Space {
         covered.map(|()| due.saturating_sub(began))
     }
 
+    /// The epochs in which to look for relays now.
+    fn venues(&self, listener: &Listener) -> Option<Venues> {
+        let (current, now) = (listener.epoch?, self.now());
+        let former = listener.former.iter().rev().filter(|(_, until)| now < **until);
+        let former = self.with(|state| {
+            former.filter_map(|(epoch, _)| state.epochs.strata.get(epoch).cloned()).collect()
+        });
+        Some(Venues { current: self.stratum(current), former })
+    }
+
     /// Takes in what the relays have published since the previous poll.
-    async fn read_lanes(&self, stratum: &Stratum, listener: &mut Listener) -> Result<()> {
+    async fn read_lanes(&self, venues: &Venues, listener: &mut Listener) -> Result<()> {
         let Listener { lanes, backlog, strain, .. } = listener;
         let began = self.now();
         self.reach.hold_lease().await?;
-        self.read_both_boards(stratum, lanes, backlog).await?;
+        self.read_both_boards(venues, lanes, backlog).await?;
         // A store that was stale once need not be again, and the next poll is far off.
         if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.wall())) {
-            self.read_both_boards(stratum, lanes, backlog).await?;
+            self.read_both_boards(venues, lanes, backlog).await?;
         }
         // Both lanes bring the same entries, so what one's missed digests held is often at hand.
         let patience = self.reach.lease_length() + strain.grace();
@@ -101,7 +106,7 @@ impl Space {
             if self.with(|state| backlog.is_whole(state)) {
                 lane.skip_to_latest();
             }
-            self.hold(backlog, self.read_missed(stratum, (index, lane), patience).await);
+            self.hold(backlog, self.read_missed(venues, (index, lane), patience).await);
         }
         self.accept_held(backlog).await?;
         // Mostly the other lane brings what is missing, so a first miss costs no request.
@@ -112,11 +117,11 @@ impl Space {
     /// Reads each lane's board. A digest that arrives is kept even if the other lane's fails.
     async fn read_both_boards(
         &self,
-        stratum: &Stratum,
+        venues: &Venues,
         lanes: &mut [Lane],
         backlog: &mut Backlog,
     ) -> Result<()> {
-        let reads = (0..).zip(lanes).map(|(index, lane)| self.read_lane(stratum, index, lane));
+        let reads = (0..).zip(lanes).map(|(index, lane)| self.read_lane(venues, index, lane));
         let kept = |read: Result<_>| read.map(|digest| self.hold(backlog, digest));
         Vec::from_iter(join_all(reads).await.into_iter().map(kept)).into_iter().collect()
     }

@@ -1,19 +1,20 @@
 //! Reading one relay's board and digests.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use cranny_format::{
     Hash,
-    epoch::Stratum,
+    epoch::{EpochId, Stratum},
     limits::RECORD_BYTES_MAX,
     news::{Bells, Board, DIGEST_SLOTS, Digest},
 };
+use futures::future::try_join_all;
 
 use super::{
     pace::{self, BACKLOG_MAX, DIGEST_PAUSE},
     takeover::Vacancy,
 };
-use crate::{Result, Space, Traffic, reach::Need, tasks::concurrently};
+use crate::{Error, Result, Space, Traffic, reach::Need, tasks::concurrently};
 
 /// How many missed digests are fetched together.
 const DIGESTS_AT_ONCE: usize = 8;
@@ -21,9 +22,26 @@ const DIGESTS_AT_ONCE: usize = 8;
 /// Far more than the terms whose boards three stores can serve at one time.
 const TERMS_REMEMBERED: usize = 32;
 
+/// The epochs under whose names a relay may be publishing. It can hear of a new one after its readers.
+pub(super) struct Venues {
+    pub current: Arc<Stratum>,
+    /// Highest first.
+    pub former: Vec<Arc<Stratum>>,
+}
+
+impl Venues {
+    /// The current epoch, and then the former ones from `lowest` up.
+    fn down_to(&self, lowest: EpochId) -> impl Iterator<Item = &Stratum> {
+        let former = self.former.iter().filter(move |stratum| stratum.id >= lowest);
+        [&self.current].into_iter().chain(former).map(Arc::as_ref)
+    }
+}
+
 /// What this device has seen of one lane.
 #[derive(Default)]
 pub(super) struct Lane {
+    /// The epoch of the latest board.
+    epoch: EpochId,
     /// The relay's term, and the next digest that this device lacks of it.
     term: Option<Hash>,
     next: u32,
@@ -54,11 +72,6 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    /// A lane whose relay is expected, and counts as just heard from.
-    pub fn awaited(now: Duration, patience: Duration) -> Self {
-        Self { heard_at: Some(now), alive_until: Some(now + patience), ..Self::default() }
-    }
-
     /// Whether a relay that has not stopped has been silent for `pause`.
     pub fn is_silent(&self, now: Duration, pause: Duration) -> bool {
         self.finished.is_none() && self.heard_at.is_none_or(|at| at + pause <= now)
@@ -117,7 +130,7 @@ impl Space {
     /// Reads a lane's board, and returns its digest if that is new.
     pub(super) async fn read_lane(
         &self,
-        stratum: &Stratum,
+        venues: &Venues,
         index: u8,
         lane: &mut Lane,
     ) -> Result<Option<Digest>> {
@@ -125,16 +138,23 @@ impl Space {
         let patience = pace::relay_patience(self.news_delay());
         // One store will do while the relay is on time. Before judging it gone, ask more.
         let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
-        let boards = self.read_boards(stratum, index, need).await?;
+        let reads = venues.down_to(lane.epoch).map(|stratum| async move {
+            let boards = match self.read_boards(stratum, index, need).await {
+                // A former epoch's home stores may be the very reason for the new one.
+                Err(_) if stratum.id != venues.current.id => Vec::new(),
+                boards => boards?,
+            };
+            Ok::<_, Error>(boards.into_iter().map(|board| (stratum.id, board)))
+        });
+        let boards = try_join_all(reads).await?.into_iter().flatten();
         let asked_before = lane.asked_at.replace(sent);
-        let is_news = |board: &Board| {
+        let is_news = |(_, board): &(EpochId, Board)| {
             let mut seen = lane.earlier.iter().copied().chain(lane.latest());
             seen.all(|(term, latest)| term != board.digest.term || board.digest.number > latest)
         };
-        let news = boards.into_iter().filter(is_news);
-        let Some(board) = news.max_by_key(|board| (board.time, board.digest.number)) else {
-            return Ok(None);
-        };
+        let rank = |(epoch, board): &(EpochId, Board)| (*epoch, board.time, board.digest.number);
+        let Some((epoch, board)) = boards.filter(is_news).max_by_key(rank) else { return Ok(None) };
+        lane.epoch = epoch;
         let Board { first, lag, time, rang_ago, finished, digest, .. } = board;
         lane.earlier.extend(lane.latest().filter(|(term, _)| *term != digest.term));
         lane.earlier.drain(..lane.earlier.len().saturating_sub(TERMS_REMEMBERED));
@@ -149,7 +169,10 @@ impl Space {
             lane.anchored = false;
         }
         (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
-        lane.finished = finished;
+        // What a relay covered in another epoch says nothing of this one's bell.
+        lane.finished = finished.map(|bells| {
+            Bells::from_iter(bells.into_iter().filter(|_| epoch == venues.current.id))
+        });
         if digest.number == lane.next {
             lane.pass(digest.number, digest.complete);
         }
@@ -172,7 +195,7 @@ impl Space {
         lane.vacancy = None;
 
         if let Some(ago) = rang_ago.filter(|_| asked_before.is_some() && lane.covers.is_some()) {
-            let rang = Some((stratum.id, put_after.saturating_sub(ago)));
+            let rang = Some((epoch, put_after.saturating_sub(ago)));
             self.with_session(|session| session.tidings.rang = session.tidings.rang.max(rang));
         }
         Ok(Some(digest))
@@ -181,13 +204,13 @@ impl Space {
     /// Fetches the digests before the board's that this device lacks, waiting `patience` for each.
     pub(super) async fn read_missed(
         &self,
-        stratum: &Stratum,
+        venues: &Venues,
         (index, lane): (u8, &mut Lane),
         patience: Duration,
     ) -> Vec<Digest> {
         let Some(term) = lane.term else { return Vec::new() };
         let reads = (lane.next..lane.latest)
-            .map(|number| self.read_digest(stratum, index, (term, number), patience));
+            .map(|number| self.read_digest(venues, index, (term, number), patience));
         let mut digests =
             Vec::from_iter(concurrently(DIGESTS_AT_ONCE, reads).await.into_iter().flatten());
         digests.sort_by_key(|digest| digest.number);
@@ -215,13 +238,16 @@ impl Space {
     /// A slot may still show the digest from one lap before, so each store is tried in turn.
     async fn read_digest(
         &self,
-        stratum: &Stratum,
+        venues: &Venues,
         lane: u8,
         (term, number): (Hash, u32),
         patience: Duration,
     ) -> Option<Digest> {
-        let place = stratum.key.digest(lane, number % DIGEST_SLOTS);
-        for store in self.reach.preferred(&stratum.homes).into_iter().take(2) {
+        let sites = venues.down_to(EpochId::default()).flat_map(|stratum| {
+            let stores = self.reach.preferred(&stratum.homes).into_iter().take(2);
+            stores.map(move |store| (store, stratum.key.digest(lane, number % DIGEST_SLOTS)))
+        });
+        for (store, place) in Vec::from_iter(sites) {
             let get = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control);
             let Some(Ok(Some(bytes))) = self.clock().timeout(patience, get).await else { continue };
             match place.open::<Digest>(bytes) {

@@ -71,6 +71,8 @@ pub(crate) struct Listener {
     epoch: Option<EpochId>,
     /// When this device learned of each epoch that it has listened in, until that is `drained`.
     learned: BTreeMap<EpochId, Duration>,
+    /// The other open epochs, and until when a relay may still be in each.
+    former: BTreeMap<EpochId, Duration>,
     /// The latest epoch whose ancestors' logs have been read since nobody could add to them.
     drained: Option<EpochId>,
     bells: Bells,
@@ -158,34 +160,30 @@ impl Space {
         pace::delay(self.staleness(), self.reach.lease_length())
     }
 
-    /// Starts afresh in a new epoch. Writers in the old one ring a bell that this device no longer
+    /// Moves to a new epoch's bell. Writers in the old one ring a bell that this device no longer
     /// polls, so it watches until they must have stopped.
+    ///
+    /// A lane only changes its names. If a new epoch restarted any wait for a relay, rotations in
+    /// quick succession would keep a dead one from being replaced.
     fn notice_epoch(&self, listener: &mut Listener) {
         let (top, now) = (self.top().id(), self.now());
-        if listener.epoch == Some(top) {
+        if listener.epoch.replace(top) == Some(top) {
             return;
         }
-        // The relays are moving too, and get the time that a live one is allowed.
-        let was_following = listener.lanes.iter().any(|lane| lane.is_alive(now));
-        let patience = pace::relay_patience(self.news_delay());
-        let lane = |_| if was_following { Lane::awaited(now, patience) } else { Lane::default() };
-        *listener = Listener {
-            epoch: Some(top),
-            learned: std::mem::take(&mut listener.learned),
-            drained: listener.drained,
-            lanes: std::array::from_fn(lane),
-            backlog: std::mem::take(&mut listener.backlog),
-            sampled_at: listener.sampled_at,
-            strain: listener.strain,
-            ..Listener::default()
-        };
+        (listener.bells, listener.swept_at) = (Bells::new(), None);
+        listener.lanes.iter_mut().for_each(|lane| lane.finished = None);
         let open = self.with(|state| state.standing.open.clone());
+        // A revoked device can forge the old boards, so they count only while a lease can last there.
+        let drained_at = now + self.with(State::drain_time);
+        listener.former.retain(|epoch, _| *epoch != top && open.contains(epoch));
+        for epoch in open.iter().filter(|epoch| **epoch != top) {
+            listener.former.entry(*epoch).or_insert(drained_at);
+        }
         listener.learned.retain(|epoch, _| open.contains(epoch));
         listener.learned.insert(top, now);
         listener.watch(now, self.staleness());
         if open.len() > 1 {
-            listener.watch_until =
-                listener.watch_until.max(Some(now + self.with(State::drain_time)));
+            listener.watch_until = listener.watch_until.max(Some(drained_at));
         }
     }
 

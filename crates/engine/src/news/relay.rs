@@ -30,10 +30,9 @@ const ESTABLISHED_AFTER: u32 = 4;
 /// The pause between looks for a rival: by a newcomer, and by an established relay.
 const RIVAL_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
-/// One relay's time in one lane of one epoch.
+/// One relay's time in one lane. It goes on from epoch to epoch.
 struct Term {
     id: Hash,
-    epoch: EpochId,
     lane: u8,
     /// The term and digest number of the board that this one took over from. It may still be served.
     replaced: Option<(Hash, u32)>,
@@ -56,8 +55,8 @@ struct Progress {
 struct Sweeps {
     /// When the latest complete sweep began.
     began: Option<Duration>,
-    /// The bell values covered, once there is nothing left to watch for.
-    finished: Option<Bells>,
+    /// An epoch's bell values that are covered, once there is nothing left to watch for.
+    finished: Option<(EpochId, Bells)>,
 }
 
 pub(super) fn size_of(entry: &LogEntry) -> usize {
@@ -69,34 +68,24 @@ impl Space {
     pub(super) async fn relay(&self, listener: &mut Listener, lane: u8) -> Result<()> {
         self.reach.rare("a device became a relay");
         let _flag = Relaying::raise(self);
-        // A new epoch has new names, so the relay starts a new term there.
-        loop {
-            let Some(epoch) = listener.epoch else { return Ok(()) };
-            let mut rng = self.rng();
-            // Rivals start far apart, so that they seldom overwrite each other's digests.
-            let first = rng.random_range(0..1 << 20);
-            let replaced = listener.lanes[usize::from(lane)].latest();
-            let term = Term {
-                id: Hash::random(&mut rng),
-                epoch,
-                lane,
-                replaced,
-                began: self.wall(),
-                first,
-                progress: Mutex::new(Progress { next: first, published: 0 }),
-            };
-            listener.watch(self.now(), self.staleness());
-            let sweeps = Signal::new(Sweeps::default());
-            tokio::select! {
-                biased;
-                () = self.until_outranked(&term) => {}
-                result = self.keep_publishing(&term, &sweeps) => result?,
-                error = self.keep_sweeping(listener, &sweeps) => return Err(error),
-            }
-            if self.top().id() == epoch {
-                return Ok(());
-            }
-            self.notice_epoch(listener);
+        let mut rng = self.rng();
+        // Rivals start far apart, so that they seldom overwrite each other's digests.
+        let first = rng.random_range(0..1 << 20);
+        let term = Term {
+            id: Hash::random(&mut rng),
+            lane,
+            replaced: listener.lanes[usize::from(lane)].latest(),
+            began: self.wall(),
+            first,
+            progress: Mutex::new(Progress { next: first, published: 0 }),
+        };
+        listener.watch(self.now(), self.staleness());
+        let sweeps = Signal::new(Sweeps::default());
+        tokio::select! {
+            biased;
+            () = self.until_outranked(&term) => Ok(()),
+            result = self.keep_publishing(&term, &sweeps) => result,
+            error = self.keep_sweeping(listener, &sweeps) => Err(error),
         }
     }
 
@@ -114,7 +103,10 @@ impl Space {
             previous = swept.is_ok().then_some(began);
             match swept {
                 Ok(ended) => {
-                    let finished = ended.then(|| listener.bells.clone());
+                    let finished = listener
+                        .epoch
+                        .filter(|_| ended)
+                        .map(|epoch| (epoch, listener.bells.clone()));
                     sweeps.change(|sweeps| *sweeps = Sweeps { began: Some(proven), finished });
                     if ended {
                         break;
@@ -135,6 +127,7 @@ impl Space {
     /// Reads every log once. Peeks are spread out. A quorum sweep is not, since others wait for it.
     async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
         let began = self.now();
+        self.notice_epoch(listener);
         let all = self.logs_to_sweep(listener);
         let (slices, mut result) = (if need == Need::Quorum { 1 } else { SLICES }, Ok(()));
         for slice in 0..slices {
@@ -143,26 +136,34 @@ impl Space {
             let due = all
                 .iter()
                 .filter(|log| u32::from(log.1.0[0]) % slices == slice || hot.contains(log));
-            let (bell, logs) = tokio::join!(biased; self.listen(listener), self.scan(due.copied().collect(), need));
-            result = result.and(bell).and(logs);
+            let logs = self.scan(due.copied().collect(), need);
+            // Everyone's news of a new epoch's logs waits for this device to find that epoch.
+            let (bell, epoch, logs) =
+                tokio::join!(biased; self.listen(listener), self.recheck_epoch(), logs);
+            result = result.and(bell).and(epoch).and(logs);
         }
+        self.notice_epoch(listener);
         let newcomers = &self.logs_to_sweep(listener) - &all;
         result.and(self.scan(newcomers, Need::Quorum).await)
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
     async fn keep_publishing(&self, term: &Term, sweeps: &Signal<Sweeps>) -> Result<()> {
-        let stratum = self.stratum(term.epoch);
         loop {
             let (began, lease) = (self.now(), self.hold_epoch().await?);
-            if lease.epoch.id() != term.epoch {
-                return Ok(());
-            }
+            let stratum = &lease.epoch.stratum;
             let Sweeps { began: swept, finished } = sweeps.get();
+            // A relay that ended just before a rotation stops with none of the new bell covered.
+            let finished = finished
+                .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
             let (rang, loud_at) =
                 self.with_session(|session| (session.tidings.rang, session.tidings.loud_at));
-            let rang = rang.filter(|(epoch, _)| *epoch == term.epoch).map(|(_, at)| at);
+            let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
             let digest = self.next_digest(term, finished.is_some());
+            // Entries of a later epoch must not go under this one's keys. Readers fetch them instead.
+            if self.top().id() != stratum.id {
+                continue;
+            }
             let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
             let sealed = slot.seal(&digest, &mut self.rng());
             let board = Board {
@@ -206,7 +207,6 @@ impl Space {
     ///
     /// This runs beside the publishing, so that a relay that is slow to publish still gives way.
     async fn until_outranked(&self, term: &Term) {
-        let stratum = self.stratum(term.epoch);
         let patience = pace::relay_patience(self.news_delay()).as_secs();
         loop {
             let established = term.progress.lock().next - term.first > ESTABLISHED_AFTER;
@@ -220,7 +220,7 @@ impl Space {
                 is_rival && (!theirs, id) < (!established, term.id)
             };
             self.clock().sleep(RIVAL_PAUSES[usize::from(established)]).await;
-            let boards = self.read_boards(&stratum, term.lane, Need::Quorum).await;
+            let boards = self.read_boards(&self.top().stratum, term.lane, Need::Quorum).await;
             if boards.is_ok_and(|boards| boards.iter().any(outranks)) {
                 return;
             }
