@@ -326,6 +326,8 @@ pub struct Status {
     pub revocations: Vec<Revocation>,
     /// Whether this device is relaying news for the others.
     pub relaying: bool,
+    /// Whether this device is handing out new keys.
+    pub rotating: bool,
     /// The move under way.
     pub moving: Option<MoveProgress>,
 }

@@ -104,6 +104,8 @@ pub(crate) struct Session {
     pub sent: Vec<Sent>,
     /// Devices whose cut-off is under way, with why it last failed.
     pub cutting: BTreeMap<DeviceId, Option<Error>>,
+    /// For each draining epoch, the revoked devices that may have got no grant of it.
+    pub stragglers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
     /// When each duty first noticed some work in an epoch.
     pub noticed: BTreeMap<(&'static str, EpochId), Duration>,
     /// When replaced credentials may be tested again.

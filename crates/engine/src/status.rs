@@ -81,6 +81,7 @@ impl Space {
                 .map(|device| revocation(&state, &session, *device))
                 .collect(),
             relaying: session.tidings.relaying,
+            rotating: session.draft.is_some(),
             moving: self.move_progress(&state),
         }
     }

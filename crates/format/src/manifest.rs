@@ -1,6 +1,6 @@
 //! Manifests: the signed, numbered statements from which all shared state is computed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +143,24 @@ pub enum Fact {
     },
     /// The author keeps copies of these files or folders. `None` is the whole space.
     Holds(Vec<Option<DocPath>>),
+    /// An admin is still at a chore, so the others need not step in.
+    AtWork(Chore),
+}
+
+/// Work that any admin can do, and that only one should.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Chore {
+    /// Putting the grants of the author's rotation with this number.
+    Rotation(u32),
+    /// Closing the epochs below one.
+    Closing(EpochId),
+}
+
+impl Chore {
+    /// Whether both are rotations, or both closings.
+    pub fn is_like(self, other: Self) -> bool {
+        discriminant(&self) == discriminant(&other)
+    }
 }
 
 /// The number of pieces into which a job is split by hashing.
@@ -190,6 +208,7 @@ impl Fact {
             Self::Clear(_) | Self::Cleared { .. } | Self::Drop { .. } | Self::Freed { .. } => {
                 Role::Admin
             }
+            Self::AtWork(_) => Role::Admin,
             Self::Version(_)
             | Self::Reserve { .. }
             | Self::Upload(_)

@@ -235,6 +235,9 @@ impl Space {
 
     async fn enrol(&self, requests: &[(Offered, Request)]) -> Result<()> {
         self.catch_up_once().await?;
+        while let Some(left) = self.lull_left() {
+            self.clock().sleep(left).await;
+        }
         self.hold_clean_epoch().await?;
         let draft = |state: &State| {
             state.check_writable()?;
@@ -267,6 +270,17 @@ impl Space {
             Ok(())
         };
         self.publish_with(draft, spend).await
+    }
+
+    /// How long to admit nobody, after a rotation in a large space has missed a joiner. The next
+    /// rotation has to include it, and among many joiners each would miss another.
+    fn lull_left(&self) -> Option<Duration> {
+        let (missing, drain_time) = self.with(|state| {
+            let rotations = state.open_records().skip(1).filter(|_| state.is_large());
+            let missing = rotations.filter(|epoch| state.misses_a_device(epoch)).last();
+            (missing.map(|epoch| epoch.id()), state.drain_time())
+        });
+        self.wait_left(drain_time, "admit", missing.filter(|_| self.is_resident())?)
     }
 
     /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.

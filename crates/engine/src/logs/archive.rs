@@ -209,7 +209,9 @@ impl Space {
         let head = Head { sequence, hash: row.signed.hash() };
         let (proven, mut facts): (Vec<_>, Vec<_>) =
             manifest.facts.into_iter().partition(Fact::is_membership);
-        facts.retain(|fact| !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_))));
+        facts.retain(|fact| {
+            !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_)))
+        });
         let identity = self.with(|state| state.identity(author)).filter(|_| !proven.is_empty());
         let proof = identity.map(|identity| (identity, row.signed));
         if facts.is_empty() && proof.is_none() {

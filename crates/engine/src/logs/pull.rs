@@ -263,9 +263,10 @@ impl Space {
         // Large manifests alternate with small reservations, so the latest entry is no guide.
         let earlier = self.with_session(|session| session.largest_entries.remove(&log));
         let mut largest = earlier.unwrap_or(1);
+        let is_urgent = self.with(|state| state.holds_up_request(log.1, self.now()));
         while bytes < BYTES_AT_ONCE {
             let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
-            let guess = if earlier.is_some() { room } else { (next - start) * growth };
+            let guess = if earlier.is_some() || is_urgent { room } else { (next - start) * growth };
             let window = next..next + guess.clamp(1, READ_AHEAD_MAX.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))

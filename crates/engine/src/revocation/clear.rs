@@ -28,6 +28,8 @@ const REPORT_PAUSE: Duration = Duration::from_secs(2);
 /// How often a helper shows that it is alive: in a young job, and in one older than [`LONG_JOB`].
 const HEARTBEATS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const LONG_JOB: Duration = Duration::from_secs(120);
+/// For how many drains' time a volunteer watches for its job, which may wait for an earlier one.
+const DRAINS_WATCHED: u32 = 3;
 const STORES_AT_ONCE: usize = 64;
 
 impl Space {
@@ -51,19 +53,24 @@ impl Space {
         if wanted && self.is_resident() && self.is_caught_up() {
             self.publish(vec![Fact::Volunteer(top.id())]).await?;
         }
-        // The job comes with the closing, and reaches a volunteer seconds sooner than through a relay.
-        let awaits = |state: &State| {
-            let offered =
-                state.jobs.volunteers.get(&top.id()).is_some_and(|all| all.contains(&self.me));
-            offered && state.standing.top.id() == top.id() && state.standing.open.len() > 1
-        };
-        while self.with(awaits)
-            && self.waited("volunteer", top.id()) < 2 * self.with(State::drain_time)
-        {
-            self.clock().sleep(REPORT_PAUSE / 2).await;
-            self.scan([(top.id(), top.issuer)].into(), Need::Peek(self.reach.turn())).await?;
-        }
-        Ok(Next::Idle)
+        let Some(starter) = self.awaited_starter() else { return Ok(Next::Idle) };
+        // The job reaches a volunteer seconds sooner this way than through a relay.
+        self.clock().sleep(REPORT_PAUSE / 2).await;
+        self.scan([(self.top().id(), starter)].into(), Need::Peek(self.reach.turn())).await?;
+        Ok(Next::Again)
+    }
+
+    /// The admin that is about to start a job that this device has offered to help with. That is
+    /// whoever finishes the job before it, or else whoever closes the newest epoch.
+    fn awaited_starter(&self) -> Option<DeviceId> {
+        let (offer, patience, starter) = self.with(|state| {
+            let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
+            let (offer, _) = offers.next_back().filter(|_| state.owes_move())?;
+            let finisher = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
+            let starter = finisher.map_or(state.standing.top.issuer, |(admin, _)| *admin);
+            Some((*offer, DRAINS_WATCHED * state.drain_time(), starter))
+        })?;
+        (starter != self.me && self.waited("volunteer", offer) < patience).then_some(starter)
     }
 
     /// Does this device's share of the active job. An admin also starts and finishes jobs.
@@ -203,8 +210,7 @@ impl Space {
     }
 
     async fn start_job(&self) -> Result<Next> {
-        let next = |state: &State| state.next_job(state.archive.latest()?.1.below);
-        let Some(job) = self.with(next) else { return Ok(Next::Idle) };
+        let Some(job) = self.with(State::due_job) else { return Ok(Next::Idle) };
         let turn = self.helper_patience(&job) * self.with(State::admin_rank);
         if let Some(wait) = self.wait_left(turn, "start job", job.below) {
             return Ok(Next::After(wait));
@@ -246,9 +252,15 @@ impl Space {
             self.confirm_gone(markers, Traffic::Move).await?;
             self.sweep_if_restored_during(job).await?;
         }
-        self.publish(vec![Fact::Cleared { below: job.below, moves: job.moves }])
-            .await
-            .map(|()| Next::Again)
+        self.publish(vec![Fact::Cleared { below: job.below, moves: job.moves }]).await?;
+        // Any other admin would first have to hear that this job is over.
+        if self.with(|state| state.standing.open.len() > 1) {
+            self.look_for_closings().await?;
+        }
+        if let Some(next) = self.with(State::due_job) {
+            self.publish(vec![Fact::Clear(next)]).await?;
+        }
+        Ok(Next::Again)
     }
 
     /// Waits until nothing that was just deleted from a job's epochs can be served.

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use cranny_format::{
-    Signed,
+    DeviceId, Signed,
     epoch::{Epoch, EpochId},
+    manifest::Chore,
 };
 
 use crate::{Result, Safeguard, Space, Traffic, reach::Need, state::State, upkeep::Next};
@@ -47,28 +48,28 @@ impl Space {
         if epochs.is_empty() || !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let step = 2 * self.staleness() + TAKEOVER_STEP + self.with(State::size_allowance);
+        let step = 2 * self.staleness() + TAKEOVER_STEP;
         let queueing = step * self.with(State::admin_rank);
         let drain_time = || {
             if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
         };
-        let last_saves = self.last_saves_left();
         let (mut ready, mut soonest) = (None, None::<Duration>);
         for epoch in epochs {
-            if !self.with_session(|s| s.noticed.contains_key(&("drain", epoch.id())))
-                && !self.spread(&epoch).await?
-            {
+            let is_noticed = self.with_session(|s| s.noticed.contains_key(&("drain", epoch.id())));
+            // The issuer knows at once whom it gave no grant. Others allow for hearing of it late.
+            let is_early = epoch.issuer != self.me
+                && is_noticed
+                && self.waited("drain", epoch.id()) < drain_time() + queueing;
+            let last_saves = self.last_saves_left(&epoch, !is_noticed || is_early);
+            if !is_noticed && !self.spread(&epoch).await? {
                 continue;
             }
-            match self.wait_left(drain_time() + queueing, "drain", epoch.id()) {
+            match self.wait_left(drain_time() + queueing, "drain", epoch.id()).or(last_saves) {
                 Some(wait) => soonest = Some(soonest.map_or(wait, |other| other.min(wait))),
                 None => ready = Some(epoch),
             }
         }
         let Some(epoch) = ready else { return Ok(Next::After(soonest.unwrap_or(TAKEOVER_STEP))) };
-        if let Some(left) = last_saves {
-            return Ok(Next::After(left));
-        }
 
         self.settle().await?;
         let waited = self.waited("drain", epoch.id());
@@ -77,36 +78,59 @@ impl Space {
         if let Some(left) = current.and(slow)? {
             return Ok(Next::After(left));
         }
+        let chore = Chore::Closing(epoch.id());
+        if !self.give_way(chore).await {
+            self.at_work(chore, self.close_below(epoch.id(), || waited >= drain_time())).await?;
+        }
+        Ok(Next::Again)
+    }
+
+    /// Reads the logs below an epoch on every home store, and closes them if they have drained.
+    async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
         self.look_for_closings().await?;
-        let below = self.with(|state| state.epochs.ancestors(epoch.id()));
+        let below = self.with(|state| state.epochs.ancestors(epoch));
         let old_logs = |state: &State| {
             state.open_logs().into_iter().filter(|(id, _)| below.contains(id)).collect()
         };
         self.scan_all(old_logs, Need::All).await?;
         // The logs may have shown a missed device, or one with a longer lease.
-        if waited >= drain_time()
-            && self.with(State::undrained).iter().any(|other| other.id() == epoch.id())
-        {
-            self.write_closing(epoch.id()).await?;
+        if has_drained() && self.with(State::undrained).iter().any(|other| other.id() == epoch) {
+            self.write_closing(epoch).await?;
         }
-        Ok(Next::Again)
+        Ok(())
     }
 
-    /// How long until the last write of a revoked device must show. It gets no grant, so only its
-    /// cut-off stops it. That is normally over well within the drain.
-    fn last_saves_left(&self) -> Option<Duration> {
-        let (work, anywhere) = ("last saves", EpochId::default());
-        let saves_on = |state: &State| {
-            state.cuts_owed().into_iter().any(|id| !state.cut_reaches(id, |cut| cut.quorum))
-        };
+    /// How long until the last write must show of each revoked device that has no grant of `epoch`.
+    /// Only its cut-off stops it, which is normally over well within the drain.
+    ///
+    /// A recipient gets no grant either if it is revoked by then, which `may_be_early` allows for.
+    /// One that is revoked later follows its grant, and a stream of those must not hold the drain up.
+    fn last_saves_left(&self, epoch: &Epoch, may_be_early: bool) -> Option<Duration> {
         if !self.keeps(Safeguard::Drain) {
             return None;
         }
-        if self.with(saves_on) {
-            self.with_session(|session| session.noticed.remove(&(work, anywhere)));
+        let key = ("last saves", epoch.id());
+        let saves_on = self.with(|state| {
+            let mut uncut = state.cuts_owed();
+            uncut.retain(|id| !state.cut_reaches(*id, |cut| cut.quorum));
+            // The drain waits out the leases of the remaining devices only.
+            let follows = |id: &DeviceId| {
+                let lease = state.roster.devices.get(id).map(|device| 2 * device.lease);
+                epoch.recipients.contains(id)
+                    && lease.is_some_and(|it| it <= state.standing.epoch_lease)
+            };
+            self.with_session(|session| {
+                session.stragglers.retain(|id, _| state.standing.open.contains(id));
+                let stragglers = session.stragglers.entry(epoch.id()).or_default();
+                stragglers.extend(uncut.iter().filter(|id| may_be_early || !follows(id)));
+                !stragglers.is_disjoint(&uncut)
+            })
+        });
+        if saves_on {
+            self.with_session(|session| session.noticed.remove(&key));
             return Some(TAKEOVER_STEP);
         }
-        self.wait_left(self.staleness(), work, anywhere)
+        self.wait_left(self.staleness(), key.0, key.1)
     }
 
     /// Makes sure that every home store has an epoch's commit, and its grants if they are this

@@ -1,6 +1,6 @@
 //! What a user asks of the space's membership and stores, recorded before anything is done.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId,
@@ -20,6 +20,7 @@ use crate::{
         local::Intent,
         roster::{Device, accumulate},
     },
+    status::PROMISE,
     upkeep::Next,
 };
 
@@ -146,6 +147,14 @@ impl Space {
 }
 
 impl State {
+    /// Whether a revocation waits for this device's log, in which the relays may have left much
+    /// unread. Until it is stated, no other admin can take it up.
+    pub(crate) fn holds_up_request(&self, device: DeviceId, now: Duration) -> bool {
+        self.is_large()
+            && self.local.intents.get(&device).is_some_and(|intent| !intent.stated)
+            && self.chains.heard.get(&device).is_some_and(|at| now < *at + PROMISE)
+    }
+
     fn check_revocable(&self, device: DeviceId) -> Result<()> {
         if !self.roster.devices.contains_key(&device) {
             Err(Error::Invalid(format!("this space has no device {device}")))

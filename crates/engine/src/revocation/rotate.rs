@@ -8,8 +8,9 @@ use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
     envelope::wrap,
-    epoch::{Epoch, Grant, Offer, Revocations},
+    epoch::{Epoch, Grant, Offer},
     keys::{Identity, WrapKey},
+    manifest::Chore,
     pickup::write_quorum,
 };
 
@@ -36,28 +37,15 @@ impl Space {
         if !self.owes_rotation() {
             return Ok(Next::Idle);
         }
-        let (top, turn) = self.with(|state| {
-            let asked_by_admin = |(author, targets): (&DeviceId, &Revocations)| {
-                *author != self.me
-                    && state.acting_admins().any(|admin| admin == *author)
-                    && targets
-                        .keys()
-                        .any(|target| !state.standing.top.stratum.excluded.contains(target))
-            };
-            let behind = u32::from(state.roster.requests.iter().any(asked_by_admin));
-            let turn = if state.wants_rotation() || state.standing.frozen {
-                0
-            } else {
-                behind + state.admin_rank()
-            };
-            (state.standing.top.id(), turn)
-        });
-        let step = self.staleness() + TAKEOVER_STEP + self.with(State::size_allowance);
+        let (top, turn) = self.with(|state| (state.standing.top.id(), state.rotation_turn()));
+        let step = self.staleness() + TAKEOVER_STEP;
         if let Some(wait) = self.wait_left(step * turn, "rotate", top) {
             return Ok(Next::After(wait));
         }
         self.settle().await?;
-        if self.recheck_epoch().await?.epoch.id() != top || !self.owes_rotation() {
+        let (_, lease) =
+            tokio::join!(biased; self.give_way(Chore::Rotation(0)), self.recheck_epoch());
+        if lease?.epoch.id() != top || self.top().id() != top || !self.owes_rotation() {
             return Ok(Next::Again);
         }
         let draft = self.find_draft().await?;
@@ -163,7 +151,7 @@ impl Space {
         let (number, old_homes) = (epoch.rotations[&self.me], self.top().stratum.homes.clone());
         self.reach.introduce(&epoch.stores);
         self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
-        let rests = self.put_grants(epoch, false).await?;
+        let rests = self.at_work(Chore::Rotation(number), self.put_grants(epoch, false)).await?;
         self.hold_epoch().await?;
         if self.me == epoch.settings.kit.0.id() {
             // The kit follows no news.

@@ -78,6 +78,10 @@ impl State {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());
             }
+            Fact::AtWork(chore) => {
+                self.jobs.signs.note(author, *chore, update.now);
+                return Ok(());
+            }
             Fact::Share(shared) => self.links.add(update, author, shared),
             Fact::Unshare { link, finished } => self.links.end(update, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, job),

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, Update, epochs::must_move};
 use crate::{
     Db, Result,
+    revocation::Signs,
     tables::{self, Table},
 };
 
@@ -30,6 +31,7 @@ pub(crate) struct Jobs {
     pub all: BTreeMap<JobId, JobState>,
     /// Who has offered to help below each epoch, as heard in this run.
     pub volunteers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
+    pub signs: Signs,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ pub(crate) struct JobState {
 impl Jobs {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let all = tables::values(db, Table::Job.key(())).collect::<Result<_>>()?;
-        Ok(Self { all, volunteers: BTreeMap::new() })
+        Ok(Self { all, ..Self::default() })
     }
 
     /// The epochs below which a job of this kind has finished.
@@ -103,6 +105,11 @@ impl State {
         })
     }
 
+    /// The job that an admin should start now.
+    pub fn due_job(&self) -> Option<Job> {
+        self.next_job(self.archive.latest()?.1.below)
+    }
+
     /// The job that an admin should start, given that the ancestors of `below` are closed.
     pub fn next_job(&self, below: EpochId) -> Option<Job> {
         if self.active_job().is_some() {
@@ -113,10 +120,12 @@ impl State {
         from.retain(|epoch| !self.standing.emptied.contains(epoch));
         let moves = from.iter().any(|epoch| must_move(&self.epochs.strata[epoch], target));
         from.retain(|epoch| moves || !self.standing.purged.contains(epoch));
-        let volunteers = self.jobs.volunteers.values().flatten().copied();
-        let others: BTreeSet<_> = volunteers
-            .filter(|device| *device != self.me && !self.standing.revoked.contains(device))
-            .collect();
+        // Those that offered for this very job are watching for it.
+        let volunteers =
+            self.jobs.volunteers.range(below..).chain(self.jobs.volunteers.range(..below).rev());
+        let mut asked = BTreeSet::from([self.me]);
+        let others = volunteers.flat_map(|(_, all)| all).copied();
+        let others = others.filter(|id| !self.standing.revoked.contains(id) && asked.insert(*id));
         let helpers = [self.me].into_iter().chain(others).take(HELPERS_MAX).collect();
         (!from.is_empty()).then_some(Job { below, from, moves, helpers })
     }

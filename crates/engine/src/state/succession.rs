@@ -32,16 +32,12 @@ impl State {
         Ok(())
     }
 
-    /// Whether this device's user has asked for something that takes a rotation.
+    /// Whether this device has a reason of its own to rotate, which no other admin knows of.
     pub fn wants_rotation(&self) -> bool {
-        let (local, top) = (&self.local, &self.standing.top);
-        let pending = |device| {
-            self.standing.revoked.contains(device) && !top.stratum.excluded.contains(device)
-        };
+        let local = &self.local;
         !local.store_changes.is_empty()
             || !local.role_changes.is_empty()
-            || local.rotate_from == Some(top.id())
-            || local.intents.keys().any(pending)
+            || local.rotate_from == Some(self.standing.top.id())
     }
 
     /// Whether an admin should rotate.

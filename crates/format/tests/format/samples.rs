@@ -13,7 +13,7 @@ use cranny_format::{
     },
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     link::Shared,
-    manifest::{Fact, Job, LogEntry, Manifest, Vector},
+    manifest::{Chore, Fact, Job, LogEntry, Manifest, Vector},
     names::EpochKey,
     pickup::{SealedTicket, Ticket, WardenKey},
 };
@@ -203,6 +203,8 @@ pub fn facts() -> Vec<Fact> {
         Fact::Drop { versions: vec![(DOC, VERSION)], seen: vector() },
         Fact::Freed { upload: UPLOAD, blobs: vec![0], epoch },
         Fact::Volunteer(epoch),
+        Fact::AtWork(Chore::Rotation(2)),
+        Fact::AtWork(Chore::Closing(epoch)),
         Fact::Clear(Job {
             below: epoch,
             from: vec![first_stratum().id],

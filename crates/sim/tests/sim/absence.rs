@@ -1,8 +1,10 @@
 //! A device that is back after a week fetches what changed, however much else the space holds.
 
-use cranny_engine::Traffic;
-use cranny_format::enrolment::Role::Writer;
-use cranny_sim::{Cluster, Node, Verb, simulate};
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_engine::{Batch, Change, Target, Traffic};
+use cranny_format::{DocPath, enrolment::Role::Writer};
+use cranny_sim::{Action, Cluster, Node, Verb, simulate};
 
 use crate::script::*;
 
@@ -65,4 +67,41 @@ fn a_week_away_costs_what_changed_and_not_what_is_there() {
     let (small, large, busy) = (come_back(20, 10), come_back(2000, 10), come_back(20, 300));
     assert!(large.gets < small.gets * 5 / 4 && large.bytes < small.bytes * 5 / 4, "{large:?}");
     assert!(busy.gets < small.gets * 2 && busy.bytes < small.bytes * 30, "{busy:?}");
+}
+
+/// Saves a manifest of about a megabyte.
+async fn make_folders(node: &Node, batch: usize) {
+    let deep = vec!["x".repeat(250); 15].join("/");
+    let folder = |index| {
+        let path = DocPath::new(&format!("{deep}/{batch}-{index}")).unwrap();
+        Change { base: Vec::new(), target: Target::Folder(path) }
+    };
+    node.space().save((0..280).map(folder).collect(), |_| Batch::new()).await.unwrap();
+}
+
+/// The window was once sized by the latest entry, so a small one let sixteen large ones in at once.
+#[test]
+fn a_log_of_large_and_small_manifests_is_read_a_few_megabytes_at_a_time() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let (writer, [reader]) = team(&cluster, [Writer]).await;
+        reader.crash();
+        for batch in 0..12 {
+            make_folders(&writer, batch).await;
+            writer.write("small", batch.to_string()).await.unwrap();
+        }
+        let reads = on(&cluster, Action::Watch, (&reader, Verb::Get), named(log_of(&writer)));
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        reader.sync().await.unwrap();
+
+        let mut windows = BTreeMap::<_, BTreeSet<_>>::new();
+        for read in reads.caught() {
+            windows.entry(read.sent_at).or_default().insert(read.name);
+        }
+        let widths = Vec::from_iter(windows.values().map(BTreeSet::len));
+        assert!(widths.iter().all(|width| *width <= 8), "{widths:?}");
+        assert!(widths.contains(&8), "it does read ahead: {widths:?}");
+        assert_eq!(reader.entries(), writer.entries());
+    });
 }

@@ -21,6 +21,7 @@ mod pairing;
 mod races;
 mod recovery;
 mod regressions;
+mod rotations;
 mod script;
 mod seeds;
 mod signpost;

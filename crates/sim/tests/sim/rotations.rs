@@ -1,0 +1,191 @@
+//! Rotations in quick succession, or slow ones, hold up neither news nor `done`.
+
+use std::time::Duration;
+
+use cranny_engine::Stage;
+use cranny_format::enrolment::Role::{Admin, ReadOnly, Writer};
+use cranny_sim::{Action, Cluster, Node, Verb};
+use futures::future::join_all;
+
+use crate::script::*;
+
+/// Three admins, and writers too many to read each other's logs.
+async fn large_team(cluster: &Cluster, writers: usize) -> ([Node; 3], Vec<Node>) {
+    let (founder, [second, third]) = team(cluster, [Admin; 2]).await;
+    let writers = join_all((0..writers).map(|_| cluster.join(&founder, Writer))).await;
+    cluster.settle().await;
+    ([founder, second, third], writers)
+}
+
+/// Has the writers save in turn, one a second, until the future is dropped.
+async fn keep_busy(cluster: &Cluster, writers: &[Node]) {
+    for (count, writer) in writers.iter().cycle().enumerate() {
+        let path = format!("busy/{count}");
+        let (saved, ()) =
+            tokio::join!(biased; writer.write(&path, "news"), cluster.world().sleep(secs(1)));
+        saved.unwrap();
+    }
+}
+
+async fn while_busy<T>(cluster: &Cluster, writers: &[Node], work: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        () = keep_busy(cluster, writers) => unreachable!("the writers go on for ever"),
+    }
+}
+
+/// Rotates after each `pause`, for longer than the promise.
+async fn keep_rotating(cluster: &Cluster, admin: &Node, subject: &Node, pause: Duration) {
+    let rounds = PAST_THE_PROMISE.div_duration_f64(pause) as usize;
+    for role in [ReadOnly, Writer].into_iter().cycle().take(rounds) {
+        admin.space().set_role(subject.id(), role).unwrap();
+        cluster.world().sleep(pause).await;
+    }
+}
+
+fn relays(nodes: &[Node]) -> Vec<Node> {
+    let relays = |node: &&Node| node.try_space().is_some_and(|space| space.status().relaying);
+    nodes.iter().filter(relays).cloned().collect()
+}
+
+/// Has a device that is not a relay save once and die. The checker then times the write.
+async fn write_last_words(among: &[Node]) {
+    let is_follower = |node: &&Node| node.try_space().is_some_and(|it| !it.status().relaying);
+    let writer = among.iter().find(is_follower).unwrap();
+    writer.write("last words", "news").await.unwrap();
+    writer.crash();
+}
+
+#[test]
+fn dead_relays_are_replaced_while_the_keys_keep_changing() {
+    play(setup(), async |cluster| {
+        let (admins, writers) = large_team(cluster, 22).await;
+        while_busy(cluster, &writers[..3], cluster.world().sleep(secs(30))).await;
+        relays(&cluster.nodes()).iter().for_each(Node::crash);
+        write_last_words(&writers[4..]).await;
+        let admin = admins.iter().find(|admin| admin.machine().is_running()).unwrap();
+        keep_rotating(cluster, admin, &writers[3], secs(2)).await;
+        cluster.world().sleep(secs(10)).await;
+    });
+}
+
+#[test]
+fn relays_and_readers_in_different_epochs_keep_in_touch() {
+    play(setup(), async |cluster| {
+        let ([admin, ..], writers) = large_team(cluster, 22).await;
+        while_busy(cluster, &writers[..3], cluster.world().sleep(secs(30))).await;
+        let takeovers = || cluster.rare_paths()["a device became a relay"];
+        let before = takeovers();
+        all_stale(cluster);
+        write_last_words(&writers[4..]).await;
+        let rotations = keep_rotating(cluster, &admin, &writers[3], secs(2));
+        while_busy(cluster, &writers[..3], rotations).await;
+        assert_eq!(takeovers(), before, "no relay was taken for dead");
+    });
+}
+
+#[test]
+fn twenty_revocations_in_four_minutes_are_each_done_within_a_minute() {
+    play(setup(), async |cluster| {
+        let (admins, writers) = large_team(cluster, 40).await;
+        // Enough blobs that the move is shared.
+        for index in 0..200 {
+            admins[0].write(&format!("archive/{index}"), "old").await.unwrap();
+        }
+        let (world, (lost, staying)) = (cluster.world(), writers.split_at(20));
+        let revocations = lost.iter().zip(admins[..2].iter().cycle()).zip(0..);
+        let revocations = revocations.map(async |((lost, admin), turn)| {
+            world.sleep(secs(12) * turn).await;
+            let asked = world.now();
+            admin.revoke(lost).await.unwrap();
+            admin.reach(lost, Stage::Done).await;
+            world.now() - asked
+        });
+        let waits = while_busy(cluster, staying, join_all(revocations)).await;
+        assert!(waits.iter().all(|wait| *wait <= secs(60)), "{waits:.0?}");
+    });
+}
+
+#[test]
+fn an_admin_that_is_slow_to_put_its_grants_is_not_raced() {
+    play(setup(), async |cluster| {
+        let ([slow, other, _], writers) = large_team(cluster, 20).await;
+        let (before, second) = (epoch(&slow), &writers[1]);
+        let grant =
+            on(cluster, Action::Hold, (&slow, Verb::Put), named(grants(&slow, &writers[2])));
+        slow.revoke(&writers[0]).await.unwrap();
+        cluster.world().sleep(secs(40)).await;
+        other.revoke(second).await.unwrap();
+        cluster.world().sleep(secs(20)).await;
+        assert!(
+            cluster.nodes().iter().flat_map(Node::try_space).all(|it| it.status().epoch == before)
+        );
+        grant.release();
+        other.reach(second, Stage::Done).await;
+        assert_eq!(epoch(&other).depth, before.depth + 2);
+        assert!(!took(cluster, "concurrent epochs were merged"));
+    });
+}
+
+#[test]
+fn one_admin_steps_in_when_the_rotating_one_dies() {
+    play(setup(), async |cluster| {
+        let ([dying, heirs @ ..], writers) = large_team(cluster, 20).await;
+        let (before, lost) = (epoch(&dying), &writers[0]);
+        let grant =
+            on(cluster, Action::Hold, (&dying, Verb::Put), named(grants(&dying, &writers[1])));
+        dying.revoke(lost).await.unwrap();
+        cluster.world().sleep(secs(30)).await;
+        dying.crash();
+        grant.release();
+        let has_rotated = || heirs.iter().any(|heir| epoch(heir) != before);
+        assert!(cluster.world().until(secs(30), has_rotated).await);
+        heirs[0].reach(lost, Stage::Done).await;
+        assert_eq!(epoch(&heirs[0]).depth, before.depth + 1);
+    });
+}
+
+#[test]
+fn an_admin_that_is_slow_to_read_the_logs_is_left_to_close_them() {
+    play(setup(), async |cluster| {
+        let ([slow, others @ ..], writers) = large_team(cluster, 20).await;
+        let old_log = log_of(&writers[1]);
+        slow.revoke(&writers[0]).await.unwrap();
+        let reads = on(cluster, Action::Hold, (&slow, Verb::Get), named(old_log));
+        let archives =
+            others.map(|other| on(cluster, Action::Watch, (&other, Verb::Put), is_content));
+        cluster.world().sleep(secs(90)).await;
+        reads.release();
+        slow.reach(&writers[0], Stage::Done).await;
+        assert!(archives.iter().all(|puts| puts.caught().is_empty()));
+    });
+}
+
+#[test]
+fn admins_that_revoke_at_one_moment_leave_the_merge_to_one() {
+    play(setup(), async |cluster| {
+        let (founder, [second, third, lost @ ..]) =
+            team(cluster, [Admin, Admin, Writer, Writer, Writer]).await;
+        let (admins, before) = ([founder, second, third], epoch(&lost[0]));
+        join_all(admins.iter().zip(&lost).map(|(admin, lost)| revoke(admin, lost))).await;
+        let merges = cluster.rare_paths()["concurrent epochs were merged"];
+        assert!(merges <= 2, "{merges} merges");
+    });
+}
+
+#[test]
+fn a_rotation_among_many_joiners_sets_off_no_endless_chain() {
+    play(setup(), async |cluster| {
+        let ([admin, ..], sponsors) = large_team(cluster, 20).await;
+        let (world, before) = (cluster.world(), epoch(&admin));
+        admin.space().set_role(sponsors[0].id(), Admin).unwrap();
+        for sponsor in sponsors.iter().cycle().take(60) {
+            cluster.begin_join(sponsor, Writer, true).await.unwrap();
+            world.sleep(secs(1)).await;
+        }
+        cluster.settle().await;
+        let rotations = epoch(&admin).depth - before.depth;
+        assert!(rotations <= 9, "{rotations} rotations");
+    });
+}
