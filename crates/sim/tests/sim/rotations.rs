@@ -167,7 +167,7 @@ fn admins_that_revoke_at_one_moment_leave_the_merge_to_one() {
     play(setup(), async |cluster| {
         let (founder, [second, third, lost @ ..]) =
             team(cluster, [Admin, Admin, Writer, Writer, Writer]).await;
-        let (admins, before) = ([founder, second, third], epoch(&lost[0]));
+        let admins = [founder, second, third];
         join_all(admins.iter().zip(&lost).map(|(admin, lost)| revoke(admin, lost))).await;
         let merges = cluster.rare_paths()["concurrent epochs were merged"];
         assert!(merges <= 2, "{merges} merges");
