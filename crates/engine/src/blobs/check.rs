@@ -114,7 +114,7 @@ impl Space {
             let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
             let Some(row) = row else { continue };
             let Some(plain) = self.rebuild(&recipes, &row, blob).await else { continue };
-            self.copy_blob(blob, plain).await?;
+            self.copy_blob(blob, plain, None).await?;
             lost.remove(&blob);
         }
         Ok((before - lost.len()) as u64)

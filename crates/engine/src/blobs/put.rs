@@ -1,7 +1,7 @@
 //! Putting a blob's pieces on their stores.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -120,15 +120,22 @@ impl Space {
 
     /// Stores a blob of an earlier upload under the newest epoch. That is recorded first, since
     /// nobody would know to delete a copy whose maker failed halfway.
-    pub(crate) async fn copy_blob(&self, blob: BlobId, plain: Bytes) -> Result<()> {
+    ///
+    /// `source` is the epoch in which it was found, unless it was made from local files.
+    pub(crate) async fn copy_blob(
+        &self,
+        blob: BlobId,
+        plain: Bytes,
+        source: Option<EpochId>,
+    ) -> Result<()> {
         let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
         let recorded = row.map(|row| row.epochs).unwrap_or_default();
-        let epoch = self.hold_epoch_to_copy(&recorded).await?.epoch.id();
+        let epoch = self.hold_epoch_to_copy(source).await?.epoch.id();
         match recorded.contains(&epoch) {
             true => self.flush().await?,
             false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
         }
-        let lease = self.hold_epoch_to_copy(&recorded).await?;
+        let lease = self.hold_epoch_to_copy(source).await?;
         if lease.epoch.id() == epoch {
             let sealed = self.seal_blob(&lease, blob, plain).await;
             if self.spread_blob(&lease, sealed, Traffic::Move).await? {
@@ -138,17 +145,17 @@ impl Space {
         Err(Error::Waiting("the keys changed during a repair"))
     }
 
-    /// Returns a lease on an epoch in which a blob of the `recorded` epochs is no more exposed than it
-    /// was. That need not be clean: the admins may learn that it is not only from the manifests that
-    /// wait for this copy, and their next move takes the copy along.
-    async fn hold_epoch_to_copy(&self, recorded: &BTreeSet<EpochId>) -> Result<EpochLease> {
+    /// Returns a lease on an epoch in which a blob is no more exposed than it was in `source`. That
+    /// need not be clean: the admins may learn that it is not only from the manifests that wait for
+    /// this copy, and their next move takes the copy along.
+    async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
         let lease = self.hold_epoch().await?;
         let exposes_nothing = self.with(|State { standing, epochs, .. }| {
-            let (top, below) = (lease.epoch.id(), epochs.ancestors(lease.epoch.id()));
+            let still_in = &standing.revoked - &lease.epoch.stratum.excluded;
             !standing.frozen
                 && standing.top_is_vouched
                 && !standing.revoked.contains(&self.me)
-                && recorded.iter().any(|epoch| *epoch == top || below.contains(epoch))
+                && source.is_some_and(|it| epochs.strata[&it].excluded.is_disjoint(&still_in))
         });
         if exposes_nothing { Ok(lease) } else { self.hold_clean_epoch().await }
     }

@@ -98,7 +98,7 @@ impl Space {
             // pieces, and with the old ones still in place.
             let closed = closed_holders(Some(from));
             if !closed.is_empty() {
-                self.copy_blob(blob, plain).await?;
+                self.copy_blob(blob, plain, Some(from)).await?;
                 old_copies.extend(closed.into_iter().map(sites));
             }
         }

@@ -3,6 +3,7 @@
 
 mod compaction;
 mod delivery;
+mod forwarding;
 mod revocation;
 mod stolen_writer;
 mod views;
