@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use cranny_format::{Hash, StoreId};
 use percent_encoding::percent_decode_str;
-use url::Url;
+use url::{ParseError, Url};
 
 /// The staleness assumed of a store that nothing is known about.
 pub(crate) const STALENESS_DEFAULT: Duration = Duration::from_secs(5);
@@ -60,6 +60,11 @@ pub fn directory_of(url: &str) -> Option<PathBuf> {
 /// A URL without its user and password, and those as a credential if it had any.
 pub(crate) fn split_secret(text: &str) -> Result<(Url, Option<String>), AddressError> {
     let mut url = parse_url(text)?;
+    // A slash in a secret ends the host's name early, and the secret would be dialled or shown.
+    // WebDAV paths are spared, since they often hold a user's mail address.
+    if matches!(url.scheme(), "s3" | "http" | "https") && url.path().contains('@') {
+        return Err(slash_in_secret());
+    }
     let parts = [Some(url.username()), url.password()];
     let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
     let credential = has_secret(&url).then(|| parts.map(decode).collect::<Vec<_>>().join(":"));
@@ -84,7 +89,12 @@ impl Address {
                     settle = Some(time.filter(|time| time.as_secs() <= 60).ok_or_else(bad)?);
                 }
                 ("undelete", _) if value == "yes" => can_undelete = true,
-                ("endpoint", "s3") => endpoint = Some(web_base(&value)?),
+                ("endpoint", "s3") => {
+                    endpoint = Some(
+                        web_base(&value)
+                            .map_err(|_| invalid("an endpoint reads http(s)://HOST[:PORT]"))?,
+                    )
+                }
                 ("region", "s3") if is_word(&value) => region = Some(value.into_owned()),
                 ("region", "s3") | ("undelete", _) => return Err(bad()),
                 _ => return Err(AddressError(format!("this store has no option {key:?}"))),
@@ -171,7 +181,8 @@ fn parse_url(text: &str) -> Result<Url, AddressError> {
         return Err(invalid("a store's URL may not hold `#` or a control character"));
     }
     Url::parse(text).map_err(|error| match error {
-        url::ParseError::RelativeUrlWithoutBase => unknown_kind(),
+        ParseError::InvalidPort if text.contains('@') => slash_in_secret(),
+        ParseError::RelativeUrlWithoutBase => unknown_kind(),
         error => AddressError(format!("the store's URL is not valid: {error}")),
     })
 }
@@ -187,6 +198,10 @@ fn is_word(text: &str) -> bool {
 
 fn decode(text: &str) -> String {
     percent_decode_str(text).decode_utf8_lossy().into_owned()
+}
+
+fn slash_in_secret() -> AddressError {
+    invalid("in a store's URL, write a secret's `/` as %2F, and a path's `@` as %40")
 }
 
 fn unknown_kind() -> AddressError {
@@ -214,6 +229,15 @@ mod tests {
         assert_eq!(id("http://Store.test:80/a"), id("http://store.test/a/?rate=5"));
         assert_eq!(id("file:///a/b/"), id("file:///a//b"));
         assert_ne!(id("http://store.test/a"), id("http://store.test/b"));
+    }
+
+    #[test]
+    fn a_secret_with_a_slash_is_never_taken_for_a_path() {
+        for url in ["s3://key:/hush@b/p", "s3://key:hu/sh@b/p", "https://hu/sh@store.test"] {
+            assert!(split_secret(url).unwrap_err().0.contains("%2F"), "{url}");
+        }
+        assert_eq!(split_secret("s3://key:hu%2Fsh@b/p").unwrap().1.unwrap(), "key:hu/sh");
+        assert!(Address::parse("webdav+https://dav.test/files/ana@paper.test").is_ok());
     }
 
     #[test]

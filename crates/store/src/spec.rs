@@ -49,7 +49,8 @@ fn credential_from_vars(
     url: &str,
     var: impl Fn(&str) -> Option<String>,
 ) -> Result<String, AddressError> {
-    let read = |name| var(name).filter(|value| !value.is_empty());
+    // Pasting leaves spaces around a key, and a file from Windows leaves a carriage return.
+    let read = |name| Some(var(name)?.trim().to_owned()).filter(|value| !value.is_empty());
     let join = |parts: &[Option<String>]| {
         parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
     };
@@ -64,7 +65,10 @@ fn credential_from_vars(
             join(&keys)
         }
         Location::WebDav(_) => match read("CRANNY_WEBDAV_USER") {
-            Some(user) => format!("{user}:{}", read("CRANNY_WEBDAV_PASSWORD").unwrap_or_default()),
+            Some(user) => {
+                let password = var("CRANNY_WEBDAV_PASSWORD").unwrap_or_default();
+                format!("{user}:{}", password.trim_end_matches(['\r', '\n']))
+            }
             None => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
         },
         Location::File(_) | Location::Rclone(_) => String::new(),
@@ -74,6 +78,13 @@ fn credential_from_vars(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn space_around_a_pasted_key_is_dropped() {
+        let credential = |url| spec_from_vars(url, |_| Some(" x \r".into())).unwrap().credential;
+        assert_eq!(credential("s3://desk"), "x:x:x");
+        assert_eq!(credential("webdav+https://dav.test"), "x: x ");
+    }
 
     #[test]
     fn a_password_moves_out_of_the_url() {

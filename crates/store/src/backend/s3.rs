@@ -149,9 +149,21 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
             fail(StoreErrorKind::Full, "it is full")
         }
         (_, _, "NoSuchBucket") => fail(StoreErrorKind::Unreachable, "the bucket does not exist"),
-        (_, _, "PermanentRedirect" | "AuthorizationQueryParametersError") => {
-            fail(StoreErrorKind::Unreachable, "the URL's region is not the bucket's")
+        (
+            _,
+            _,
+            "PermanentRedirect"
+            | "AuthorizationQueryParametersError"
+            | "AuthorizationHeaderMalformed",
+        ) => fail(StoreErrorKind::Unreachable, "the URL's region is not the bucket's"),
+        // MinIO's word for a signature that names another region.
+        (_, 400, "MissingFields") => {
+            fail(StoreErrorKind::Unreachable, "the URL's region may not be the bucket's")
         }
+        (_, 403, "AccessDenied") => fail(
+            StoreErrorKind::Refused,
+            "it refused the credential, whose policy may not cover this bucket and prefix",
+        ),
         (_, 403, "") => {
             Err(Failure::last(unreachable("something in the way forbids it (HTTP 403)")))
         }
