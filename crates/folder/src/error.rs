@@ -26,7 +26,7 @@ pub enum Error {
     #[error("the space has no document at {0}")]
     NotFound(DocPath),
     /// The path that was asked for cannot sync.
-    #[error("{} was skipped: {}", .0.path, .0.reason)]
+    #[error("{:?} was skipped: {}", .0.path, .0.reason)]
     Skipped(Skipped),
     /// The client's own files in the folder could not be used.
     #[error("cannot use {}: {cause}", .path.display())]

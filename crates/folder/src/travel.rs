@@ -30,7 +30,7 @@ impl Folder {
     pub async fn verify_stored(&self) -> Result<u64> {
         let status = self.sync().await?;
         let unsaved =
-            |path: &str, why: &str| Error::Invalid(format!("{path} is not safely stored: {why}"));
+            |path: &str, why: &str| Error::Invalid(format!("{path:?} is not safely stored: {why}"));
         if let Some(path) = status.queued_paths.first() {
             let why = match status.held_deletions {
                 0 => "it keeps changing; close the program that writes to it",
@@ -109,7 +109,7 @@ impl Folder {
             });
             record.filter(|_| same == Ok(true)).ok_or_else(|| {
                 Error::Invalid(format!(
-                    "{path} differs from its stored version; save it again, then retry"
+                    "the file {path} differs from its stored version; save it again, then retry"
                 ))
             })
         };

@@ -24,13 +24,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         format!("Removed {} from this device.", words::count(evicted.removed, "file")),
     );
     for path in &evicted.kept {
-        cx.explain(format!("Kept {}: it has unsaved changes.", words::safe(path)));
+        cx.explain(format!("Kept {}: it is not saved, or cannot be removed.", words::safe(path)));
     }
     if evicted.kept.is_empty() {
         return Ok(());
     }
     let kept = words::count(evicted.kept.len(), "file");
     Err(Failure::unfinished(format!("{kept} kept"))
-        .hint("Run `cranny sync`, then evict again.")
+        .hint("`cranny sync` saves them, or says why not. Then evict again.")
         .into())
 }

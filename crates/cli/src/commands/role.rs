@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use cranny_device::Target;
 use cranny_format::enrolment::Role;
 use serde_json::json;
@@ -56,7 +56,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     {
         let (name, role_now) = (words::device(device), words::role(device.role));
         if device.role != role {
-            return Err(anyhow!(Failure::unfinished(format!("{name} is still {role_now}"))));
+            return Err(
+                Failure::unfinished(format!("the device {name} is still {role_now}")).into()
+            );
         }
         cx.say(json!({"device": name, "role": role_now}), format!("{name} is now {role_now}."));
     }

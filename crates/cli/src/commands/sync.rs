@@ -2,7 +2,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Session, Slot};
-use cranny_folder::FolderStatus;
+use cranny_folder::{FolderStatus, SkipReason};
 use futures::{FutureExt, future::join_all};
 use serde_json::json;
 
@@ -67,7 +67,21 @@ async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
         (None, Ok(_)) => return Ok(()),
     };
     cx.say_once(&slot.id.to_string(), report.json(), report.brief());
-    synced.and_then(|_| report.unfinished())
+    synced.and_then(|files| report.unfinished().and(check_transfers(&files)))
+}
+
+/// Fails if a file that can sync did not. What never syncs, such as a link, is no failure.
+fn check_transfers(files: &FolderStatus) -> Result<(), Failure> {
+    let reasons = files.skipped.iter().map(|skipped| &skipped.reason);
+    let failed = reasons.filter(|why| matches!(why, SkipReason::DiskFull | SkipReason::Failed(_)));
+    match failed.count() {
+        0 => Ok(()),
+        failed => {
+            let files = words::count(failed, "file");
+            Err(Failure::unfinished(format!("{files} could not be read or written"))
+                .hint("Mend the cause, and run this again."))
+        }
+    }
 }
 
 /// One pass over a space, with progress.

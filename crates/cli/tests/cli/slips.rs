@@ -1,6 +1,11 @@
 //! Slips at the command line, which must not end in a wrong answer or a leak.
 
-use std::{fs::File, io, os::unix::net::UnixListener, process::Stdio};
+use std::{
+    fs::File,
+    io,
+    os::unix::net::UnixListener,
+    process::{Command, Stdio},
+};
 
 use crate::harness::{Device, World};
 
@@ -93,4 +98,21 @@ fn opening_a_link_replaces_only_a_regular_file() {
     let link = &desk.json("share news/draft.txt")[0]["link"];
     let _socket = UnixListener::bind(desk.dir.join("out")).unwrap();
     desk.exits(2, &format!("open {} out", link.as_str().unwrap()));
+}
+
+#[test]
+fn a_sync_that_could_not_write_a_file_is_not_finished() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    desk.write("news/film", &"frame".repeat(4 << 20));
+    desk.ok("sync");
+    // No file may grow past 8 MiB or less, whatever the shell's block size.
+    let mut limited = Command::new("/bin/sh");
+    limited.args(["-c", "trap '' XFSZ; ulimit -f 8192; exec \"$0\" sync"]);
+    limited.arg(env!("CARGO_BIN_EXE_cranny")).env_clear().env("HOME", &laptop.dir);
+    assert_eq!(limited.output().unwrap().status.code(), Some(75));
+    laptop.ok("sync");
+    assert_eq!(laptop.read("news/film"), desk.read("news/film"));
 }

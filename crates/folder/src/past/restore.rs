@@ -86,7 +86,9 @@ impl Rewrite {
     pub fn restoring(space: &Space, path: &DocPath, version: Option<&str>) -> Result<Self> {
         let present = space.entry(path)?;
         if version.is_none() && present.is_some() {
-            return Err(Error::Invalid(format!("{path} is not deleted; name a version or a time")));
+            return Err(Error::Invalid(format!(
+                "the file {path} is not deleted; name a version or a time"
+            )));
         }
         let mut like = choose(history_at(space, path, false)?, version);
         if like.is_err() && present.is_some() {

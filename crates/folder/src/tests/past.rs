@@ -153,7 +153,7 @@ fn travel_removes_nothing_if_anything_is_not_stored() {
                 .await
                 .unwrap_err()
                 .to_string()
-                .contains("lost is not safely stored")
+                .contains("\"lost\" is not safely stored")
         );
         assert_eq!(a.contents(), ["1", "2"]);
     });

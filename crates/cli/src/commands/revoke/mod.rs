@@ -13,8 +13,10 @@ use cranny_engine::Stage;
 
 use crate::{
     context::Context,
+    failure::Failure,
     report,
     when::{self, When},
+    words,
 };
 
 /// Take a lost device, or a member, out of every space
@@ -61,7 +63,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     let plan = plan::make(&args, cx).await?;
     for request in &plan.requests {
-        cx.device().remember(request)?;
+        let unrecorded = format!(
+            "{} is NOT REVOKED. Mend that, and run this again.",
+            words::safe(&request.label)
+        );
+        cx.device().remember(request).map_err(|error| Failure::from(error).hint(unrecorded))?;
     }
     let outcome = watch::until(goal, &plan, cx).await;
     for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
