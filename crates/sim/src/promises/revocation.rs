@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Loot, Reach, Served};
 use cranny_engine::{Space, Stage, Traffic, VersionRef};
-use cranny_format::{DeviceId, Name, pickup::read_quorum};
+use cranny_format::{
+    DeviceId, Name,
+    pickup::{Anchor, read_quorum},
+};
 
 use super::demand;
 use crate::{
@@ -71,10 +74,16 @@ pub(super) enum Excuse {
     None,
 }
 
-/// Checks that no remnant of the disk of a device that has left opens anything. A copy of the device
-/// may have made a pickup that this one never knew.
+/// Checks that no remnant of the disk of a device that has left opens anything. A clone may have made
+/// a pickup that this one never knew, and a vandal can hide one from a restored disk.
 pub(crate) fn check_left(node: &Node) {
-    if !node.history().copied.contains(&node.id()) {
+    let may_miss_one = {
+        let (device, history) = (node.id(), node.history());
+        history.cloned.contains(&device)
+            || history.copied.contains(&device)
+                && was_erased(node.world(), &history, node.machine().id())
+    };
+    if !may_miss_one {
         check_disk_opens_nothing(node, node.id(), Excuse::UntilSweep);
     }
 }
@@ -204,9 +213,9 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
         || authors.any(|(id, from, at)| {
             // An author that still has its record deletes the object when it next runs.
             let erased = struck
-                && (history.may_forget(*id)
-                    || excuse == Excuse::UntilSweep && was_erased(node.world(), &history, from));
-            history.cloned.contains(id)
+                && (history.may_forget(*id) || excuse == Excuse::UntilSweep)
+                && was_erased(node.world(), &history, from);
+            history.cloned_at.get(id).is_some_and(|cloned_at| *cloned_at <= at)
                 || history.ghosts.contains(id)
                 || history.is_disowned(*id, at)
                 || erased
@@ -236,10 +245,25 @@ fn may_have_pickup_back(world: &World, history: &History, device: DeviceId) -> b
     let asked_at = history.cases[&device].asked_at.or(cut_off_at);
     let homes = history.anchors[&device].iter().flat_map(|anchor| &anchor.homes);
     let mut homes = homes.map(|home| world.store(u32::from_be_bytes(home.id.0) as usize));
-    homes.any(|store| store.damage().restored_at > asked_at)
+    let has_cause = homes.any(|store| store.damage().restored_at > asked_at)
         || history.strikes.iter().any(|strike| strike.pickups && strike.keys_of == device)
         || history.anchors[&device].len() > 1
-            && (history.cloned.contains(&device) || history.harmful_strikes().next().is_some())
+            && (history.cloned.contains(&device) || history.harmful_strikes().next().is_some());
+    let renewed = |anchor| was_served_pickup(world, anchor, cut_off_at.unwrap_or_default());
+    has_cause && history.anchors[&device].iter().any(renewed)
+}
+
+/// Whether the stores served enough shares of a pickup for a read lease that lasts past `until`.
+fn was_served_pickup(world: &World, Anchor { ticket, .. }: &Anchor, until: Duration) -> bool {
+    let served = (0..ticket.homes.len()).map(|index| ticket.share_name(index)).filter(|name| {
+        world.with_log(|log| {
+            let mut recent = log.iter().rev().take_while(|it| it.at + ticket.lease >= until);
+            recent.any(|it| {
+                (it.request.verb, it.request.name) == (Verb::Get, *name) && it.size.is_some()
+            })
+        })
+    });
+    served.count() >= read_quorum(ticket.homes.len())
 }
 
 /// Whether a vandal has deleted or overwritten a record that this machine put.
