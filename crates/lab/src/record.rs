@@ -74,6 +74,10 @@ pub enum Fact {
     Missed { device: DeviceNo, path: DocPath },
     /// A user asked for a revocation, and the device took the request.
     Revoking { by: DeviceNo, device: DeviceNo },
+    /// A user began a change to the space's devices or stores.
+    Began { by: DeviceNo, errand: Errand },
+    /// The user was told that it had succeeded.
+    Finished { errand: Errand },
     /// A user was given a link to the document of this version.
     Shared { by: DeviceNo, link: Id, version: Id },
     /// A user asked for a link's end, and the device took the request.
@@ -132,6 +136,8 @@ pub enum Fault {
     Offline(DeviceNo),
     /// A device's machine cannot reach most of the home stores, for a reason outside the trace.
     Partitioned(DeviceNo),
+    /// A spare device has not entered the space.
+    Outside(DeviceNo),
     /// A device is not running.
     Killed(DeviceNo),
     /// A device is frozen.
@@ -140,6 +146,20 @@ pub enum Fault {
     StoreDown(StoreNo),
     /// A store is frozen.
     StorePaused(StoreNo),
+}
+
+/// A change to the space's devices or stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Errand {
+    /// A device joins, or enters with the kit.
+    Enter(DeviceNo),
+    /// A store is added.
+    Add(StoreNo),
+    /// Everything is moved off a store.
+    Remove(StoreNo),
+    /// A store is declared destroyed.
+    Destroy(StoreNo),
 }
 
 /// How far a revocation has come, beyond `pending`.

@@ -4,6 +4,7 @@
 
 mod chunks;
 mod copies;
+mod errands;
 mod history;
 mod links;
 mod report;
@@ -67,6 +68,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     chunks::check(entries, &timeline, &history, &mut report);
     revocations::check(entries, &timeline, &mut report);
     links::check(entries, &timeline, &history, &mut report);
+    errands::check(entries, &timeline, &mut report);
     count_costs(entries, &timeline, &mut report);
     Ok(report)
 }

@@ -2,7 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::{Breach, Report, SEEN_WITHIN, copies::Copies, report::Waits, timeline::Timeline};
+use super::{
+    Breach, Report, SEEN_WITHIN,
+    copies::{Copies, Put},
+    report::Waits,
+    timeline::Timeline,
+};
 use crate::{
     record::{Entry, Fact, Haul, Id, Kind, Micros, Outcome, Stage, Taken, Who},
     trace::DeviceNo,
@@ -37,6 +42,9 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                 let Some(case) = cases.get_mut(&who.device()) else { continue };
                 if let Some(breach) = case.judge_served(t, who, name)
                     && !copies.awaits_sweep(store, name, t, timeline)
+                    && !case
+                        .taken(t, who, name)
+                        .is_some_and(|it| case.is_orphan(it, &copies, timeline))
                     && counted.insert((who, name))
                 {
                     report.breach(breach, || {
@@ -56,7 +64,7 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                 cases.entry(device).and_modify(|case| _ = case.content.insert(name));
             }
             Fact::Cracked(ref haul) => {
-                judge_haul(t, haul, &cases[&haul.who.device()], timeline, report)
+                judge_haul(t, haul, &cases[&haul.who.device()], &copies, timeline, report)
             }
             Fact::Told { device, stage: Stage::Done, .. } if cases[&device].done == Some(t) => {
                 check_deleted(t, device, &cases[&device], &copies, timeline, report);
@@ -76,7 +84,14 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
 }
 
 /// Judges what only the cracker can tell. The stores' logs judge each object.
-fn judge_haul(t: Micros, haul: &Haul, case: &Case, timeline: &Timeline, report: &mut Report) {
+fn judge_haul(
+    t: Micros,
+    haul: &Haul,
+    case: &Case,
+    copies: &Copies,
+    timeline: &Timeline,
+    report: &mut Report,
+) {
     let &Haul { who, began, finished, pickup_opened, documents, .. } = haul;
     let run = format!("{}'s run from {:.1} s", who.label(), timeline.seconds(began));
     let Some(breach) = case.bars(began, who) else {
@@ -89,7 +104,11 @@ fn judge_haul(t: Micros, haul: &Haul, case: &Case, timeline: &Timeline, report: 
     if !finished {
         report.note(format!("{run} was stopped with names left to try"));
     }
-    let is_gain = |taken: &&Taken| taken.outcome == Outcome::New && !taken.is_harmless();
+    let is_gain = |taken: &&Taken| {
+        taken.outcome == Outcome::New
+            && !taken.is_harmless()
+            && !case.is_orphan(taken, copies, timeline)
+    };
     let gains = haul.objects.iter().filter(is_gain).count();
     // The run cannot tell which objects a backup brought back, so then only the logs judge.
     if (pickup_opened || gains > 0 || documents > 0) && !timeline.unswept.overlap(began, t) {
@@ -228,6 +247,19 @@ impl Case {
     fn taken(&self, t: Micros, who: Who, name: Id) -> Option<&Taken> {
         let runs = (who, name, Micros::MIN)..=(who, name, t);
         self.taken.range(runs).next_back().map(|(_, taken)| taken)
+    }
+
+    /// A stated limit: only its issuer can name a grant, so one stays if it was issued before `done`
+    /// by the kit, or by an admin that has been revoked since. What its key leads to is still judged.
+    fn is_orphan(&self, taken: &Taken, copies: &Copies, timeline: &Timeline) -> bool {
+        let Some(done) = self.done.filter(|_| taken.kind == Kind::Grant) else { return false };
+        let is_gone = |put: &Put, by| {
+            timeline.is_revoked(by, done)
+                || timeline.as_kit.get(&by).is_some_and(|spans| spans.overlap(put.at, put.at))
+        };
+        let mut puts = copies.held(taken.name).peekable();
+        puts.peek().is_some()
+            && puts.all(|(_, put)| put.at < done && put.by.is_some_and(|by| is_gone(&put, by)))
     }
 
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {

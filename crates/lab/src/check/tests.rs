@@ -5,8 +5,8 @@ use cranny_format::DocPath;
 use super::{Breach, Report, check};
 use crate::{
     record::{
-        Audit, Entry, Fact, Fault, Haul, Id, Kind, Listing, Outcome, SECOND, Stage, Taken, Version,
-        Who,
+        Audit, Entry, Errand, Fact, Fault, Haul, Id, Kind, Listing, Outcome, SECOND, Stage, Taken,
+        Version, Who,
     },
     trace::{DeviceNo, Setup},
 };
@@ -385,4 +385,51 @@ fn link_shows_its_document_until_it_ends() {
     for (objects, breaches) in [(0, &[][..]), (1, &[Breach::FalseDone])] {
         visited(90, objects, None).add(70, asked.clone()).add(80, ended.clone()).shows(breaches);
     }
+}
+
+#[test]
+fn unfinished_recovery_is_stuck() {
+    let (errand, mut story) = (Errand::Enter(1), honest());
+    story.add(1, Fact::Began { by: 1, errand }).shows(&[Breach::Stuck]);
+    story.add(2, Fact::Finished { errand }).shows(&[]);
+}
+
+#[test]
+fn removed_store_must_hold_no_blob() {
+    let errand = Errand::Remove(0);
+    for (second, breaches) in [(31, &[][..]), (29, &[Breach::FalseDone])] {
+        let mut story = honest();
+        story.add(25, Fact::Began { by: 0, errand }).add(second, Fact::Finished { errand });
+        story.shows(breaches);
+    }
+}
+
+#[test]
+fn destroyed_store_excuses_no_lateness() {
+    let mut story = honest();
+    story.clear(26).add(53, Fact::Seen(0, vec![(1, 1)]));
+    for store in [1, 2] {
+        story.add(1, Fact::Fault { fault: Fault::StoreDown(store), on: true });
+    }
+    story.shows(&[]);
+    story.add(1, Fact::Began { by: 0, errand: Errand::Destroy(2) }).shows(&[Breach::Late]);
+}
+
+#[test]
+fn unread_grant_may_stay_only_if_its_issuer_is_gone() {
+    const GRANT: Id = 204;
+    let with_grant_by = |by| {
+        let (mut story, who) = (honest(), Who::Keys(3));
+        let taken = Taken { name: GRANT, kind: Kind::Grant, outcome: Outcome::New };
+        story.add(7, Fact::Stored { store: 0, by: Some(by), name: GRANT, content: false });
+        story.add(42, served(who, GRANT)).add(43, Fact::Cracked(Box::new(haul(who, 41, &[taken]))));
+        story
+    };
+    with_grant_by(3).shows(&[]);
+    with_grant_by(1).shows(&[Breach::FalseDone]);
+    let errand = Errand::Enter(1);
+    with_grant_by(1)
+        .add(6, Fact::Began { by: 1, errand })
+        .add(8, Fact::Finished { errand })
+        .shows(&[]);
 }

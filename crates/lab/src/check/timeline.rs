@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    record::{Entry, Fact, Fault, Micros, SECOND},
-    trace::{DeviceNo, HOMES, Setup},
+    record::{Entry, Errand, Fact, Fault, Micros, SECOND},
+    trace::{DeviceNo, HOMES, Setup, StoreNo},
 };
 
 /// Stretches of time in order, the last of which may never end.
@@ -21,7 +21,9 @@ pub(super) struct Timeline {
     pub end: Micros,
     /// When each revocation was first asked for.
     pub revoked: BTreeMap<DeviceNo, Micros>,
-    /// When any store was out.
+    /// When each device that entered with the recovery kit was acting as the kit.
+    pub as_kit: BTreeMap<DeviceNo, Spans>,
+    /// When any of the space's stores was out.
     pub any_store_out: Spans,
     /// When a store showed an old disk, and no repair that began later had taken effect.
     pub unswept: Spans,
@@ -51,22 +53,26 @@ impl Timeline {
             stop,
             end,
             revoked: BTreeMap::new(),
+            as_kit: BTreeMap::new(),
             any_store_out: Spans::default(),
             unswept: Spans::default(),
             disk_lost: None,
             out: devices.clone(),
             excused: devices,
         };
-        let mut faults = BTreeSet::new();
+        let (mut faults, mut gone) = (BTreeSet::new(), BTreeSet::new());
         for Entry { t, fact } in entries {
             timeline.follow_disks(*t, fact);
+            timeline.follow_kit(*t, fact);
             match *fact {
                 Fact::Fault { fault, on: true } => _ = faults.insert(fault),
                 Fact::Fault { fault, on: false } => _ = faults.remove(&fault),
                 Fact::Revoking { device, .. } => _ = timeline.revoked.entry(device).or_insert(*t),
+                Fact::Began { errand: Errand::Destroy(store), .. }
+                | Fact::Finished { errand: Errand::Remove(store) } => _ = gone.insert(store),
                 _ => continue,
             }
-            timeline.apply(*t, &faults);
+            timeline.apply(*t, &faults, &gone);
         }
         Ok(timeline)
     }
@@ -97,6 +103,18 @@ impl Timeline {
         (t - self.start) as f64 / SECOND as f64
     }
 
+    fn follow_kit(&mut self, t: Micros, fact: &Fact) {
+        match *fact {
+            Fact::Began { by, errand } if errand == Errand::Enter(by) => {
+                self.as_kit.entry(by).or_default().set(t, true);
+            }
+            Fact::Finished { errand: Errand::Enter(device) } => {
+                self.as_kit.entry(device).and_modify(|spans| spans.set(t, false));
+            }
+            _ => {}
+        }
+    }
+
     fn follow_disks(&mut self, t: Micros, fact: &Fact) {
         match *fact {
             Fact::Wiped { .. } => self.disk_lost = Some(t),
@@ -111,19 +129,22 @@ impl Timeline {
         }
     }
 
-    fn apply(&mut self, t: Micros, faults: &BTreeSet<Fault>) {
+    /// A store that is `gone` from the space excuses nothing.
+    fn apply(&mut self, t: Micros, faults: &BTreeSet<Fault>, gone: &BTreeSet<StoreNo>) {
         let mut devices_out: BTreeSet<_> = self.revoked.keys().copied().collect();
         let mut stores_out = BTreeSet::new();
         for fault in faults {
             match *fault {
                 Fault::Offline(no)
                 | Fault::Partitioned(no)
+                | Fault::Outside(no)
                 | Fault::Killed(no)
                 | Fault::Paused(no) => devices_out.insert(no),
                 Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.insert(no),
             };
         }
-        let homes = self.setup.stores.min(HOMES);
+        stores_out.retain(|store| !gone.contains(store));
+        let homes = self.setup.first_stores().min(HOMES);
         let no_majority = stores_out.range(..homes).count() as u32 * 2 >= homes;
         self.any_store_out.set(t, !stores_out.is_empty());
         for (device, (out, excused)) in (0..).zip(self.out.iter_mut().zip(&mut self.excused)) {

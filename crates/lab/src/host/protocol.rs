@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cranny_format::{DocId, DocPath, enrolment::Role};
+use cranny_format::{DocId, DocPath, enrolment::Role, epoch::StoreState};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -45,6 +45,7 @@ pub enum Request {
     Start {
         online: bool,
     },
+    /// Gives the recovery kit's text.
     Create {
         stores: Vec<String>,
         setup: Box<Setup>,
@@ -58,6 +59,14 @@ pub enum Request {
         invite: String,
         owner: DeviceNo,
         follow: Option<Vec<DocPath>>,
+    },
+    Recover {
+        kit: String,
+    },
+    /// Answers when `cranny store add`, `remove` or `destroyed` would succeed.
+    SetStore {
+        url: String,
+        state: StoreState,
     },
     /// Has one more device join, which never runs.
     JoinAbsent {

@@ -13,7 +13,10 @@ use anyhow::{Context, Result, bail, ensure};
 use cranny_device::{Device, Options, Session, SystemRuntime};
 use cranny_engine::{InviteTerms, NewSpace};
 use cranny_folder::{Event, Item, Selection};
-use cranny_format::code::Invite;
+use cranny_format::{
+    code::{Invite, Kit},
+    epoch::{StoreSpec, StoreState},
+};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{
@@ -83,8 +86,14 @@ impl Tenant {
             Request::Create { stores, setup } => {
                 self.init(number)?;
                 let new = new_space(&stores, &setup)?;
-                retry(|| self.device.create(&folder, new.clone())).await?;
+                let (_, kit) = retry(|| self.device.create(&folder, new.clone())).await?;
                 self.run();
+                return Ok(json!(kit.to_string()));
+            }
+            Request::Recover { kit } => {
+                self.init(number)?;
+                let kit: Kit = kit.parse()?;
+                retry(|| self.device.recover(kit.clone(), &folder)).await?;
             }
             Request::Join { invite, owner, follow } => {
                 self.init(owner)?;
@@ -159,6 +168,12 @@ impl Tenant {
                 ensure!(check.unchecked == 0, "a store did not answer");
                 host.record.add(Fact::Repaired { by: number, began });
             }
+            Request::SetStore { url, state } => {
+                space.set_store(StoreSpec { state, ..store_spec(&url, session.staleness())? })?;
+                space.tend().await?;
+                let is_used = space.status().stores.iter().any(|store| store.url == url);
+                ensure!(is_used == (state == StoreState::Active), "the change is unfinished");
+            }
             Request::Share(path) => {
                 let version = space.entry(&path)?.context("there is no such file")?.version;
                 let link = space.share(version.doc).await?;
@@ -232,12 +247,12 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
 }
 
 fn new_space(urls: &[String], setup: &Setup) -> Result<NewSpace> {
-    let mut stores = Vec::new();
-    for url in urls {
-        let mut spec = cranny_store::spec_from_env(url)?;
-        spec.staleness = Duration::from_secs_f64(setup.stale_s);
-        stores.push(spec);
-    }
+    let staleness = Duration::from_secs_f64(setup.stale_s);
+    let stores = urls.iter().map(|url| store_spec(url, staleness)).collect::<Result<_>>()?;
     let lease = setup.lease_s.map_or(LEASE, Duration::from_secs_f64);
     Ok(NewSpace { stores, lease, history: Duration::from_secs_f64(setup.history_s) })
+}
+
+fn store_spec(url: &str, staleness: Duration) -> Result<StoreSpec> {
+    Ok(StoreSpec { staleness, ..cranny_store::spec_from_env(url)? })
 }

@@ -18,11 +18,10 @@ const JOINING_MAX: usize = 256;
 const CATCHING_UP_MAX: usize = 96;
 
 impl Rig {
-    /// Has the founder make the space.
-    pub(super) async fn create(&self) -> Result<()> {
+    /// Has the founder make the space, and gives its recovery kit.
+    pub(super) async fn create(&self) -> Result<String> {
         let setup = Box::new(self.trace.setup.clone());
-        let own = self.stores.iter().map(|store| store.url());
-        let stores = own.chain(self.options.stores.iter().cloned()).collect();
+        let stores = (0..setup.first_stores()).map(|store| self.store_url(store)).collect();
         self.call(setup.founder(), Request::Create { stores, setup }).await
     }
 
@@ -44,6 +43,7 @@ impl Rig {
     /// Has the founder invite one device of each chosen member, which invites the others.
     async fn enrol_members(&self, topic: &str, chosen: impl Fn(&[DeviceNo]) -> bool) -> Result<()> {
         let (setup, mut invites) = (&self.trace.setup, BTreeMap::new());
+        let chosen = |devices: &[DeviceNo]| devices[0] < setup.first_devices() && chosen(devices);
         if self.options.share.is_first() {
             for devices in setup.owners()[1..].iter().filter(|devices| chosen(devices)) {
                 invites.insert(devices[0], self.invite(setup.founder(), devices[0], false).await?);
@@ -85,7 +85,12 @@ impl Rig {
         joins.buffer_unordered(JOINING_MAX).try_collect().await
     }
 
-    async fn invite(&self, sponsor: DeviceNo, device: DeviceNo, mine: bool) -> Result<String> {
+    pub(super) async fn invite(
+        &self,
+        sponsor: DeviceNo,
+        device: DeviceNo,
+        mine: bool,
+    ) -> Result<String> {
         let role = if self.trace.setup.is_admin(device) { Role::Admin } else { Role::Writer };
         self.call(sponsor, Request::Invite { role, mine }).await
     }

@@ -1,5 +1,6 @@
 //! Runs a trace on real store and device processes, records what happens and checks the record.
 
+mod changes;
 mod enrol;
 mod hosts;
 mod links;
@@ -205,15 +206,16 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
 async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<Arc<Player>> {
     let founder = rig.trace.setup.founder();
     rig.start().await?;
-    let mut key = None;
+    let (mut key, mut kit) = (None, None);
     if rig.options.share.is_first() {
-        rig.create().await?;
+        kit = Some(rig.create().await?);
         key = Some(rig.call::<ContentKey>(founder, Request::ContentKey).await?);
     }
     let key = rig.meeting.exchange("key", key).await?.swap_remove(0).context("no content key")?;
     let player = Arc::new(Player {
         rig: rig.clone(),
         key,
+        kit,
         errands: Mutex::default(),
         thieves: Mutex::default(),
         links: Mutex::default(),

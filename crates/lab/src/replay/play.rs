@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use cranny_crack::StolenHome;
-use cranny_format::{DocPath, keys::ContentKey};
+use cranny_format::{DocPath, epoch::StoreState, keys::ContentKey};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -37,6 +37,8 @@ const COMMAND_PATIENCE: Duration = Duration::from_secs(90);
 pub(super) struct Player {
     pub rig: Arc<Rig>,
     pub key: ContentKey,
+    /// The recovery kit, which only the first share has.
+    pub kit: Option<String>,
     /// Pauses and commands that outlast their events.
     pub errands: Mutex<JoinSet<Result<()>>>,
     /// Crackers, which wait for revocations.
@@ -92,6 +94,13 @@ impl Player {
             Op::Revoke { by, device } => self.spawn(self.clone().revoke(by, device)),
             Op::Compact { by } => self.spawn(self.clone().compact(by)),
             Op::Repair { by } => self.spawn(self.clone().repair(by)),
+            Op::Join { by, device } => self.join(by, device).await?,
+            Op::Recover { device } => self.recover(device).await?,
+            Op::StoreAdd { by, store } => _ = self.set_store(by, store, StoreState::Active).await,
+            Op::StoreRemove { by, store, seconds } => self.remove_store(by, store, seconds).await?,
+            Op::StoreDestroyed { by, store } => {
+                self.set_store(by, store, StoreState::Destroyed).await;
+            }
             Op::Share { device, ref path } => self.spawn(self.clone().share(device, path.clone())),
             Op::Unshare { device, ref path } => {
                 self.spawn(self.clone().unshare(device, path.clone()))

@@ -91,6 +91,8 @@ impl Rig {
     /// Starts the stores, and a host for every device.
     pub async fn start(&self) -> Result<()> {
         try_join_all(self.stores.iter().map(Store::start)).await?;
+        let spares = self.devices().filter(|device| *device >= self.trace.setup.first_devices());
+        spares.for_each(|device| self.begin(Fault::Outside(device)));
         let signalled = self.trace.events.iter().filter(|event| event.op.signals_device());
         let apart = signalled.filter_map(|event| event.op.device());
         let apart: BTreeSet<_> = apart.chain(self.trace.setup.measure.iter().copied()).collect();
@@ -169,6 +171,11 @@ impl Rig {
         self.stores.get(store as usize).context("stores given with --store take no faults")
     }
 
+    pub fn store_url(&self, store: StoreNo) -> String {
+        let own = self.stores.get(store as usize).map(Store::url);
+        own.unwrap_or_else(|| self.options.stores[store as usize].clone())
+    }
+
     pub fn disk(&self, device: DeviceNo) -> Disk {
         Disk::of(&self.root.join("devices"), device)
     }
@@ -199,10 +206,11 @@ impl Rig {
         }
     }
 
-    /// Whether a device is running, online and not revoked.
+    /// Whether a device has entered, and is running, online and not revoked.
     pub fn is_in_service(&self, device: DeviceNo) -> bool {
         !self.has(Fault::Killed(device))
             && !self.has(Fault::Offline(device))
+            && !self.has(Fault::Outside(device))
             && !self.revoked.lock().contains_key(&device)
     }
 }

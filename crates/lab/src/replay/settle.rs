@@ -38,7 +38,7 @@ impl Rig {
     pub(super) async fn settle(&self, phase: &str, limit: Duration) -> Result<Option<String>> {
         let began = Instant::now();
         let (mut busy_at, mut explained_at) = (began, began);
-        let mut goal = Goal { devices: self.trace.setup.devices, ..Goal::default() };
+        let mut goal = Goal { devices: self.trace.setup.first_devices(), ..Goal::default() };
         for round in 0.. {
             let obstacle = self.obstacle(self.devices(), &goal, began).await?;
             if obstacle.is_some() {
@@ -87,7 +87,7 @@ impl Rig {
             (device, if self.is_in_service(device) { written } else { saved })
         };
         let heads = chains.into_iter().map(due).filter(|(_, sequence)| *sequence > 0).collect();
-        Goal { devices: self.trace.setup.devices, heads }
+        Goal { devices: self.trace.setup.first_devices(), heads }
     }
 
     async fn obstacle(

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 
 use super::{
-    DeviceNo, Op, Trace,
+    DeviceNo, Op, Trace, changes,
     load::{Builder, Shape, archived},
     storm, upkeep,
 };
@@ -41,6 +41,10 @@ pub enum Name {
     CompactFaults,
     /// Each home store comes back with an old or empty disk, and devices die for good.
     LostDisks,
+    /// Stores are added, removed and destroyed, two homes among them, while devices fail.
+    ChangeStores,
+    /// Every admin is lost, and the recovery kit takes over while devices and stores fail.
+    Recovery,
     /// 2,000 devices, 500 of them writing, and five revocations.
     Storm,
     /// The storm, with a home store killed.
@@ -123,6 +127,12 @@ impl Name {
             }
             Self::LostDisks => {
                 (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, upkeep::lost_disks)
+            }
+            Self::ChangeStores => {
+                (Shape { seconds: 220.0, rate: 10.0, ..SMALL }, 12, changes::change_stores)
+            }
+            Self::Recovery => {
+                (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, changes::recovery)
             }
             Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),

@@ -1,6 +1,7 @@
 //! Traces: workloads and faults as JSON Lines, for [`crate::replay`] to run.
 
 mod builtin;
+mod changes;
 mod load;
 mod storm;
 mod upkeep;
@@ -39,7 +40,7 @@ pub struct Trace {
     pub events: Vec<Event>,
 }
 
-/// The stores and devices of a trace. All start running, in one space.
+/// The stores and devices of a trace. All start running and, but for the spares, in one space.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Setup {
@@ -49,6 +50,10 @@ pub struct Setup {
     pub devices: u32,
     /// How many more are enrolled and never run. They have no numbers.
     pub absent: u32,
+    /// How many of the last stores wait for a `store_add`.
+    pub spare_stores: u32,
+    /// How many of the last devices wait for a `join` or a `recover`. Each has an owner to itself.
+    pub spare_devices: u32,
     /// Devices that share an owner. Any other device has an owner to itself.
     pub members: Vec<Vec<DeviceNo>>,
     /// The admins. The first makes the space; without any, device 0 does.
@@ -130,6 +135,16 @@ pub enum Op {
     Compact { by: DeviceNo },
     /// Has `by` run `check --repair`.
     Repair { by: DeviceNo },
+    /// Has `by` invite a spare device, which joins.
+    Join { by: DeviceNo, device: DeviceNo },
+    /// Has a spare device enter with the recovery kit.
+    Recover { device: DeviceNo },
+    /// Has `by` run `store add` for a spare store.
+    StoreAdd { by: DeviceNo, store: StoreNo },
+    /// Has `by` run `store remove`. The store is switched off `seconds` after that succeeds.
+    StoreRemove { by: DeviceNo, store: StoreNo, seconds: f64 },
+    /// Has `by` run `store destroyed`.
+    StoreDestroyed { by: DeviceNo, store: StoreNo },
     /// Makes a link to a file.
     Share { device: DeviceNo, path: DocPath },
     /// Ends the links that were made at a path.
@@ -235,7 +250,17 @@ impl Setup {
         self.admins.first().copied().unwrap_or(0)
     }
 
-    /// Whether a device is an admin.
+    /// The stores that the space starts with.
+    pub fn first_stores(&self) -> u32 {
+        self.stores - self.spare_stores
+    }
+
+    /// The devices that the space starts with.
+    pub fn first_devices(&self) -> u32 {
+        self.devices - self.spare_devices
+    }
+
+    /// Whether a device is an admin, or will be once it has entered.
     pub fn is_admin(&self, device: DeviceNo) -> bool {
         device == self.founder() || self.admins.contains(&device)
     }
@@ -260,7 +285,13 @@ impl Setup {
     }
 
     fn check(&self) -> Result<()> {
-        ensure!(self.stores > 0 && self.devices > 0, "a trace needs a store and a device");
+        ensure!(
+            self.stores > self.spare_stores && self.devices > self.spare_devices,
+            "a trace needs a store and a device that are not spares"
+        );
+        for &device in self.members.iter().flatten().chain([&self.founder()]) {
+            ensure!(device < self.first_devices(), "device {device} is not there from the start");
+        }
         let mut owned = BTreeSet::new();
         for &device in self.members.iter().flatten() {
             ensure!(owned.insert(device), "device {device} is listed under two members");
@@ -293,7 +324,13 @@ impl Event {
             Op::Pause { device, store, .. } if device.is_some() == store.is_some() => {
                 bail!("a pause names either a device or a store")
             }
-            Op::Pause { seconds, .. } | Op::KillRelays { seconds } => check_seconds(seconds)?,
+            Op::Pause { seconds, .. }
+            | Op::KillRelays { seconds }
+            | Op::StoreRemove { seconds, .. } => check_seconds(seconds)?,
+            Op::Join { device, .. } | Op::Recover { device } if device < setup.first_devices() => {
+                bail!("device {device} is not a spare")
+            }
+            Op::Join { by, .. } => setup.check_device(by)?,
             Op::Revoke { device, .. } => setup.check_device(device)?,
             _ => {}
         }
@@ -322,6 +359,11 @@ impl Op {
             | Self::RestoreDisk { device }
             | Self::Share { device, .. }
             | Self::Unshare { device, .. }
+            | Self::Join { device, .. }
+            | Self::Recover { device }
+            | Self::StoreAdd { by: device, .. }
+            | Self::StoreRemove { by: device, .. }
+            | Self::StoreDestroyed { by: device, .. }
             | Self::Repair { by: device }
             | Self::Revoke { by: device, .. }
             | Self::Compact { by: device } => Some(device),
@@ -337,6 +379,9 @@ impl Op {
             | Self::StoreUp { store }
             | Self::StoreWipe { store }
             | Self::StoreSnapshot { store }
+            | Self::StoreAdd { store, .. }
+            | Self::StoreRemove { store, .. }
+            | Self::StoreDestroyed { store, .. }
             | Self::StoreRestore { store } => Some(store),
             Self::Pause { store, .. } => store,
             _ => None,
@@ -394,6 +439,7 @@ mod tests {
             r#"{"t":1,"op":"pause","seconds":1}"#,
             r#"{"t":1,"op":"pause","device":0,"seconds":-1}"#,
             r#"{"t":1e30,"op":"wait"}"#,
+            r#"{"t":1,"op":"recover","device":3}"#,
             r#"{"t":1,"op":"explode"}"#,
         ] {
             assert!(parse(event).is_err(), "{event}");
