@@ -17,6 +17,9 @@ use crate::{
 /// start meanwhile, so this is longer than any built-in trace.
 const PATIENCE: Duration = Duration::from_secs(360);
 
+/// How soon a user runs a command again after it has failed.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
 impl Player {
     pub async fn join(&self, by: DeviceNo, device: DeviceNo) -> Result<()> {
         let joined = async {
@@ -40,7 +43,12 @@ impl Player {
             StoreState::Destroyed => Errand::Destroy(store),
         };
         let request = || Request::SetStore { url: self.rig.store_url(store), state };
-        let changed = async { self.insist(by, request).await.context("the user gave up") };
+        let changed = async {
+            while self.rig.call::<()>(by, request()).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+            Ok(())
+        };
         self.run_errand(by, errand, changed).await
     }
 

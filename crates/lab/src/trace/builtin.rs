@@ -129,7 +129,7 @@ impl Name {
                 (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, upkeep::lost_disks)
             }
             Self::ChangeStores => {
-                (Shape { seconds: 220.0, rate: 10.0, ..SMALL }, 12, changes::change_stores)
+                (Shape { seconds: 280.0, rate: 10.0, ..SMALL }, 12, changes::change_stores)
             }
             Self::Recovery => {
                 (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, changes::recovery)
