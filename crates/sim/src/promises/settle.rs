@@ -82,10 +82,12 @@ impl Cluster {
             store.tune(|profile| profile.failure_chance = 0.0);
             store.start();
         }
-        for node in self.nodes().iter().filter(|node| !node.state().away) {
+        for node in self.nodes() {
+            // One that counts as away may still be destroying its pickups.
             node.machine().resume();
             node.machine().set_online(true);
-            if !node.machine().is_running() || !node.state().tended {
+            let is_stopped = !node.machine().is_running() || !node.state().tended;
+            if is_stopped && !node.state().away {
                 node.start();
             }
         }

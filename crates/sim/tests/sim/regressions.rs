@@ -168,6 +168,20 @@ fn a_device_that_sets_out_as_the_run_ends_is_waited_for() {
 }
 
 #[test]
+fn healing_ends_the_pause_of_a_device_that_is_halfway_out() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let deletion = on(cluster, Action::Watch, (&laptop, Verb::Delete), named(shares(&laptop)));
+        let ends = async {
+            caught(cluster, &deletion, 1).await;
+            laptop.machine().pause();
+            cluster.settle().await
+        };
+        tokio::join!(biased; laptop.travel(), ends).0.unwrap();
+    });
+}
+
+#[test]
 fn a_writer_paused_after_its_ring_puts_nothing_under_the_old_key() {
     play(setup(), async |cluster| {
         let (admin, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
