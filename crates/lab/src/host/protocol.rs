@@ -90,6 +90,8 @@ pub enum Request {
     IsUnshared(DocId),
     /// Gives whether the device is relaying news.
     IsRelaying,
+    /// Gives whether the device is handing out new keys, with nothing of its log unsaved.
+    IsRotating,
     /// Gives those of `devices` that have not reached the goal, each with the reason.
     Unsettled {
         devices: Vec<DeviceNo>,

@@ -150,6 +150,10 @@ impl Tenant {
             }
             Request::ContentKey => return Ok(json!(space.content_key())),
             Request::IsRelaying => return Ok(json!(space.status().relaying)),
+            Request::IsRotating => {
+                let status = space.status();
+                return Ok(json!(status.rotating && status.saved == status.written));
+            }
             Request::Touch(paths) => paths.iter().for_each(|path| session.folder.touch(path)),
             Request::Get(path) => _ = session.folder.get(&path).await?,
             Request::Revoke(device) => {

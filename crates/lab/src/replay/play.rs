@@ -83,6 +83,7 @@ impl Player {
             Op::Offline { device } => self.set_online(device, false)?,
             Op::Online { device } => self.set_online(device, true)?,
             Op::Kill { device } => self.kill(device).await?,
+            Op::KillRotating { device } => self.kill_rotating(device).await?,
             Op::Restart { device } => self.restart(device).await?,
             Op::Pause { device, store, seconds } => self.pause(device, store, seconds).await?,
             Op::SnapshotDisk { device } => self.snapshot(device).await?,
@@ -164,6 +165,15 @@ impl Player {
         self.rig.begin(Fault::Killed(device));
         self.rig.host(device)?.process.kill().await;
         Ok(())
+    }
+
+    async fn kill_rotating(&self, device: DeviceNo) -> Result<()> {
+        let deadline = Instant::now() + COMMAND_PATIENCE;
+        while !self.rig.call(device, Request::IsRotating).await? {
+            ensure!(Instant::now() < deadline, "it was never seen to rotate");
+            sleep(Duration::from_millis(10)).await;
+        }
+        self.kill(device).await
     }
 
     async fn restart(&self, device: DeviceNo) -> Result<()> {

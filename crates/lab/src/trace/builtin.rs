@@ -51,8 +51,10 @@ pub enum Name {
     StormHomeStore,
     /// The storm, with all relays killed three times.
     StormRelays,
-    /// The storm, with an admin killed while it rotates.
+    /// The storm, with an admin killed a second after it revokes.
     StormAdmin,
+    /// The storm, with an admin killed while it rotates.
+    StormMidway,
     /// The storm, with twenty revocations in four minutes.
     StormTwenty,
     /// The storm, with forty devices revoked at once.
@@ -138,6 +140,7 @@ impl Name {
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),
             Self::StormRelays => (storm::SHAPE, 14, storm::relays_killed),
             Self::StormAdmin => (storm::SHAPE, 14, storm::admin_killed),
+            Self::StormMidway => (storm::SHAPE, 14, storm::admin_killed_midway),
             Self::StormTwenty => (storm::SHAPE, 64, storm::twenty_revocations),
             Self::StormForty => (storm::SHAPE, 84, storm::forty_at_once),
         };

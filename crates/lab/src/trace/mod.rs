@@ -115,6 +115,8 @@ pub enum Op {
     Online { device: DeviceNo },
     /// Sends SIGKILL to a device.
     Kill { device: DeviceNo },
+    /// Sends SIGKILL to an admin as soon as its request is saved and it is handing out new keys.
+    KillRotating { device: DeviceNo },
     /// Starts a killed device again.
     Restart { device: DeviceNo },
     /// Freezes a device or a store with its requests in flight.
@@ -354,6 +356,7 @@ impl Op {
             | Self::Offline { device }
             | Self::Online { device }
             | Self::Kill { device }
+            | Self::KillRotating { device }
             | Self::Restart { device }
             | Self::SnapshotDisk { device }
             | Self::RestoreDisk { device }
@@ -392,7 +395,10 @@ impl Op {
     pub fn signals_device(&self) -> bool {
         matches!(
             self,
-            Self::Kill { .. } | Self::SnapshotDisk { .. } | Self::Pause { device: Some(_), .. }
+            Self::Kill { .. }
+                | Self::KillRotating { .. }
+                | Self::SnapshotDisk { .. }
+                | Self::Pause { device: Some(_), .. }
         )
     }
 }

@@ -48,10 +48,17 @@ pub(super) fn relays_killed(b: &mut Builder) {
     }
 }
 
-/// The admin that revokes the busiest writer dies while it rotates, and the other has to finish.
+/// The admin that revokes the busiest writer dies a second later, however far it has come.
 pub(super) fn admin_killed(b: &mut Builder) {
     five_revocations(b);
     b.at(b.part(MOMENTS[1]) + 1.0, Op::Kill { device: 1 });
+    b.at(b.part(0.58), Op::Restart { device: 1 });
+}
+
+/// That admin dies among its grants, so another has to rotate.
+pub(super) fn admin_killed_midway(b: &mut Builder) {
+    five_revocations(b);
+    b.at(b.part(MOMENTS[1]), Op::KillRotating { device: 1 });
     b.at(b.part(0.58), Op::Restart { device: 1 });
 }
 
