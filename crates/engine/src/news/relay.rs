@@ -18,7 +18,7 @@ use super::{
         RELAY_RING_PAUSE, SWEEP_PAUSE,
     },
 };
-use crate::{Error, Result, Space, reach::Need, tasks::Signal};
+use crate::{Error, Result, Space, reach::Need, state::State, tasks::Signal};
 
 /// A sweep is spread over this many slices, with a look at recent writers in each.
 const SLICES: u32 = 2;
@@ -81,10 +81,20 @@ impl Space {
         };
         listener.watch(self.now(), self.staleness());
         let sweeps = Signal::new(Sweeps::default());
+        let pause = pace::own_sweep_pause(self.with(State::headcount), self.news_delay());
+        let may_sweep_alone = listener.swept_at.is_none_or(|at| at + pause <= self.now());
+        let publishing = async {
+            let result = self.keep_publishing(&term, &sweeps).await;
+            // Full stores still serve what was saved before, and no other relay can bring it either.
+            if result.is_err() && may_sweep_alone {
+                sweeps.wait_for(|sweeps| sweeps.began.is_some()).await;
+            }
+            result
+        };
         tokio::select! {
             biased;
             () = self.until_outranked(&term) => Ok(()),
-            result = self.keep_publishing(&term, &sweeps) => result,
+            result = publishing => result,
             error = self.keep_sweeping(listener, &sweeps) => Err(error),
         }
     }
