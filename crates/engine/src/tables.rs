@@ -93,6 +93,9 @@ pub enum Table {
     Unfinished,
     /// Upload: the id of one that an archive told of after its epoch was closed.
     Stray,
+    /// Manifest hash: that of a closing that was written beside another, until an admin has checked
+    /// the archive.
+    Unchecked,
 }
 
 /// A database key.

@@ -46,12 +46,10 @@ impl Space {
             return Ok(());
         }
         let _alone = self.archiving.lock().await;
-        let highest = |state: &State| {
-            let unread =
-                state.archive.unread.iter().map(|(hash, closing)| (*hash, closing.clone()));
-            unread.max_by_key(|(_, closing)| closing.below)
-        };
-        while let Some((hash, closing)) = self.with(highest) {
+        // One whose pages are gone waits while the others are read, since one may stand in for it.
+        let mut unreadable = BTreeSet::new();
+        while let Some((hash, closing)) = self.with(|state| state.archive.next_unread(&unreadable))
+        {
             let surpassed = self.with(|state| state.standing.closed.contains(&closing.below));
             let read = match surpassed && self.with(|state| state.has_archived(&closing)) {
                 true => Err(Error::Missing),
@@ -59,6 +57,9 @@ impl Space {
             };
             if matches!(read, Err(Error::Missing)) {
                 self.take_in_admin_logs().await?;
+            }
+            if read.is_ok() {
+                unreadable.clear();
             }
             self.update(|state, update| match read {
                 Err(_) if !state.archive.unread.contains_key(&hash) => Ok(()),
@@ -75,10 +76,16 @@ impl Space {
                     state.give_up_closing(update, hash, &closing)
                 }
                 Err(Error::Missing) => {
-                    Err(Error::Waiting("the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one"))
+                    unreadable.insert(hash);
+                    Ok(())
                 }
                 Err(error) => Err(error),
             })?;
+        }
+        if self.with(|state| state.archive.unread.keys().any(|hash| unreadable.contains(hash))) {
+            return Err(Error::Waiting(
+                "the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one",
+            ));
         }
         Ok(())
     }
@@ -112,7 +119,7 @@ impl Space {
         }
     }
 
-    async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
+    pub(super) async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
         if pages.iter().map(|page| page.content.size()).sum::<u64>() > 2 * RECORD_BYTES_MAX as u64 {
             return Err(FormatError::TooLarge.into());
         }
@@ -238,24 +245,6 @@ impl Space {
                 }
             }
             raise(closing.logs.entry(epoch).or_default(), &stored);
-        }
-        Ok(())
-    }
-
-    /// Writes the archive anew from this admin's database if the stores have lost any of it. A
-    /// thief can destroy it until it has been moved, and no device could join without it.
-    pub(crate) async fn mend_archive(&self) -> Result<()> {
-        let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
-        let Some(below) = closings.iter().map(|closing| closing.below).max() else { return Ok(()) };
-        for layer in closings.iter().flat_map(|closing| &closing.layers) {
-            match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
-                Err(Error::Missing | Error::Format(_)) => {
-                    self.reach.rare("a damaged archive was replaced");
-                    self.edit_local(|local| local.trim = true)?;
-                    return self.write_closing(below).await;
-                }
-                result => drop(result?),
-            }
         }
         Ok(())
     }

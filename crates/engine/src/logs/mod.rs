@@ -4,6 +4,7 @@ mod archive;
 mod forward;
 mod grants;
 mod introduction;
+mod mend;
 mod publish;
 mod pull;
 mod rivals;

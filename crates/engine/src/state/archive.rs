@@ -33,6 +33,9 @@ pub(crate) struct Archive {
     pub unread: BTreeMap<Hash, Arc<Closing>>,
     /// Read in full, and not replaced. Concurrent closings merge by union.
     pub current: BTreeMap<Hash, Arc<Closing>>,
+    /// Those whose author had not read an earlier one. They may keep pages that it replaced because
+    /// they were lost, and that no move has looked for.
+    pub unchecked: BTreeSet<Hash>,
     /// The uploads that an archive told of after their epoch was closed, until they are rescued.
     pub strays: BTreeSet<UploadId>,
 }
@@ -42,6 +45,7 @@ impl Archive {
         Ok(Self {
             unread: tables::values(db, Table::NewClosing.key(())).collect::<Result<_>>()?,
             current: tables::values(db, Table::Closing.key(())).collect::<Result<_>>()?,
+            unchecked: tables::values(db, Table::Unchecked.key(())).collect::<Result<_>>()?,
             strays: tables::values(db, Table::Stray.key(())).collect::<Result<_>>()?,
         })
     }
@@ -55,6 +59,12 @@ impl Archive {
     pub fn latest(&self) -> Option<(Hash, &Arc<Closing>)> {
         let closings = self.current.iter().map(|(hash, closing)| (*hash, closing));
         closings.max_by_key(|(_, closing)| closing.below)
+    }
+
+    /// The unread closing that reaches furthest, apart from some.
+    pub fn next_unread(&self, skipped: &BTreeSet<Hash>) -> Option<(Hash, Arc<Closing>)> {
+        let unread = self.unread.iter().filter(|(hash, _)| !skipped.contains(hash));
+        unread.max_by_key(|(_, closing)| closing.below).map(|(hash, it)| (*hash, it.clone()))
     }
 
     pub fn note(&mut self, update: &mut Update, hash: Hash, closing: &Closing) -> Result<()> {
@@ -77,6 +87,24 @@ impl Archive {
     fn discard_unread(&mut self, update: &mut Update, hash: Hash) {
         self.unread.remove(&hash);
         update.tx.remove(Table::NewClosing.key(hash));
+    }
+
+    pub fn mark_checked(&mut self, update: &mut Update, closings: &BTreeSet<Hash>) {
+        for hash in self.unchecked.extract_if(.., |hash| closings.contains(hash)) {
+            update.tx.remove(Table::Unchecked.key(hash));
+        }
+    }
+
+    /// Has the archive checked if `closing` neither names nor continues each current one.
+    fn note_if_concurrent(&mut self, update: &mut Update, hash: Hash, closing: &Closing) {
+        let follows = |(old_hash, old): (&Hash, &Arc<Closing>)| {
+            closing.replaces.contains(old_hash)
+                || old.layers.iter().all(|layer| closing.layers.contains(layer))
+        };
+        if !self.current.iter().all(follows) {
+            update.tx.put(Table::Unchecked.key(hash), &hash);
+            self.unchecked.insert(hash);
+        }
     }
 }
 
@@ -169,6 +197,7 @@ impl State {
             .try_for_each(|device| self.forget_archived(update, closing, *device))?;
         self.note_log_lengths(update, closing)?;
         self.archive.discard_replaced(update, closing);
+        self.archive.note_if_concurrent(update, hash, closing);
         // A sleeper's closing is replaced too, though by one that it never saw.
         for (old_hash, old) in self.archive.current.clone() {
             if replaces(closing, old_hash, &old) || self.supersedes(closing, &old) {

@@ -26,6 +26,7 @@ pub(crate) enum Duty {
     Credentials,
     Rotate,
     Drain,
+    Archive,
     Volunteer,
     Clear,
     Forward,
@@ -50,7 +51,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 21] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -59,6 +60,7 @@ impl Duty {
         Self::Credentials,
         Self::Rotate,
         Self::Drain,
+        Self::Archive,
         Self::Volunteer,
         Self::Clear,
         Self::Forward,
@@ -83,6 +85,7 @@ impl Duty {
             Self::Credentials => Box::pin(space.test_credentials()),
             Self::Rotate => Box::pin(space.rotate()),
             Self::Drain => Box::pin(space.drain()),
+            Self::Archive => Box::pin(space.check_concurrent_closings()),
             Self::Volunteer => Box::pin(space.volunteer()),
             Self::Clear => Box::pin(space.clear()),
             Self::Forward => Box::pin(space.forward()),
@@ -169,6 +172,7 @@ impl Space {
         };
         Ok(self.owes_rotation()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
+            || self.owes_archive_check()
             || self.owes_pickup_move()
             || self.owes_links()?
             || !self.missed_manifests()?.is_empty())

@@ -1,6 +1,7 @@
 //! The engine's tests on virtual time, gathered in one binary.
 
 mod absence;
+mod archives;
 mod back_doors;
 mod branches;
 mod bulk;

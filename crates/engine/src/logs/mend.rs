@@ -1,0 +1,51 @@
+//! Writing the archive anew when the stores have lost some of it. No device could join without it.
+
+use crate::{Error, Result, Space, state::State, upkeep::Next};
+
+impl Space {
+    /// Reads the whole archive, and restates this admin's database if any of it is gone. A thief can
+    /// destroy it until it has been moved.
+    pub(crate) async fn mend_archive(&self) -> Result<()> {
+        let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
+        // Readers ignore a closing of a branch that its author does not write in.
+        let furthest =
+            |state: &State| state.archive.belows().filter(|id| !state.is_astray(*id)).max();
+        let Some(below) = self.with(furthest) else { return Ok(()) };
+        for layer in closings.iter().flat_map(|closing| &closing.layers) {
+            match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
+                Err(Error::Missing | Error::Format(_)) => {
+                    self.reach.rare("a damaged archive was replaced");
+                    self.edit_local(|local| local.trim = true)?;
+                    return self.write_closing(below).await;
+                }
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Mends the archive after closings that were written side by side. The one may have replaced
+    /// lost pages that the other keeps, and that every later closing would inherit.
+    pub(crate) async fn check_concurrent_closings(&self) -> Result<Next> {
+        if !self.owes_archive_check() {
+            return Ok(Next::Idle);
+        }
+        let unchecked = self.with(|state| state.archive.unchecked.clone());
+        self.reach.rare("the archive was checked after concurrent closings");
+        self.mend_archive().await?;
+        self.update(|state, update| {
+            state.archive.mark_checked(update, &unchecked);
+            Ok(Next::Again)
+        })
+    }
+
+    pub(crate) fn owes_archive_check(&self) -> bool {
+        let is_due = |state: &State| {
+            !state.archive.unchecked.is_empty()
+                && state.is_acting_admin()
+                && state.knows_roster()
+                && state.check_writable().is_ok()
+        };
+        self.with(is_due) && self.is_caught_up()
+    }
+}

@@ -1,0 +1,66 @@
+//! A thief destroys pages of the archive.
+
+use cranny_engine::Stage;
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Cluster, Node, Rule, Verb};
+
+use crate::script::*;
+
+/// Ana replaces the pages that a thief has destroyed. Ben has written a closing that keeps them, and
+/// is paused while the returned rule holds its put.
+async fn mend_beside_a_closing(cluster: &Cluster) -> ([Node; 3], Rule) {
+    let (ana, [ben, writer, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+    writer.write("plan", "").await.unwrap();
+    let pages = on(cluster, Action::Watch, (&ana, Verb::Put), is_content);
+    ana.space().set_role(laptop.id(), ReadOnly).unwrap();
+    cluster.world().sleep(secs(60)).await;
+    for put in pages.caught() {
+        laptop.tamper(put.name, None).await;
+    }
+    writer.write("later", "").await.unwrap();
+    ana.revoke(&laptop).await.unwrap();
+    ana.reach(&laptop, Stage::CutOff).await;
+    ana.machine().pause();
+    caught(cluster, &on(cluster, Action::Watch, (&ben, Verb::Put), is_content), 1).await;
+    let closing = on(cluster, Action::Hold, (&ben, Verb::Put), named(log_of(&ben)));
+    caught(cluster, &closing, 3).await;
+    ben.machine().pause();
+    ana.machine().resume();
+    ana.reach(&laptop, Stage::Done).await;
+    assert!(took(cluster, "a damaged archive was replaced"));
+    ([ana, ben, writer], closing)
+}
+
+async fn assert_a_device_can_join(cluster: &Cluster, sponsor: &Node) {
+    let joiner = cluster.begin_join(sponsor, Writer, true).await.unwrap();
+    sees(cluster, &joiner, "plan").await;
+    until(cluster, "the joiner catches up", || joiner.space().is_caught_up()).await;
+}
+
+#[test]
+fn later_closings_do_not_inherit_lost_pages_from_a_concurrent_one() {
+    play(setup(), async |cluster| {
+        let ([ana, ben, writer], closing) = mend_beside_a_closing(cluster).await;
+        closing.release();
+        ben.machine().resume();
+        cluster.world().sleep(secs(30)).await;
+        ben.space().set_role(writer.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        // A joiner may skip the lost pages, if it happens to read their replacements first.
+        let rewrites = cluster.rare_paths()["the archive was rewritten"];
+        ben.insist(async |space| space.check(true).await).await.unwrap();
+        assert_eq!(cluster.rare_paths()["the archive was rewritten"], rewrites, "pages are lost");
+        assert_a_device_can_join(cluster, &ana).await;
+    });
+}
+
+#[test]
+fn a_joiner_reads_the_whole_one_of_two_concurrent_closings_while_no_admin_is_online() {
+    play(setup(), async |cluster| {
+        let ([ana, _, writer], closing) = mend_beside_a_closing(cluster).await;
+        ana.machine().pause();
+        closing.release();
+        cluster.world().sleep(secs(30)).await;
+        assert_a_device_can_join(cluster, &writer).await;
+    });
+}
