@@ -96,6 +96,9 @@ pub enum Table {
     /// Manifest hash: that of a closing that was written beside another, until an admin has checked
     /// the archive.
     Unchecked,
+    /// Epoch, position: an entry of this device's that it left unsaved in an epoch that nothing
+    /// follows, and the sequence that carries it.
+    Skipped,
 }
 
 /// A database key.

@@ -9,6 +9,7 @@ mod publish;
 mod pull;
 mod rivals;
 mod rollback;
+mod skipped;
 mod slow;
 mod spare;
 mod strays;

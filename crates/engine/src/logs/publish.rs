@@ -18,7 +18,6 @@ use crate::{
     reach::Need,
     state::{State, Update, chains::Verified},
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
 };
 
 /// The largest manifest. The rest of a record is room to carry it into a later epoch.
@@ -124,6 +123,9 @@ impl Space {
                 }
                 continue;
             }
+            if self.fill_skipped(&lease).await? {
+                continue;
+            }
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
@@ -154,10 +156,7 @@ impl Space {
             let old = entry.manifest.unverified()?;
             if old.epoch != epoch {
                 update.rare.push("an unsaved manifest was carried into a new epoch");
-                let stratum = &state.epochs.strata[&old.epoch];
-                let name = stratum.key.log(self.me, old.position).name;
-                Litter { name, stores: stratum.homes.clone(), when: When::Saved(sequence) }
-                    .record(update);
+                state.skip(update, &entry, sequence)?;
                 update.tx.remove(Table::Outbox.key(old.sequence));
                 draft.carried.extend(entry.carried.into_iter().chain([entry.manifest]));
             }

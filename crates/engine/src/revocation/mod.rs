@@ -3,6 +3,7 @@
 mod clear;
 mod cut_off;
 mod drain;
+mod gaps;
 mod pieces;
 mod read_back;
 mod request;

@@ -2,7 +2,7 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -14,6 +14,7 @@ use cranny_format::{
     pickup::write_quorum,
 };
 
+use super::gaps::Gap;
 use crate::{
     Error, Result, Space, Traffic,
     content::offload,
@@ -278,7 +279,6 @@ impl Space {
             warden: self.with(|state| state.local.warden.clone()).filter(|_| is_admin),
         };
         let mut grants = vec![Grant { to, number, offer: Some(offer) }];
-        let mut objects = self.grants_astray(&identity, number, places).await?;
         let served = self.with(|state| {
             state.local.last_rotation.0 + 1 >= number && state.local.last_rotation.1.contains(&to)
         });
@@ -287,21 +287,25 @@ impl Space {
             let open = state.open_records().map(|open| open.rotations.get(&self.me).copied());
             open.map(Option::unwrap_or_default).fold(handed, u32::min)
         });
-        for missed in (handed.saturating_add(1)..number).rev().filter(|_| !served) {
-            let name = self.keys.pair(&identity).grant(self.space, self.me, missed);
-            let found = self
-                .reach
-                .find(&self.top().stratum.homes, name, Need::Quorum, Traffic::Control, |_| Some(()))
-                .await?;
-            if found.values.is_empty() {
-                self.reach.rare("a rotation had missed a device");
-                grants.push(Grant { to, number: missed, offer: None });
-            } else if found.holders.len() < write_quorum(self.top().stratum.homes.len()) {
-                // An abandoned rotation may have put it on a store that the device does not ask.
-                objects.push((name, found.bytes));
+        let known_to_all = self.with(State::own_rotations_in_every_tip);
+        let mut patches = Vec::new();
+        for earlier in (1..number).rev() {
+            let is_owed = !served && earlier > handed;
+            if !is_owed && (places.len() == 1 || earlier <= known_to_all) {
+                continue;
+            }
+            let pointer = Grant { to, number: earlier, offer: None };
+            match self.gaps_in_grant(&identity, earlier, places).await? {
+                Some(gaps) => patches.extend(gaps.into_iter().map(|gap| (pointer.clone(), gap))),
+                None if is_owed => {
+                    self.reach.rare("a rotation had missed a device");
+                    grants.push(pointer);
+                }
+                None => {}
             }
         }
 
+        let mut objects = Vec::new();
         if identity != *kit && !self.with(|state| state.is_heard_by(to, epoch)) {
             objects.extend(self.introduction(epoch, to, &wrap_key)?);
         }
@@ -310,6 +314,12 @@ impl Space {
             objects.extend(self.wrap_grant(grant, identity, wrap_key.clone()).await);
         }
         let mut rests = Vec::new();
+        for (pointer, Gap { stores, needed }) in patches {
+            if let Some((name, bytes)) = self.wrap_grant(pointer, identity, wrap_key.clone()).await
+            {
+                rests.push(self.reach.put_until(&stores, name, bytes, needed).await?);
+            }
+        }
         for (name, wrapped) in objects {
             for homes in places {
                 let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
@@ -317,32 +327,6 @@ impl Space {
             }
         }
         Ok(rests)
-    }
-
-    /// This admin's grants in one branch that are not on the home stores of another. A device in the
-    /// other would wait for them there for ever, and never reach the grant that merges the two.
-    async fn grants_astray(
-        &self,
-        to: &Identity,
-        number: u32,
-        places: &BTreeSet<Vec<StoreId>>,
-    ) -> Result<Vec<(Name, Bytes)>> {
-        let made = |tip: &Arc<Epoch>| tip.rotations.get(&self.me).copied().unwrap_or(0);
-        let known_to_all = self.with(|state| state.standing.tips.iter().map(made).min());
-        let mut astray = Vec::new();
-        for earlier in (known_to_all.unwrap_or(0) + 1..number).filter(|_| places.len() > 1) {
-            let name = self.keys.pair(to).grant(self.space, self.me, earlier);
-            let looks = places.iter().map(|homes| {
-                self.reach.find(homes, name, Need::Quorum, Traffic::Control, |_| Some(()))
-            });
-            let found = try_concurrently(places.len(), looks).await?;
-            let (held, lacking): (Vec<_>, Vec<_>) =
-                found.into_iter().partition(|it| !it.values.is_empty());
-            astray.extend(
-                held.into_iter().next().filter(|_| !lacking.is_empty()).map(|it| (name, it.bytes)),
-            );
-        }
-        Ok(astray)
     }
 
     async fn wrap_grant(&self, grant: Grant, to: Identity, key: WrapKey) -> Option<(Name, Bytes)> {

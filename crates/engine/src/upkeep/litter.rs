@@ -122,6 +122,7 @@ impl Space {
 
     /// Deletes what is due. A store that is out keeps its objects on the list.
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
+        self.discard_skipped()?;
         let rows = tables::values::<Row>(&self.db, Table::Litter.key(()));
         let mut due = rows.collect::<Result<Vec<_>>>()?;
         let mut waits_for_save = false;

@@ -11,6 +11,7 @@ mod drift;
 mod envelope;
 mod feuds;
 mod forks;
+mod gaps;
 mod hostile;
 mod leftovers;
 mod links;
