@@ -32,8 +32,20 @@ const READ_AHEAD_MAX: u64 = 32;
 const BYTES_AT_ONCE: usize = 4 << 20;
 /// Manifests grow severalfold as rows in memory, so this many bytes of them make one commit.
 const BYTES_PER_COMMIT: usize = 1 << 20;
+/// How long, beyond S, a joiner waits for a manifest that its sponsor had read. Whoever still holds
+/// one that the stores have lost publishes it again well within this.
+const FLOOR_PATIENCE: Duration = Duration::from_secs(60);
 
 impl State {
+    /// Whether this device has read as far as its sponsor had, or has waited long enough. The sponsor
+    /// may be gone, and with it the last copy of a manifest that was erased or never saved.
+    fn is_past_floor(&self, wall: u64) -> bool {
+        let patience = (FLOOR_PATIENCE + self.standing.staleness).as_secs();
+        let enrolled_at = self.roster.devices.get(&self.me).map(|me| me.seen_at);
+        self.chains.covers(&self.local.floor)
+            || self.knows_roster() && enrolled_at.is_some_and(|at| wall.abs_diff(at) > patience)
+    }
+
     /// Every log that may hold news.
     pub fn open_logs(&self) -> BTreeSet<Log> {
         // A device that has slept may know an admin only from its epoch, and needs its closing.
@@ -102,7 +114,7 @@ impl Space {
     /// Records that everything saved before `moment` has been read.
     pub(crate) fn mark_covered(&self, moment: Duration) -> Result<()> {
         let complete = |state: &State| {
-            state.chains.covers(&state.local.floor)
+            state.is_past_floor(self.wall())
                 && (state.roster.devices.contains_key(&self.me) || self.reach.anchor().is_none())
         };
         if !self.is_caught_up() {
