@@ -41,6 +41,7 @@ impl Folder {
         if let Some(skipped) = status.skipped.iter().find(|one| one.reason.hides_work()) {
             return Err(unsaved(&skipped.path, &skipped.reason.to_string()));
         }
+        self.0.space.secure_own_log().await?;
         let paths = self.recorded(None).await?.into_iter().filter(|(_, is_file)| *is_file);
         let paths: Vec<_> = paths.map(|(path, _)| path).collect();
         for batch in paths.chunks(ROUND_PATHS_MAX) {

@@ -105,7 +105,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session, has_kit: bool) -> 
             .into());
     }
     if has_kit || hindrance.is_none() {
-        return Ok(());
+        return Ok(session.space.secure_own_log().await?);
     }
     let failure = Failure::error(format!(
         "no other device could let this one back into {folder} in its present role"

@@ -13,8 +13,9 @@ use cranny_format::{
     manifest::{LogEntry, Manifest},
 };
 
+use super::Log;
 use crate::{
-    Result, Space,
+    Error, Result, Space,
     reach::Need,
     state::{
         State,
@@ -29,6 +30,11 @@ use crate::{
 /// admin that is online has rotated well within the first.
 const TRAIL_PAUSES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
 const ENTRIES_AT_ONCE: usize = 32;
+
+/// Only the newest epoch may be put in. What an older one lacks is carried once it has closed.
+const NOT_IN_THE_STORES: Error = Error::Waiting(
+    "the stores have lost some of this device's changes; they are saved again once an admin's device has finished changing the keys",
+);
 
 impl State {
     /// The devices whose logs an admin must read to learn of the revocations that wait for one: those
@@ -110,19 +116,78 @@ impl Space {
     pub(crate) async fn mend_revocation_trail(&self) -> Result<()> {
         for device in self.with(State::revocation_trail) {
             let epoch = self.hold_epoch().await?.epoch.id();
-            let lengths = self.with(State::saved_log_lengths);
-            let length = lengths.get(&epoch).and_then(|logs| logs.get(&device)).copied();
-            let mut entries = self.entries_of(epoch, device)?;
-            entries.retain(|position, _| Some(*position) < length);
-            let mends = entries.into_iter().map(|(position, entry)| async move {
-                if self.read_entry((epoch, device), position, Need::Quorum).await?.is_empty() {
-                    self.put_entry_again(&entry).await?;
-                }
-                Ok(())
-            });
-            try_concurrently(ENTRIES_AT_ONCE, mends).await?;
+            let entries = self.saved_entries_of(epoch, device)?;
+            let gone = self.gone_from((epoch, device), entries.keys().copied()).await?;
+            self.put_entries_again(gone.iter().map(|position| &entries[position]).collect())
+                .await?;
         }
         Ok(())
+    }
+
+    /// Reads back all that this device has saved and no closing holds, and puts back what is gone.
+    /// Once a device has left, nobody else may be able to.
+    pub async fn secure_own_log(&self) -> Result<()> {
+        let top = self.hold_epoch().await?.epoch.id();
+        let mut is_mended = false;
+        for epoch in self.with(|state| state.standing.open.clone()) {
+            let entries = self.saved_entries_of(epoch, self.me)?;
+            // Readers stop at a gap, even one that an archive stands in for.
+            let length = entries.keys().last().map_or(0, |last| last + 1);
+            let gone = self.gone_from((epoch, self.me), 0..length).await?;
+            let Some(gap) = gone.first() else { continue };
+            let lost: Option<Vec<_>> = gone.iter().map(|position| entries.get(position)).collect();
+            if let Some(lost) = lost.filter(|_| epoch == top) {
+                self.put_entries_again(lost).await?;
+                is_mended = true;
+                continue;
+            }
+            for (_, hidden) in entries.range(gap..) {
+                if !self.is_carried(hidden)? {
+                    return Err(NOT_IN_THE_STORES);
+                }
+            }
+        }
+        match is_mended && self.recheck_epoch().await?.epoch.id() != top {
+            true => Err(NOT_IN_THE_STORES),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether a later epoch's log holds this entry's manifest too.
+    fn is_carried(&self, entry: &Verified) -> Result<bool> {
+        let key =
+            Table::Manifest.key((self.me, entry.manifest.sequence, entry.entry.manifest.hash()));
+        Ok(tables::get::<ManifestRow>(&*self.db, &key)?.is_none_or(|row| row.carrier.is_some()))
+    }
+
+    /// Those of `positions` at which the stores have no entry, in order.
+    async fn gone_from(
+        &self,
+        log: Log,
+        positions: impl Iterator<Item = u64>,
+    ) -> Result<BTreeSet<u64>> {
+        let reads = positions.map(|position| async move {
+            Ok(self.read_entry(log, position, Need::Quorum).await?.is_empty().then_some(position))
+        });
+        Ok(try_concurrently(ENTRIES_AT_ONCE, reads).await?.into_iter().flatten().collect())
+    }
+
+    async fn put_entries_again(&self, entries: Vec<&Verified>) -> Result<()> {
+        let puts = entries.into_iter().map(|entry| self.put_entry_again(entry));
+        try_concurrently(ENTRIES_AT_ONCE, puts).await.map(drop)
+    }
+
+    /// As [`Self::entries_of`], without this device's entries that are not saved yet.
+    fn saved_entries_of(
+        &self,
+        epoch: EpochId,
+        device: DeviceId,
+    ) -> Result<BTreeMap<u64, Verified>> {
+        let lengths = self.with(State::saved_log_lengths);
+        let length = lengths.get(&epoch).and_then(|logs| logs.get(&device)).copied();
+        let mut entries = self.entries_of(epoch, device)?;
+        entries.retain(|position, _| Some(*position) < length);
+        Ok(entries)
     }
 
     /// The entries of a device's log in an epoch, by position, as far as this one has their parts.
