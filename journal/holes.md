@@ -66,6 +66,11 @@ requests makes a seed draw another run.
 | A settled device read its introduction only while the bell said that its epoch was followed. Another ring overwrote that one, and the device stayed in a dead epoch. | views | It also looks every 10 s, and any ring starts a longer watch. |
 | The kit missed an admin, and the recovered device went offline before it could merge. That admin reported `done` with the kit's commit readable. Found by reasoning from the last. | revocation | The kit rotates again before the recovery ends. |
 | A note of rivals was put just after the move had deleted that name, by a device that had not seen the closing. Another went into a clone's branch that no admin knew. The old key opened both, and the rings that went with them. | revocation | Neither holds anything that the epoch's key opens. |
+| A joiner waited for ever for a manifest that its sponsor had read. It had been erased or never saved, and the sponsor was gone. | progress | It waits a minute from its enrolment, and then goes on like any other reader. |
+| One admin replaced lost pages while another's closing kept them. Joiners stopped at that one, and later closings inherited its pages. | delivery | A reader tries every closing. An admin checks the archive after two that were written side by side. |
+| Among concurrent epochs a writer left one with an entry unsaved, deleted that entry, and came back. All that it then saved lay behind the gap. | delivery | The entry is kept while its epoch is a tip, and is put first. |
+| An admin completed an abandoned grant by copying it unopened, and so put one store's corrupt copy over the good one. The device never got past that number. | delivery | The admin puts a fresh pointer, and only where there is nothing. |
+| A thief erased the middle of a log, and its author then left for a journey with the only copy. | delivery | A device reads its whole log back before it leaves, and stays if it cannot mend it. |
 
 ## Choices
 

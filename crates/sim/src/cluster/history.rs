@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -10,6 +11,7 @@ use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
     DeviceId, DocId, DocPath, Name,
+    epoch::EpochId,
     link::{Link, LinkId},
     pickup::Anchor,
 };
@@ -44,10 +46,14 @@ pub(crate) struct History {
     pub links: BTreeMap<LinkId, (DocId, Link)>,
     /// The names of the links that a device made after it was cloned.
     pub cloned_links: BTreeSet<Name>,
-    /// The devices at which a drawn run has asked for a compaction.
+    /// The devices at which a user has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
     /// How many attempts to leave for a journey are under way.
     pub departures: usize,
+    /// When each device that left for a journey set out, and when it stopped.
+    pub journeys: BTreeMap<DeviceId, Range<Duration>>,
+    /// Every epoch that each admin has been seen in.
+    pub admins_epochs: BTreeSet<(EpochId, DeviceId)>,
     pub strikes: Vec<Strike>,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,
@@ -91,8 +97,12 @@ pub(crate) struct Strike {
     pub from: MachineId,
     pub keys_of: DeviceId,
     pub at: Duration,
+    /// When its last blow must have shown, once that is known.
+    pub shown_at: Option<Duration>,
     pub blobs: bool,
     pub pickups: bool,
+    /// The admins that had reached the newest epoch that the vandal could name.
+    pub abreast: BTreeSet<DeviceId>,
 }
 
 impl History {
@@ -150,7 +160,17 @@ impl History {
 
     /// Whether a device may be unable to carry a record of its own that a vandal erased.
     pub fn may_forget(&self, device: DeviceId) -> bool {
-        self.is_leaving(device) || self.copied.contains(&device)
+        // One that leaves puts back what is gone by then, and carries it if the epoch has closed.
+        let left_during = |strike: &Strike| {
+            let done_at = self.cases[&strike.keys_of].done_at;
+            self.journeys.get(&device).is_some_and(|leaving| {
+                strike.shown_at.is_none_or(|shown| leaving.start < shown)
+                    && done_at.is_none_or(|done| leaving.start < done)
+            })
+        };
+        self.is_leaving(device)
+            || self.copied.contains(&device)
+            || self.harmful_strikes().any(left_during)
     }
 
     /// Whether a thief enrolled this device, directly or not.

@@ -1,13 +1,15 @@
 //! What a thief does with a device.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cranny_crack::{Loot, Reach, Report, Vandalism, crack, vandalise};
 use cranny_engine::{Connector, Disk, Traffic};
-use cranny_format::Name;
+use cranny_format::{Name, epoch::EpochId};
 use futures::FutureExt;
 
 use super::{Node, history::Strike};
-use crate::{Process, World, Xray};
+use crate::{Process, StoreProfile, World, Xray};
 
 impl Node {
     /// Takes the device's live keys, or follows those taken earlier as far as they now lead.
@@ -38,7 +40,9 @@ impl Node {
     /// Spoils what the device's live keys can name, from a machine of the thief's own.
     pub async fn vandalise(&self, plan: Vandalism) {
         let Some(loot) = self.steal_keys() else { return };
-        vandalise(&loot, &self.begin_strike(plan.blobs, plan.pickups), plan).await;
+        let thief = self.begin_strike(plan.blobs, plan.pickups);
+        vandalise(&loot, &thief, plan).await;
+        self.end_strike(&thief);
     }
 
     /// Puts or deletes one control object on every store, as a thief with the device's keys.
@@ -52,12 +56,32 @@ impl Node {
             };
             outcome.expect("the stores are up");
         }
+        self.end_strike(&thief);
+    }
+
+    fn end_strike(&self, thief: &Process) {
+        let profiles = self.world().stores().into_iter().map(|store| store.profile());
+        // A request that failed may still land.
+        let delay = |it: StoreProfile| {
+            it.staleness + if it.failure_chance > 0.0 { it.lateness } else { Duration::ZERO }
+        };
+        let shown_at = profiles.map(|profile| self.world().now() + delay(profile)).max();
+        let mut history = self.history();
+        let strike = history.strikes.iter_mut().find(|it| it.from == thief.machine().id());
+        strike.expect("it has begun").shown_at = shown_at;
     }
 
     fn begin_strike(&self, blobs: bool, pickups: bool) -> Process {
         let process = self.world().add_machine().boot();
         let (from, keys_of, at) = (process.machine().id(), self.id(), self.world().now());
-        self.history().strikes.push(Strike { from, keys_of, at, blobs, pickups });
+        let mut history = self.history();
+        let loot = history.cases.get(&keys_of).and_then(|case| case.loot.as_ref());
+        let keys = || loot.into_iter().flat_map(Loot::epoch_keys);
+        let is_named = |epoch: &EpochId| keys().any(|key| EpochId::new(key, &[]).tag == epoch.tag);
+        let newest = history.admins_epochs.iter().map(|(epoch, _)| *epoch).rfind(is_named);
+        let abreast = history.admins_epochs.iter().filter(|(epoch, _)| Some(*epoch) >= newest);
+        let abreast = abreast.map(|(_, admin)| *admin).collect();
+        history.strikes.push(Strike { from, keys_of, at, shown_at: None, blobs, pickups, abreast });
         process
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cranny_engine::{Change, Entry, Error, Outcome, Result, Stage, Target, VersionRef};
+use cranny_engine::{Change, Compaction, Entry, Error, Outcome, Result, Stage, Target, VersionRef};
 use cranny_format::{DeviceId, DocPath, document::Attributes};
 
 use super::{Node, history::Write};
@@ -120,6 +120,12 @@ impl Node {
             space.publish_view().await
         })
         .await
+    }
+
+    /// Compacts once, as `cranny compact` does.
+    pub async fn compact(&self) -> Result<Compaction> {
+        self.history().compactors.insert(self.id());
+        self.call(async |space| space.compact().await).await
     }
 
     pub(crate) async fn revoke_ids(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {

@@ -23,15 +23,14 @@ pub(super) fn take_census(cluster: &Cluster) {
         let Some(space) = node.try_space() else { continue };
         let devices = space.devices();
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
+        let status = is_admin.then(|| space.status());
         // One that no epoch names yet can do nothing without the kit.
         let is_unnamed =
-            || {
-                space.status().warnings.iter().any(|it| {
-                    it.contains("no admin's device") || it.contains("becomes an admin when")
-                })
-            };
-        node.state().is_admin = is_admin && !is_unnamed();
+            |it: &String| it.contains("no admin's device") || it.contains("becomes an admin when");
+        node.state().is_admin =
+            status.as_ref().is_some_and(|status| !status.warnings.iter().any(is_unnamed));
         let mut history = cluster.history();
+        history.admins_epochs.extend(status.map(|status| (status.epoch, status.device)));
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));
         if is_admin && space.is_caught_up() && !history.is_leaving(space.device()) {
             let entered = history.devices.values().copied();
@@ -87,7 +86,14 @@ pub(super) fn may_be_erased(history: &History, version: VersionRef) -> bool {
     history.harmful_strikes().any(|strike| done_at(strike).is_none_or(|at| written_at < at))
 }
 
+/// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it.
+pub(super) fn may_hide_a_compaction(history: &History) -> bool {
+    history.harmful_strikes().next().is_some()
+        && history.compactors.iter().any(|admin| history.may_forget(*admin))
+}
+
 /// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
+/// Erasing the way to the epoch that it was moved to does the same, if no admin that stays is there.
 /// It can also erase the record of an upload by a lost device, which no move then carries. Clones
 /// erase each other's records too, and one's view can release chunks that the other reuses.
 pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
@@ -97,8 +103,10 @@ pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
         return true;
     }
     history.harmful_strikes().any(|strike| {
+        let is_gone = |admin| history.may_forget(admin) || history.journeys.contains_key(&admin);
+        let hides_keys = strike.abreast.iter().copied().all(is_gone);
         sources.iter().any(|source| {
-            (strike.blobs || history.is_leaving(source.author))
+            (strike.blobs || hides_keys || history.is_leaving(source.author))
                 && done_at(&strike.keys_of).is_none_or(|at| source.written_at < at)
         })
     })

@@ -6,7 +6,7 @@ use cranny_engine::{Error, Result, VersionRef};
 
 use super::{
     demand,
-    limits::{may_be_destroyed, may_be_lost},
+    limits::{may_be_destroyed, may_be_lost, may_hide_a_compaction},
 };
 use crate::Node;
 
@@ -43,7 +43,8 @@ pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u
 pub(super) async fn check_everything_opens(node: &Node, period: Duration) {
     let reads = kept_files(node, period).into_iter().map(async |version| {
         let answer = node.read_version(version).await;
-        let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none());
+        let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none())
+            || may_be_dropped(node, version) && may_hide_a_compaction(&node.history());
         demand!(
             Retention,
             answer.is_ok() || dropped || may_be_destroyed(&node.history(), version),

@@ -75,10 +75,7 @@ impl Run {
                 self.attempt(async move { node.read_version(version).await });
             }
             Work::Sync => self.attempt(async move { node.sync().await }),
-            Work::Compact => {
-                node.history().compactors.insert(node.id());
-                self.attempt(async move { node.call(async |space| space.compact().await).await });
-            }
+            Work::Compact => self.attempt(async move { node.compact().await }),
             Work::Link => {
                 let (cluster, path, act) =
                     (self.cluster.clone(), entry?.path, self.rng.random_range(0..4));

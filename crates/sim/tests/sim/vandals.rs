@@ -1,9 +1,9 @@
 //! A thief erases records that only some devices have read.
 
 use cranny_crack::Vandalism;
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Request, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Request, Verb};
 
 use crate::script::*;
 
@@ -178,5 +178,130 @@ fn a_forwarder_deletes_what_an_abandoned_upload_left_under_an_erased_record() {
         writer.start();
         cluster.world().sleep(secs(60)).await;
         assert!(!is_stored(cluster, outage.caught()[0].name));
+    });
+}
+
+#[test]
+fn a_joiner_stops_waiting_for_an_erased_manifest_that_only_its_lost_sponsor_had_read() {
+    play(setup(), async |cluster| {
+        let (admin, [sponsor, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        laptop.write("erased", "").await.unwrap();
+        sponsor.sync().await.unwrap();
+        erase_own_log(cluster, &laptop).await;
+        let joiner = cluster.begin_join(&sponsor, Writer, true).await.unwrap();
+        joiner.opened().await.unwrap();
+        sponsor.go_away();
+        admin.machine().resume();
+        cluster.world().sleep(secs(30)).await;
+        assert!(!joiner.space().is_caught_up(), "the manifest may yet be published again");
+        revoke(&admin, &laptop).await;
+        until(cluster, "the joiner goes on", || joiner.space().is_caught_up()).await;
+    });
+}
+
+/// Has a thief switch a device off and delete its log, and waits until that must show.
+async fn erase_own_log(cluster: &Cluster, laptop: &Node) {
+    let (log, end) = (log_of(laptop), log_end(cluster, laptop));
+    laptop.go_away();
+    for name in &log[..end] {
+        laptop.tamper(*name, None).await;
+    }
+    cluster.world().sleep(2 * STALENESS).await;
+}
+
+#[test]
+fn a_device_that_leaves_puts_back_what_a_thief_erased_from_the_middle_of_its_log() {
+    play(setup(), async |cluster| {
+        let (admin, [traveller, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        traveller.write("plan", "").await.unwrap();
+        let erased = log_of(&traveller)[log_end(cluster, &traveller) - 1];
+        traveller.write("later", "").await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        laptop.go_away();
+        laptop.tamper(erased, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        traveller.travel().await.unwrap();
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        sees(cluster, &admin, "plan").await;
+    });
+}
+
+#[test]
+fn a_device_does_not_leave_while_an_unclosed_epoch_lacks_a_write_of_its() {
+    play(setup(), async |cluster| {
+        let (admin, [traveller, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (log, first) = (log_of(&traveller), epoch(&admin));
+        let unread =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log.clone()));
+        traveller.write("plan", "").await.unwrap();
+        let erased = log[log_end(cluster, &traveller) - 1];
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&traveller) != first).await;
+        laptop.tamper(erased, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().pause();
+        unread.release();
+        let refusal = traveller.insist(async |space| Ok(space.secure_own_log().await)).await;
+        assert!(refusal.unwrap().unwrap_err().to_string().contains("have lost"));
+        admin.machine().resume();
+        sees(cluster, &admin, "plan").await;
+        admin.reach(&laptop, Stage::Done).await;
+        traveller.travel().await.unwrap();
+    });
+}
+
+#[test]
+fn limit_a_write_is_lost_if_it_is_erased_unread_after_its_author_has_left() {
+    play(setup(), async |cluster| {
+        let (admin, [traveller, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        traveller.write("plan", "").await.unwrap();
+        let (log, end) = (log_of(&traveller), log_end(cluster, &traveller));
+        traveller.travel().await.unwrap();
+        laptop.go_away();
+        laptop.tamper(log[end - 1], None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        assert!(admin.entry("plan").is_none());
+    });
+}
+
+#[test]
+fn limit_a_stolen_admin_can_erase_the_way_to_what_it_moved_while_the_other_slept() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, other]) = team(cluster, [Admin, Writer]).await;
+        sleeper.write("plan", "secret").await.unwrap();
+        let grant = grants(&laptop, &sleeper)[0];
+        sleeper.crash();
+        revoke(&laptop, &other).await;
+        laptop.go_away();
+        laptop.tamper(grant, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        sleeper.revoke_all(&[laptop.clone(), other], NOW).await.unwrap();
+        sleeper.reach(&laptop, Stage::Done).await;
+        assert_eq!(sleeper.read("plan").await, Err(Error::Missing));
+    });
+}
+
+#[test]
+fn limit_a_version_stays_listed_if_a_stolen_admin_erases_the_record_of_freeing_it() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Admin]).await;
+        let old = admin.write("plan", "old").await.unwrap();
+        admin.write("plan", "new").await.unwrap();
+        admin.sync().await.unwrap();
+        admin.machine().pause();
+        assert_eq!(laptop.compact().await.unwrap().versions_dropped, 1);
+        erase_own_log(cluster, &laptop).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        assert!(admin.space().revision(old).unwrap().is_some());
+        assert_eq!(admin.read_version(old).await, Err(Error::Missing));
     });
 }
