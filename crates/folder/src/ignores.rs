@@ -41,6 +41,9 @@ System Volume Information/
 **/.git/objects/**/tmp_*
 ";
 
+/// How long rules that keep changing hold up a survey, in waits. Then the folder pauses.
+const REREADS_MAX: usize = 4;
+
 const NOT_UTF8: &str = "it is not UTF-8 text; save it again in that encoding";
 
 static DEFAULTS: LazyLock<Gitignore> =
@@ -48,27 +51,55 @@ static DEFAULTS: LazyLock<Gitignore> =
 
 /// The user's rules, which outrank the defaults.
 #[derive(Default)]
-pub struct Ignores(Option<Gitignore>);
+pub struct Ignores {
+    text: String,
+    own: Option<Gitignore>,
+}
 
 impl Ignores {
     /// Reads a folder's rules. A rule that cannot be read is an error, since going on without it
     /// would upload what the user meant to keep back.
     pub fn load(root: &Path) -> Result<Self> {
         let path = root.join(IGNORE_FILE);
-        match fs::read_to_string(&path) {
-            Ok(text) if text.contains('\0') => Err(Error::io(&path, NOT_UTF8)),
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Err(Error::io(&path, NOT_UTF8))
+        let text = match fs::read_to_string(&path) {
+            Ok(text) if !text.contains('\0') => text,
+            // A link to rules that are out of reach is not the same as no rules.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => {
+                return Ok(Self::default());
             }
-            Ok(text) => Ok(Self(Some(compile(&text).map_err(|error| Error::io(&path, error))?))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self(None)),
-            Err(error) => Err(Error::io(&path, error)),
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => {
+                return Err(Error::io(&path, error));
+            }
+            _ => return Err(Error::io(&path, NOT_UTF8)),
+        };
+        Self::parse(text).map_err(|error| Error::io(&path, error))
+    }
+
+    /// Reads the rules again. Changed ones count only if they are still the same after a `wait`: an
+    /// editor empties the file or moves it aside to save it, and for that moment nothing is kept back.
+    pub fn reload(&self, root: &Path, mut wait: impl FnMut()) -> Result<Self> {
+        let mut last = Self::load(root)?;
+        if self.text.is_empty() || last.text == self.text {
+            return Ok(last);
         }
+        for _ in 0..REREADS_MAX {
+            wait();
+            let now = Self::load(root)?;
+            if now.text == last.text {
+                return Ok(now);
+            }
+            last = now;
+        }
+        Err(Error::io(&root.join(IGNORE_FILE), "it keeps changing"))
+    }
+
+    fn parse(text: String) -> Result<Self, ignore::Error> {
+        Ok(Self { own: Some(compile(&text)?), text })
     }
 
     /// Whether a rule names this very path.
     pub fn names(&self, path: &str, is_folder: bool) -> bool {
-        let own = self.0.as_ref().map(|rules| rules.matched(path, is_folder));
+        let own = self.own.as_ref().map(|rules| rules.matched(path, is_folder));
         let own = own.filter(|found| !found.is_none());
         own.unwrap_or_else(|| DEFAULTS.matched(path, is_folder)).is_ignore()
     }
@@ -113,7 +144,7 @@ mod tests {
 
     #[test]
     fn rules_match_as_they_were_meant() {
-        let ignores = Ignores(Some(compile("./private\nt\u{e9}moins/\ncafe\u{301}").unwrap()));
+        let ignores = Ignores::parse("./private\nt\u{e9}moins/\ncafe\u{301}".into()).unwrap();
         for path in ["private/a", "te\u{301}moins/a", "t\u{e9}moins/a", "caf\u{e9}"] {
             assert!(ignores.covers(path, false), "{path}");
         }
@@ -130,8 +161,27 @@ mod tests {
     }
 
     #[test]
+    fn rules_hold_while_an_editor_saves_them() {
+        let root = tempfile::tempdir().unwrap();
+        let (root, before) = (root.path(), Ignores::parse("sources/".into()).unwrap());
+        let save = || fs::write(root.join(IGNORE_FILE), "sources/\nbuild/").unwrap();
+        assert!(before.reload(root, save).unwrap().covers("sources/a", false));
+        fs::write(root.join(IGNORE_FILE), "").unwrap();
+        assert!(before.reload(root, save).unwrap().covers("sources/a", false));
+        fs::remove_file(root.join(IGNORE_FILE)).unwrap();
+        assert!(!before.reload(root, || {}).unwrap().covers("sources/a", false));
+    }
+
+    #[test]
+    fn a_broken_link_to_the_rules_is_refused() {
+        let root = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("unmounted", root.path().join(IGNORE_FILE)).unwrap();
+        assert!(Ignores::load(root.path()).is_err());
+    }
+
+    #[test]
     fn own_rules_outrank_the_defaults() {
-        let ignores = Ignores(Some(compile("\u{feff}build/\r!*~\r\n").unwrap()));
+        let ignores = Ignores::parse("\u{feff}build/\r!*~\r\n".into()).unwrap();
         assert!(ignores.covers("a/build/out.o", false));
         assert!(!ignores.covers("a/build", false));
         assert!(!ignores.covers("a.txt~", false));

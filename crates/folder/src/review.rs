@@ -1,6 +1,6 @@
 //! The start of a round: checking the folder, tidying up after crashes and running surveys.
 
-use std::{collections::BTreeSet, ops::Bound, sync::Arc};
+use std::{collections::BTreeSet, ops::Bound, sync::Arc, thread};
 
 use cranny_format::DocPath;
 
@@ -10,8 +10,8 @@ use crate::{
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
-    ignores::Ignores,
     job::Report,
+    limits::GRACE,
     pull,
     state::State,
     survey::{Differences, Survey},
@@ -55,7 +55,9 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
 
 fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
     let started = shared.runtime.now();
-    let ignores = Ignores::load(&shared.root).map_err(|error| Error::Paused(error.to_string()))?;
+    let before = shared.state.lock().ignores.clone();
+    let ignores = before.reload(&shared.root, || thread::sleep(GRACE));
+    let ignores = ignores.map_err(|error| Error::Paused(error.to_string()))?;
     let (selection, loaded, catching_up) = {
         let mut state = shared.state.lock();
         state.only_looked = (!acting).then_some(0);
