@@ -16,8 +16,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         [dir, mode, count] if mode == "crowd" => crowd(dir.as_ref(), count.parse()?),
         _ => return Err("usage: database_load DIR bulk ROWS | DIR crowd COUNT".into()),
     }
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
+    if let Some(peak) = cranny_platform::usage::peak_bytes(std::process::id()) {
+        println!("peak memory: {} MB", peak / 1_000_000);
+    }
     Ok(())
 }
 

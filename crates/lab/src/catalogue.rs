@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use cranny_device::{Device, Options, SystemRuntime};
 use cranny_engine::{Batch, Change, InviteTerms, NewSpace, Space, Stage, Target};
 use cranny_format::{DeviceId, DocPath, document::Attributes, enrolment::Role};
+use cranny_platform::usage;
 use cranny_store::{Connector, server::Faults};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -221,7 +222,5 @@ impl Client {
 }
 
 fn peak_memory_mb(process: u32) -> Option<f64> {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    let kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kib * 1.024e-3)
+    Some(usage::peak_bytes(process)? as f64 / 1e6)
 }

@@ -5,9 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cranny_engine::{Connector as _, StoreError, Traffic};
 use cranny_format::Name;
+use cranny_platform::usage;
 use cranny_store::{Connector, server::Faults};
 use serde_json::json;
 
@@ -97,8 +98,5 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// The processor time that a process has used, in and out of the kernel.
 fn cpu_time(process: u32) -> Result<Duration> {
-    const TICK: Duration = Duration::from_millis(10);
-    let stat = std::fs::read_to_string(format!("/proc/{process}/stat"))?;
-    let fields = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(2);
-    Ok(TICK * fields.map(str::parse::<u32>).sum::<Result<u32, _>>()?)
+    Ok(usage::of(process).context("this system does not tell processor times")?.cpu)
 }

@@ -15,3 +15,4 @@ pub mod quirks;
 pub mod sleep;
 pub mod socket;
 pub mod terminal;
+pub mod usage;

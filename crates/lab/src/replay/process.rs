@@ -3,6 +3,7 @@
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result};
+use cranny_platform::usage;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -65,17 +66,11 @@ impl Process {
         }
     }
 
-    /// Its CPU time and resident memory, where `/proc` tells.
+    /// Its CPU time and resident memory, where the system tells.
     pub fn usage(&self) -> Option<Usage> {
         let id = self.child.lock().as_ref()?.id()?;
-        let stat = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
-        // The fields are counted from the one after the program's name, which may hold spaces.
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let field = |index: usize| fields.get(index)?.parse::<f64>().ok();
-        Some(Usage {
-            cpu_s: (field(11)? + field(12)?) / rustix::param::clock_ticks_per_second() as f64,
-            memory_mb: field(21)? * rustix::param::page_size() as f64 / 1e6,
-        })
+        let used = usage::of(id)?;
+        Some(Usage { cpu_s: used.cpu.as_secs_f64(), memory_mb: used.resident_bytes as f64 / 1e6 })
     }
 
     fn signal(&self, signal: Signal) {

@@ -27,6 +27,11 @@ use crate::script::secs;
 const SIZES: [usize; 2] = [5, 24];
 const PROMISE: Duration = secs(30);
 
+/// Stores whose slowest answers take five times as long as their usual ones.
+fn uneven_stores(latency: Duration, staleness: Duration) -> StoreProfile {
+    StoreProfile { latency, latency_tail: 5 * latency, staleness, ..StoreProfile::default() }
+}
+
 /// A space whose devices have all slowed to their idle pace, and its epoch key.
 async fn idle_space(world: &World, devices: usize) -> (Cluster, Vec<Node>, EpochKey) {
     let profile = StoreProfile { staleness: secs(3), ..StoreProfile::default() };
@@ -283,13 +288,7 @@ fn a_revocation_in_a_relayed_space_leaves_no_board_or_digest() {
 /// Rival relays overwrite each other's first digests, which a late waker then cannot read.
 #[test]
 fn a_device_that_wakes_to_a_lost_digest_is_still_in_time() {
-    let latency = Duration::from_millis(60);
-    let profile = StoreProfile {
-        latency,
-        latency_tail: 5 * latency,
-        staleness: secs(3),
-        ..StoreProfile::default()
-    };
+    let profile = uneven_stores(Duration::from_millis(60), secs(3));
     let wait = longest_wait(0, Conditions { devices: 30, profile, weather: Weather::Quiet });
     assert!(wait.is_some_and(|wait| wait <= PROMISE), "{wait:?}");
 }
@@ -297,13 +296,7 @@ fn a_device_that_wakes_to_a_lost_digest_is_still_in_time() {
 /// A joiner that is served its new shares once may be told that they are absent a moment later.
 #[test]
 fn a_joiner_on_very_stale_stores_does_not_take_its_pickup_for_lost() {
-    let latency = Duration::from_millis(1500);
-    let profile = StoreProfile {
-        latency,
-        latency_tail: 5 * latency,
-        staleness: secs(25),
-        ..StoreProfile::default()
-    };
+    let profile = uneven_stores(Duration::from_millis(1500), secs(25));
     for seed in 0..2 {
         assert!(
             longest_wait(seed, Conditions { devices: 5, profile, weather: Weather::Busy })

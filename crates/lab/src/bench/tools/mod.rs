@@ -5,7 +5,6 @@ mod rclone;
 mod restic;
 
 use std::{
-    fs,
     io::{Read, Seek},
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -14,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cranny_platform::usage;
 
 use super::{data::Case, raw::Raw, server::Minio};
 
@@ -155,7 +155,7 @@ fn finish(command: &mut Command) -> Result<Finished> {
     // The figure that `wait4` gives would include this process's own memory at the fork.
     let mut peak_bytes = 0;
     let status = loop {
-        peak_bytes = high_water_mark(child.id()).unwrap_or(peak_bytes);
+        peak_bytes = usage::peak_bytes(child.id()).unwrap_or(peak_bytes);
         match child.try_wait()? {
             Some(status) => break status,
             None => thread::sleep(POLL_EVERY),
@@ -169,10 +169,4 @@ fn finish(command: &mut Command) -> Result<Finished> {
     let args: Vec<_> = command.get_args().collect();
     ensure!(status.success(), "{program} {args:?} ended with {status}: {output}{errors}");
     Ok(Finished { output, peak_bytes })
-}
-
-fn high_water_mark(pid: u32) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
-    Some(kibibytes.parse::<u64>().ok()? << 10)
 }
