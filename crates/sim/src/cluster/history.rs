@@ -50,7 +50,7 @@ pub(crate) struct History {
     pub compactors: BTreeSet<DeviceId>,
     /// How many attempts to leave for a journey are under way.
     pub departures: usize,
-    /// When each device that left for a journey set out, and when it stopped.
+    /// When each device that left for a journey began to read its log back, and when it stopped.
     pub journeys: BTreeMap<DeviceId, Range<Duration>>,
     /// Every epoch that each admin has been seen in.
     pub admins_epochs: BTreeSet<(EpochId, DeviceId)>,

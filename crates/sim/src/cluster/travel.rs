@@ -17,25 +17,26 @@ impl Node {
     }
 
     async fn leave(&self) -> Result<()> {
-        let began = self.world().now();
-        self.call(async |space| {
-            space.refresh().await?;
-            space.tend().await?;
-            space.admit_waiting().await?;
-            space.publish_view().await?;
-            space.secure_own_log().await?;
-            let (hindrance, status) = (space.hindrance_to_leaving().await?, space.status());
-            match hindrance {
-                Some(hindrance) => Err(Error::Invalid(format!("{hindrance:?}"))),
-                None if status.saved < status.written => Err(Error::Waiting("work is queued")),
-                None => Ok(()),
-            }
-        })
-        .await?;
+        let read_back_at = self
+            .call(async |space| {
+                space.refresh().await?;
+                space.tend().await?;
+                space.admit_waiting().await?;
+                space.publish_view().await?;
+                let read_back_at = self.world().now();
+                space.secure_own_log().await?;
+                let (hindrance, status) = (space.hindrance_to_leaving().await?, space.status());
+                match hindrance {
+                    Some(hindrance) => Err(Error::Invalid(format!("{hindrance:?}"))),
+                    None if status.saved < status.written => Err(Error::Waiting("work is queued")),
+                    None => Ok(read_back_at),
+                }
+            })
+            .await?;
         // A later revocation must still shut out a thief who took the keys before the journey.
         self.steal_keys();
         self.go_away();
-        self.history().journeys.insert(self.id(), began..self.world().now());
+        self.history().journeys.insert(self.id(), read_back_at..self.world().now());
         self.note_anchor();
         // From here on no fault may bring the space back up.
         let anchor = self.machine().with_disk(|disk| disk.anchor.take()).ok_or(Error::Revoked)?;

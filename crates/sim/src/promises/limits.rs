@@ -2,9 +2,9 @@
 //!
 //! A checker excuses nothing else, apart from the copies that `revocation` lists.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::VersionRef;
+use cranny_engine::{Traffic, VersionRef};
 use cranny_format::{
     Name,
     enrolment::Role,
@@ -12,7 +12,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Cluster, Node, Request, SimStore, Verb,
+    Cluster, MachineId, Node, Request, SimStore, Verb, World,
     cluster::history::{History, Strike},
 };
 
@@ -86,10 +86,26 @@ pub(super) fn may_be_erased(history: &History, version: VersionRef) -> bool {
     history.harmful_strikes().any(|strike| done_at(strike).is_none_or(|at| written_at < at))
 }
 
+/// Whether a vandal has deleted or overwritten a record that this machine put.
+pub(super) fn was_erased(world: &World, history: &History, author: MachineId) -> bool {
+    world.with_log(|log| {
+        let writes = || log.iter().map(|it| it.request).filter(|it| it.verb != Verb::Get);
+        let own = writes()
+            .filter(|it| (it.from, it.verb, it.traffic) == (author, Verb::Put, Traffic::Control));
+        let own: BTreeSet<_> = own.map(|it| it.name).collect();
+        writes().any(|it| {
+            own.contains(&it.name) && history.harmful_strikes().any(|strike| strike.from == it.from)
+        })
+    })
+}
+
 /// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it.
-pub(super) fn may_hide_a_compaction(history: &History) -> bool {
-    history.harmful_strikes().next().is_some()
-        && history.compactors.iter().any(|admin| history.may_forget(*admin))
+pub(super) fn may_hide_a_compaction(world: &World, history: &History) -> bool {
+    history.devices.iter().any(|(machine, admin)| {
+        history.compactors.contains(admin)
+            && history.may_forget(*admin)
+            && was_erased(world, history, *machine)
+    })
 }
 
 /// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
@@ -103,7 +119,13 @@ pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
         return true;
     }
     history.harmful_strikes().any(|strike| {
-        let is_gone = |admin| history.may_forget(admin) || history.journeys.contains_key(&admin);
+        let until = done_at(&strike.keys_of).unwrap_or(Duration::MAX);
+        let is_gone = |admin| {
+            history.is_disowned(admin, until)
+                || history.ghosts.contains(&admin)
+                || history.copied.contains(&admin)
+                || history.journeys.get(&admin).is_some_and(|leaving| leaving.start < until)
+        };
         let hides_keys = strike.abreast.iter().copied().all(is_gone);
         sources.iter().any(|source| {
             (strike.blobs || hides_keys || history.is_leaving(source.author))

@@ -44,7 +44,8 @@ pub(super) async fn check_everything_opens(node: &Node, period: Duration) {
     let reads = kept_files(node, period).into_iter().map(async |version| {
         let answer = node.read_version(version).await;
         let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none())
-            || may_be_dropped(node, version) && may_hide_a_compaction(&node.history());
+            || may_be_dropped(node, version)
+                && may_hide_a_compaction(node.world(), &node.history());
         demand!(
             Retention,
             answer.is_ok() || dropped || may_be_destroyed(&node.history(), version),

@@ -3,18 +3,18 @@
 //! The thief is given the best of luck: live keys taken before the revocation began, every copy of
 //! the disk that ever existed, and every answer that a stale store could give.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use cranny_crack::{Kind, Loot, Reach, Served};
-use cranny_engine::{Space, Stage, Traffic, VersionRef};
+use cranny_engine::{Space, Stage, VersionRef};
 use cranny_format::{
     DeviceId, Name,
     pickup::{Anchor, read_quorum},
 };
 
-use super::demand;
+use super::{demand, limits::was_erased};
 use crate::{
-    Exchange, MachineId, Node, Verb, World,
+    Exchange, Node, Verb, World,
     cluster::{history::History, thief::crack_at_once},
 };
 
@@ -264,19 +264,6 @@ fn was_served_pickup(world: &World, Anchor { ticket, .. }: &Anchor, until: Durat
         })
     });
     served.count() >= read_quorum(ticket.homes.len())
-}
-
-/// Whether a vandal has deleted or overwritten a record that this machine put.
-fn was_erased(world: &World, history: &History, author: MachineId) -> bool {
-    world.with_log(|log| {
-        let writes = || log.iter().map(|it| it.request).filter(|it| it.verb != Verb::Get);
-        let own = writes()
-            .filter(|it| (it.from, it.verb, it.traffic) == (author, Verb::Put, Traffic::Control));
-        let own: BTreeSet<_> = own.map(|it| it.name).collect();
-        writes().any(|it| {
-            own.contains(&it.name) && history.harmful_strikes().any(|strike| strike.from == it.from)
-        })
-    })
 }
 
 fn writes_to(world: &World, store: usize, name: Name) -> Vec<Exchange> {
