@@ -295,15 +295,7 @@ impl Space {
             (None, false) => walk?,
             (widened, _) => follow(&widened.unwrap_or(known) | &self.with(State::leads)).await?,
         };
-        self.update(|state, update| {
-            for epoch in walk.epochs {
-                state.adopt(update, epoch)?;
-            }
-            if state.local.warden.is_none() && walk.warden.is_some() {
-                state.edit_local(update, |local| local.warden = walk.warden);
-            }
-            Ok(())
-        })?;
+        self.adopt_all(walk.epochs, walk.warden)?;
         let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
         let unfinished = walk.uncommitted.iter().any(|number| *number > made);
         let news = self.with_session(|session| {
@@ -314,5 +306,31 @@ impl Space {
             self.reach.wake_duties();
         }
         Ok(())
+    }
+
+    /// Looks for grants on the home stores of the open epochs, where those are not the tips'. An
+    /// admin that rotated beside a change of homes put its grants only there.
+    pub(crate) async fn look_on_former_homes(&self) -> Result<()> {
+        let (leads, open) = self.with(|state| {
+            let homes = state.standing.open.iter().map(|id| state.epochs.strata[id].homes.clone());
+            (state.leads(), BTreeSet::from_iter(homes))
+        });
+        let former = open.iter().flat_map(|homes| {
+            leads.iter().map(|lead| Lead { homes: homes.clone(), ..lead.clone() })
+        });
+        let former = former.filter(|lead| !leads.contains(lead)).collect();
+        let space = (self.space, self.top().settings.kit.0);
+        let Walk { epochs, warden, .. } = walk(&self.reach, &self.keys, space, former).await?;
+        self.adopt_all(epochs, warden)
+    }
+
+    fn adopt_all(&self, epochs: Vec<Epoch>, warden: Option<Secret>) -> Result<()> {
+        self.update(|state, update| {
+            epochs.into_iter().try_for_each(|epoch| state.adopt(update, epoch))?;
+            if state.local.warden.is_none() && warden.is_some() {
+                state.edit_local(update, |local| local.warden = warden);
+            }
+            Ok(())
+        })
     }
 }

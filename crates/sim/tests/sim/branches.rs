@@ -1,6 +1,6 @@
 //! Rotations that run beside each other, or beside a join. Every device must end in one epoch.
 
-use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -119,5 +119,37 @@ fn a_settled_admin_finds_its_introduction_though_the_ring_was_overwritten() {
         cluster.world().sleep(2 * STALENESS).await;
         heir.machine().resume();
         sees(cluster, &heir, "plan").await;
+    });
+}
+
+#[test]
+fn a_rotation_beside_one_that_added_a_home_store_is_found_on_the_old_one() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (ana, [ben, reader]) = team(cluster, [Admin, Writer]).await;
+        reader.crash();
+        let first = epoch(&ana);
+        // Ben commits and saves within a lease from before Ana's rotation, and is then lost.
+        all_stale(cluster);
+        ben.sync().await.unwrap();
+        let added = cluster.world().add_store(cluster.setup().profile);
+        ana.space().set_store(added.spec()).unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        ana.machine().pause();
+        ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        ben.write("plan", "").await.unwrap();
+        let grant = named(grants(&ben, &ana));
+        ben.go_away();
+        cluster.world().sleep(STALENESS).await;
+        // With two homes a read takes either one's word.
+        let slow = on(cluster, Action::Fail(Unreachable), (&ana, Verb::Get), move |request| {
+            request.store == 0 && grant(request)
+        });
+        ana.machine().resume();
+        ana.revoke(&ben).await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        slow.release();
+        ana.reach(&ben, Stage::Done).await;
+        assert!(ana.entry("plan").is_some());
     });
 }
