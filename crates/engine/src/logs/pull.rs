@@ -271,7 +271,9 @@ impl Space {
         let (mut entries, mut next, mut bytes) = (Vec::new(), start, 0);
         // A device that has just started may be far behind. Among few logs, guessing costs little.
         let few = self.with(|state| state.roster.devices.len()) <= READ_AHEAD_MAX as usize;
-        let growth = if few && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
+        // A log that this run has read before is at most an entry or two longer.
+        let is_read = start > 0 && self.with(|state| state.chains.heard.contains_key(&log.1));
+        let growth = if few && !is_read && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
         // Large manifests alternate with small reservations, so the latest entry is no guide.
         let earlier = self.with_session(|session| session.largest_entries.remove(&log));
         let mut largest = earlier.unwrap_or(1);
