@@ -71,6 +71,8 @@ requests makes a seed draw another run.
 | Among concurrent epochs a writer left one with an entry unsaved, deleted that entry, and came back. All that it then saved lay behind the gap. | delivery | The entry is kept while its epoch is a tip, and is put first. |
 | An admin completed an abandoned grant by copying it unopened, and so put one store's corrupt copy over the good one. The device never got past that number. | delivery | The admin puts a fresh pointer, and only where there is nothing. |
 | A thief erased the middle of a log, and its author then left for a journey with the only copy. | delivery | A device reads its whole log back before it leaves, and stays if it cannot mend it. |
+| One admin added a home store while another rotated and saved. The second's grants lay only on the old home, and with two homes a read takes either one's word. The write was lost with its author. | delivery | A drain looks for grants on the older epochs' homes too. |
+| A copy of an admin came back after three minutes offline, and put its queued entries over its twin's. One held the successor of a version that the twin had compacted away. | views | A device that has been away reads the position first, and stops. |
 
 ## Choices
 
@@ -106,6 +108,9 @@ thief's. But a commit holds every earlier key, so it also lets in whomever the h
 the kit cannot tell which side that is. A stolen admin can cut bystanders off anyway, so revoking them
 costs only what the thief could already inflict. With timing redrawn after the kit's start, the two
 failing runs went from 0 of 60 passing to 60 of 60.
+
+**Former home stores.** Looking there for every lease was tried first. It stalled a joiner with two
+shares while a retired home was out. The closing needs those stores anyway, so only it looks.
 
 **Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
 `done` while they are away, and for good after a recovery. Making each issuer wait S and rescan

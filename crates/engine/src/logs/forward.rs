@@ -9,7 +9,7 @@ use cranny_format::{
     Signed, VersionId,
     document::{Chunk, UploadId, Version},
     enrolment::Role,
-    manifest::{Fact, Manifest},
+    manifest::{Fact, LogEntry, Manifest},
 };
 
 use super::Draft;
@@ -32,6 +32,11 @@ const CARRIED_BYTES_MAX: usize = 8 << 20;
 const AUDIT_SLACK: Duration = Duration::from_secs(1);
 /// How often the entry before it is read back too, in case the stores have lost it since.
 const WHOLE_FOR: Duration = Duration::from_secs(20);
+
+/// An entry that was queued this long has sat out an outage, a pause or a restart.
+const QUEUED_LONG: Duration = Duration::from_secs(10);
+/// A device whose news is this old was not listening. One that is, even idly, is never so far behind.
+const NEWS_OLD: Duration = Duration::from_secs(30);
 
 /// An own log entry that was saved.
 pub(crate) struct Sent {
@@ -75,6 +80,32 @@ impl Space {
             self.accept(found.into_iter().filter(|entry| *entry != mine).collect()).await?;
             self.with_session(|session| session.sent.remove(0));
         }
+    }
+
+    /// Reads what an entry is about to overwrite, if this device has been away. A copy of it may have
+    /// saved there meanwhile.
+    pub(super) async fn look_for_twin(&self, entry: &LogEntry, manifest: &Manifest) -> Result<()> {
+        let queued_for = self.runtime().wall().saturating_sub(Duration::from_secs(manifest.time));
+        let heard =
+            self.with_session(|session| session.quiet_at.max(session.covered.unwrap_or_default()));
+        if queued_for < QUEUED_LONG && self.now() < heard + self.staleness() + NEWS_OLD {
+            return Ok(());
+        }
+        let log = (manifest.epoch, self.me);
+        let mut found = self.read_entry(log, manifest.position, Need::Quorum).await?;
+        found.retain(|other| other.entry != *entry);
+        if found.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a device that was away found its clone's entries");
+        // The copy's log continues all that this device has saved, so stopping loses none of it.
+        if found.iter().all(|other| other.manifest.previous == manifest.previous) {
+            self.edit_local(|local| local.cloned = true)?;
+            return Err(self.reach.stop(Error::Cloned));
+        }
+        // Once they are read, the entries are carried like any side of a fork.
+        self.accept(found).await?;
+        self.scan([log].into(), Need::Quorum).await
     }
 
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {

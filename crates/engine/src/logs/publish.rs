@@ -126,6 +126,7 @@ impl Space {
             if self.fill_skipped(&lease).await? {
                 continue;
             }
+            self.look_for_twin(&entry, &manifest).await?;
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());

@@ -1,6 +1,6 @@
 //! Chains that a clone has forked. Whatever one device has shown, all must come to show.
 
-use cranny_engine::{InviteTerms, Stage};
+use cranny_engine::{Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, Node, Verb};
 
@@ -179,5 +179,85 @@ fn the_next_rotation_reaches_a_device_that_two_clones_enrolled_in_different_epoc
         request.release();
         [&joiner, &other].iter().for_each(|node| node.machine().resume());
         sees(cluster, &joiner, "later").await;
+    });
+}
+
+#[test]
+fn a_copy_that_was_away_does_not_erase_what_its_twin_saved_meanwhile() {
+    for has_queued in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            let clone = twins(cluster, &writer).await;
+            admin.crash();
+            if has_queued {
+                let log = named(log_of(&writer));
+                let outage = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), log);
+                writer.write("queued", "").await.unwrap_err();
+                outage.release();
+            }
+            for path in ["clone 1", "clone 2"] {
+                clone.write(path, "").await.unwrap();
+            }
+            clone.go_away();
+            cluster.world().sleep(secs(60)).await;
+            assert_eq!(writer.write("late", "").await, Err(Error::Cloned));
+            admin.start();
+            for path in ["clone 1", "clone 2"] {
+                sees(cluster, &admin, path).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn an_admin_merges_the_epoch_that_its_clone_issued_under_the_same_number() {
+    play(setup(), async |cluster| {
+        let (admin, [first, second]) = team(cluster, [Writer, Writer]).await;
+        [&first, &second].into_iter().for_each(Node::crash);
+        let (old, keys) = (epoch(&admin), admin.steal_keys().unwrap().device_keys().unwrap());
+        let clone = cluster.clone_from(admin.snapshot());
+        clone.opened().await.unwrap();
+        clone.call(async |space| space.refresh().await).await.unwrap();
+        // The clone has found no draft, and puts its own only after the original has committed.
+        let draft = on(cluster, Action::Hold, (&clone, Verb::Put), named([keys.draft(2).name]));
+        all_stale(cluster);
+        clone.space().set_role(second.id(), ReadOnly).unwrap();
+        caught(cluster, &draft, 3).await;
+        admin.space().set_role(first.id(), ReadOnly).unwrap();
+        until(cluster, "the original rotates", || epoch(&admin) != old).await;
+        draft.release();
+        until(cluster, "the clone rotates", || epoch(&clone) != old).await;
+        assert_ne!(epoch(&clone), epoch(&admin));
+        clone.go_away();
+        // The others can find only the clone's epoch.
+        first.start();
+        admin.write("plan", "").await.unwrap();
+        sees(cluster, &first, "plan").await;
+        assert!(took(cluster, "concurrent epochs were merged"));
+    });
+}
+
+#[test]
+fn a_side_is_carried_again_if_its_carrier_is_forked_too() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, carrier, reader]) = team(cluster, [Writer; 3]).await;
+        let (clone, carriers_clone) =
+            (twins(cluster, &writer).await, twins(cluster, &carrier).await);
+        admin.crash();
+        writer.write("original", "").await.unwrap();
+        sees(cluster, &reader, "original").await;
+        reader.crash();
+        carrier.start();
+        sees(cluster, &carrier, "original").await;
+        overwrite(cluster, [&writer, &clone]).await;
+        until(cluster, "it is carried", || took(cluster, "a manifest was forwarded")).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        reader.start();
+        sees(cluster, &reader, "clone 3").await;
+        // The reader has seen it carried, and then the entry that did so is overwritten.
+        overwrite(cluster, [&carrier, &carriers_clone]).await;
+        cluster.world().sleep(secs(30)).await;
+        admin.start();
+        sees(cluster, &admin, "original").await;
     });
 }
