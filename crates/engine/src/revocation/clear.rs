@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::share::Crew;
 use crate::{
     Result, Safeguard, Space, Traffic,
+    logs::Draft,
     reach::Need,
     state::{
         State,
@@ -249,17 +250,21 @@ impl Space {
                 markers.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
             try_concurrently(STORES_AT_ONCE, deletions).await?;
             self.wait_out_staleness(job).await;
+            // A closing that has just come out lets the next job do more in one pass. This job
+            // does not depend on it.
+            if self.with(|state| state.standing.open.len() > 1) {
+                let _ = self.look_for_closings().await;
+            }
             self.confirm_gone(markers, Traffic::Move).await?;
             self.sweep_if_restored_during(job).await?;
         }
-        self.publish(vec![Fact::Cleared { below: job.below, moves: job.moves }]).await?;
-        // Any other admin would first have to hear that this job is over.
-        if self.with(|state| state.standing.open.len() > 1) {
-            self.look_for_closings().await?;
-        }
-        if let Some(next) = self.with(State::due_job) {
-            self.publish(vec![Fact::Clear(next)]).await?;
-        }
+        // Any other admin would first have to hear that this job is over, and might then race this one.
+        let draft = |state: &State| {
+            let cleared = Fact::Cleared { below: job.below, moves: job.moves };
+            let next = state.job_after(job).map(Fact::Clear);
+            Ok(Draft::from(Vec::from_iter([cleared].into_iter().chain(next))))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await?;
         Ok(Next::Again)
     }
 

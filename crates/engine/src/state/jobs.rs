@@ -13,7 +13,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, epochs::must_move};
+use super::{State, Update, epochs::must_move, standing::Standing};
 use crate::{
     Db, Result,
     revocation::Signs,
@@ -112,14 +112,29 @@ impl State {
 
     /// The job that an admin should start, given that the ancestors of `below` are closed.
     pub fn next_job(&self, below: EpochId) -> Option<Job> {
-        if self.active_job().is_some() {
-            return None;
-        }
+        let Standing { emptied, purged, .. } = &self.standing;
+        self.plan_job(below, emptied, purged).filter(|_| self.active_job().is_none())
+    }
+
+    /// The job that is due once `finished` is over.
+    pub fn job_after(&self, finished: &Job) -> Option<Job> {
+        let Standing { emptied, purged, .. } = &self.standing;
+        let cleared = self.epochs.ancestors(finished.below);
+        let emptied = if finished.moves { emptied | &cleared } else { emptied.clone() };
+        let job = self.plan_job(self.archive.latest()?.1.below, &emptied, &(purged | &cleared))?;
+        (!self.jobs.all.contains_key(&(job.below, job.moves))).then_some(job)
+    }
+
+    fn plan_job(
+        &self,
+        below: EpochId,
+        emptied: &BTreeSet<EpochId>,
+        purged: &BTreeSet<EpochId>,
+    ) -> Option<Job> {
         let target = self.epochs.strata.get(&below)?;
-        let mut from: Vec<_> = self.epochs.ancestors(below).into_iter().collect();
-        from.retain(|epoch| !self.standing.emptied.contains(epoch));
+        let mut from = Vec::from_iter(&self.epochs.ancestors(below) - emptied);
         let moves = from.iter().any(|epoch| must_move(&self.epochs.strata[epoch], target));
-        from.retain(|epoch| moves || !self.standing.purged.contains(epoch));
+        from.retain(|epoch| moves || !purged.contains(epoch));
         // Those that offered for this very job are watching for it.
         let volunteers =
             self.jobs.volunteers.range(below..).chain(self.jobs.volunteers.range(..below).rev());
