@@ -103,7 +103,7 @@ the database. After the first three changes below it took 0.90%. Both runs were 
 | Check a digest's signatures in one batch | Per signature, in batches of 150 from 100 authors: `verify_strict` 53 µs, ZIP 215 singly 50, ZIP 215 batched 19.5. Dalek's own batch can disagree with its strict check, so two readers could differ. |
 | Keep the database's overlay in whole batches | It had two allocations for each row. |
 | Encode into a buffer of the right size | `realloc` was 6%. |
-| Enrol the admins first, in the lab | Enrolled last, they set off a dozen rotations, since each one missed some joiner. That can happen to real users too, and is not fixed. |
+| Enrol the admins first, in the lab | Enrolled last, they set off a dozen rotations, since each one missed some joiner. Sponsors [now pause](rotations.md#joiners) to end such a chain. |
 | Ask again when both boards are over 3 s old | It costs 0.2 requests a second. |
 | Thin link-time optimisation | The lone device went from 0.93 to 0.86%, in runs that differed in other ways too. |
 

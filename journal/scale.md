@@ -21,10 +21,8 @@ promise in three runs out of three, because the simulator has no limit on CPU or
 | relays remember drained epochs; admins enrol first | up to 138 | 208 s | one never | A rotation took 15 to 30 s, and the next admin stepped in after 7. All three rotated, and then all three merged. |
 | admins wait 3 ms more for each device past 2,000 | 80 to 250 | 93 s | 490 s | One admin rotated at a time for three revocations. Then grants took about a minute, and the admins raced again. |
 
-The load differed too much for these runs to measure either fix. The first has a test that fails
-without it. The second has none, since it needs thousands of enrolments. Its wait is still a fixed
-one, so an admin that is slow enough is raced. Doubling the wait after each merge is the next thing
-to try.
+The load differed too much for these runs to measure either fix. The second was still a fixed wait, so an
+admin that was slow enough was raced. [Signs of progress](rotations.md#admins) have replaced it.
 
 ## Slow links and stale stores
 

@@ -27,8 +27,8 @@ impl Rig {
 
     /// Enrols the admins, and then everybody else.
     ///
-    /// A new admin brings a rotation, and so does each device that joins while one runs. Among
-    /// thousands of joiners the keys would go on changing until the last was in.
+    /// A new admin brings a rotation. Among many joiners that would miss some, and their sponsors
+    /// would pause for half a minute while it was mended.
     pub(super) async fn enrol(&self) -> Result<()> {
         let setup = &self.trace.setup;
         let has_admin = |devices: &[DeviceNo]| devices.iter().any(|one| setup.is_admin(*one));
