@@ -16,6 +16,7 @@ use cranny_format::{
 };
 use rand::{RngExt, rngs::StdRng};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::{Error, Request, Result};
@@ -197,8 +198,10 @@ impl PassphraseKey {
         let (memory, passes, lanes) = ARGON2_COST;
         let params = Params::new(memory, passes, lanes, None).expect("the cost is within limits");
         let mut key = Zeroizing::new([0; 32]);
+        // Keyboards differ in how they encode an accent.
+        let plain = Zeroizing::new(passphrase.nfc().collect::<String>());
         Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into(passphrase.as_bytes(), &salt, &mut key[..])
+            .hash_password_into(plain.as_bytes(), &salt, &mut key[..])
             .map_err(|error| Error::Invalid(format!("cannot use that passphrase: {error}")))?;
         Ok(Self { salt, secret: Secret::from_bytes(*key) })
     }

@@ -98,3 +98,13 @@ fn a_lock_outlasts_a_crash_of_the_daemon() {
     drop(daemon);
     assert_eq!(desk.daemon().wait_for("event"), "started");
 }
+
+#[test]
+fn a_passphrase_opens_however_its_accents_are_encoded() {
+    let world = World::new();
+    let mut desk = world.device("ana/desk");
+    desk.env = vec![("CRANNY_NEW_PASSPHRASE", "caf\u{e9} au lait")];
+    desk.ok("passphrase");
+    desk.env = vec![("CRANNY_PASSPHRASE", "cafe\u{301} au lait")];
+    desk.ok("status");
+}
