@@ -7,6 +7,8 @@ use humantime::format_duration;
 use jiff::{
     Timestamp, Zoned,
     civil::{Date, DateTime, Time},
+    fmt::temporal::{DateTimeParser, DateTimePrinter},
+    tz::TimeZone,
 };
 
 /// No setting or wait makes sense past this, and sums of such durations cannot overflow.
@@ -20,6 +22,12 @@ const LEASE_MIN: Duration = Duration::from_millis(100);
 
 /// A time that was read off another clock may be this far ahead of this one's.
 const CLOCK_SLACK: Duration = Duration::from_secs(300);
+
+tokio::task_local! {
+    /// The time zone of the user whose command this task runs. Its host may have another, and clap
+    /// hands a parser nothing but the text.
+    static USER_ZONE: TimeZone;
+}
 
 /// A moment that the user named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +51,22 @@ impl When {
 /// Seconds from 1970.
 pub fn now() -> u64 {
     Timestamp::now().as_second().try_into().unwrap_or(0)
+}
+
+/// The user's time zone.
+pub fn zone() -> TimeZone {
+    USER_ZONE.try_get().unwrap_or_else(|_| TimeZone::system())
+}
+
+/// The name of [`zone`], if it has one, for [`in_zone`] in another process.
+pub fn zone_name() -> Option<String> {
+    DateTimePrinter::new().time_zone_to_string(&zone()).ok()
+}
+
+/// Runs `work` with the named zone as the user's. With no name, this process's own has to do.
+pub fn in_zone<F: Future>(name: Option<&str>, work: F) -> impl Future<Output = F::Output> + use<F> {
+    let named = name.and_then(|name| DateTimeParser::new().parse_time_zone(name).ok());
+    USER_ZONE.scope(named.unwrap_or_else(TimeZone::system), work)
 }
 
 /// Parses `500ms`, `3s` or `30d`.
@@ -72,7 +96,7 @@ fn within(text: &str, least: Duration, most: Duration) -> Result<Duration, Strin
 /// Parses a past moment: `now`, `3h` (ago), a day, a time of day or both, an RFC 3339 timestamp, or
 /// the seconds from 1970 that `--json` prints.
 pub fn moment(text: &str) -> Result<When, String> {
-    moment_from(text, &Zoned::now())
+    moment_from(text, &Timestamp::now().to_zoned(zone()))
 }
 
 fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {

@@ -68,7 +68,7 @@ pub fn ago(moment: u64) -> String {
 pub fn moment(moment: u64) -> String {
     let time =
         moment.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
-    let local = time.unwrap_or(jiff::Timestamp::MAX).to_zoned(jiff::tz::TimeZone::system());
+    let local = time.unwrap_or(jiff::Timestamp::MAX).to_zoned(crate::when::zone());
     local.strftime("%F %T").to_string()
 }
 

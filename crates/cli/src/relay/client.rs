@@ -19,6 +19,7 @@ use crate::{
     commands::Manner,
     failure::Failure,
     terminal::{self, Terminal},
+    when,
 };
 
 /// A host ends a command at its timeout. One that has not by this much later is frozen.
@@ -121,6 +122,7 @@ impl Client {
             dir: env::current_dir().ok().map(Into::into),
             env: env::vars_os().filter_map(text).filter(wanted).collect(),
             proxies: cranny_store::proxy_settings(),
+            zone: when::zone_name(),
             timeout: self.deadline.map(|deadline| deadline.duration_since(Instant::now())),
             interactive: !self.json && io::stdin().is_terminal() && io::stderr().is_terminal(),
             columns: terminal::columns(),

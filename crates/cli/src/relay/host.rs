@@ -21,7 +21,7 @@ use crate::{
     commands::{Command, Hosted},
     context::Context,
     failure::{Failure, Kind},
-    terminal,
+    terminal, when,
 };
 
 /// The size of the pipe to the host's own client.
@@ -121,7 +121,8 @@ async fn serve(
         invocation = receive(&mut from_client) => invocation?,
         _ = leaving.changed() => return Ok(()),
     };
-    let parsed = parse(&invocation);
+    let zone = invocation.zone.clone();
+    let parsed = when::in_zone(zone.as_deref(), async { parse(&invocation) }).await;
     let resumes = parsed.as_ref().is_ok_and(|(command, _)| command.manner().resumes());
     let (frames, mut outbox) = mpsc::unbounded_channel();
     let (inbox, answers) = mpsc::unbounded_channel();
@@ -129,7 +130,7 @@ async fn serve(
     to_client.flush().await?;
     // The command has a task of its own, so its output flows while it is busy.
     let mut running = JoinSet::new();
-    running.spawn(async move {
+    running.spawn(when::in_zone(zone.as_deref(), async move {
         let outcome = match parsed {
             Ok((command, json)) => {
                 Context::new(shared, invocation, json, frames.clone(), answers).run(command).await
@@ -137,7 +138,7 @@ async fn serve(
             Err(failure) => Err(failure),
         };
         let _ = frames.send(Frame::End(outcome));
-    });
+    }));
     let speak = async {
         while let Some(frame) = outbox.recv().await {
             send(&mut to_client, &frame).await?;

@@ -21,6 +21,8 @@ pub struct Invocation {
     pub env: Vec<(String, String)>,
     /// The proxies that the user has set.
     pub proxies: BTreeMap<String, String>,
+    /// The name of the user's time zone.
+    pub zone: Option<String>,
     /// What is left of `--timeout`.
     pub timeout: Option<Duration>,
     /// Whether someone can answer a prompt.

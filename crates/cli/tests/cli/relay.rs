@@ -56,3 +56,15 @@ fn a_revocation_outlives_the_process_that_was_running_it() {
     world.set_outage(false);
     assert_eq!(field(&lines(&revoke.finish(0)), "state"), ["pending", "cut-off", "done"]);
 }
+
+#[test]
+fn times_are_in_the_users_zone_and_not_the_daemons() {
+    let world = World::new();
+    let mut desk = world.founder();
+    desk.env = vec![("TZ", "HST10")];
+    let _daemon = desk.daemon();
+    desk.env = vec![("TZ", "JST-9")];
+    let since = |when| desk.ok(&format!("exposure desk --since {when}"));
+    assert!(since("2020-01-01T00:00:00Z").contains("since 2020-01-01 09:00:00"));
+    assert!(since("2020-01-01T14:30").contains("since 2020-01-01 14:30:00"));
+}
