@@ -32,6 +32,19 @@ impl State {
             || next.stratum.parents.iter().all(|parent| !self.standing.open.contains(parent))
             || earlier.any(|epoch| names_me(epoch) && self.holds(device, epoch))
     }
+
+    /// The leads of the admins of open epochs that a pointer has led this device past. It would hear
+    /// them if it had those grants, and their appointments are too old to count by themselves.
+    fn leads_of_skipped_epochs(&self) -> Vec<Lead> {
+        let (standing, counts) = (&self.standing, self.rotation_counts());
+        let appointments = standing.trusted.iter().flat_map(|tip| &tip.appointments);
+        let skipped = appointments.filter_map(|signed| signed.unverified().ok()).filter(|it| {
+            standing.open.contains(&it.epoch) && !self.epochs.records.contains_key(&it.epoch)
+        });
+        let admins =
+            skipped.flat_map(|it| it.admins).filter(|it| !standing.silenced.contains(&it.id()));
+        admins.map(|admin| Lead::after(admin, &counts, &standing.top.stratum.homes)).collect()
+    }
 }
 
 impl Space {
@@ -61,6 +74,10 @@ impl Space {
         let open = |bytes: Bytes| unwrap::<Vec<Signed<Appointment>>>(&self.keys, name, &bytes).ok();
         let found = self.reach.find(&homes, name, Need::Quorum, Traffic::Control, open).await?;
         let mut leads = known.clone();
+        // Until it has read the closings, any epoch may seem to be open.
+        if !found.values.is_empty() && self.is_caught_up() {
+            leads.extend(self.with(State::leads_of_skipped_epochs));
+        }
         for signed in found.values.iter().flatten() {
             leads.extend(appointed(signed, self.space, &leads));
         }

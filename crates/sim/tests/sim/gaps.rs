@@ -71,3 +71,28 @@ fn a_corrupt_copy_of_an_abandoned_grant_is_not_spread() {
         });
     }
 }
+
+#[test]
+fn a_device_that_was_pointed_past_an_epoch_hears_the_admin_that_it_appointed() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, sponsor]) = team(cluster, [Writer, Writer]).await;
+        let second_grant = grants(&founder, &deputy)[2];
+        deputy.machine().set_online(false);
+        let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
+        sponsor.go_away();
+        let first = epoch(&joiner);
+        founder.start_idle();
+        founder.opened().await.unwrap().set_role(deputy.id(), Writer).unwrap();
+        founder.start();
+        until(cluster, "the joiner is granted to", || epoch(&joiner) != first).await;
+        founder.go_away();
+        founder.tamper(second_grant, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+
+        deputy.machine().set_online(true);
+        until(cluster, "the deputy is named", || deputy.space().status().role == Admin).await;
+        revoke(&deputy, &founder).await;
+        joiner.write("news", "").await.unwrap();
+        sees(cluster, &deputy, "news").await;
+    });
+}
