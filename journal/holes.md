@@ -73,6 +73,8 @@ requests makes a seed draw another run.
 | A thief erased the middle of a log, and its author then left for a journey with the only copy. | delivery | A device reads its whole log back before it leaves, and stays if it cannot mend it. |
 | One admin added a home store while another rotated and saved. The second's grants lay only on the old home, and with two homes a read takes either one's word. The write was lost with its author. | delivery | A drain looks for grants on the older epochs' homes too. |
 | A copy of an admin came back after three minutes offline, and put its queued entries over its twin's. One held the successor of a version that the twin had compacted away. | views | A device that has been away reads the position first, and stops. |
+| A clone overwrote a closing. Only `sync` and the kit read the spare copy, so a device that joined with a daemon never saw the history. One that had slept had no sign that any was missing. | delivery | A running device reads the spare too, and needs no sign. |
+| An admin's clone rotated, noticed its twin and stopped. The twin then overwrote its grants, and never learned of the epoch in which a third device had saved. | delivery | A clone that stops leaves the admins a note of its epochs, and a drain reads it. |
 
 ## Choices
 

@@ -14,10 +14,15 @@ use crate::{
 
 impl State {
     /// Whether something that has been read refers to manifests that have not.
-    fn lacks_history(&self) -> bool {
+    pub fn lacks_history(&self) -> bool {
         !self.chains.waiting.is_empty()
             || !self.chains.covers(&self.local.floor)
             || !self.knows_recipients(&self.standing.tips)
+    }
+
+    /// Whether `epoch` follows an open one, so that a closing in it would be news.
+    fn awaits_closing(&self, epoch: EpochId) -> bool {
+        !self.epochs.ancestors(epoch).is_disjoint(&self.standing.open)
     }
 }
 
@@ -32,11 +37,12 @@ impl Space {
         self.put_leased(&lease, place.name, place.seal(entry, &mut self.rng())).await
     }
 
-    /// Takes in the open epochs' spares, if the logs have left some history unaccounted for.
+    /// Takes in the spares of the closings that the logs have not shown. Nothing need hint at one: a
+    /// closed log looks just like one that has not grown.
     pub(crate) async fn read_spare_closings(&self) -> Result<()> {
-        let wanted = |state: &State| state.standing.open.len() > 1 && state.lacks_history();
         let epochs = self.with(|state| Vec::from_iter(state.open_records().cloned()));
-        for epoch in epochs.into_iter().rev().take_while(|_| self.with(wanted)) {
+        for epoch in epochs.into_iter().rev().filter(|it| self.with(|s| s.awaits_closing(it.id())))
+        {
             let (place, homes) = (epoch.stratum.key.spare_closing(), &epoch.stratum.homes);
             let open = |bytes| self.open_spare(place.open(bytes).ok()?, epoch.id(), &epoch.admins);
             let found =

@@ -81,6 +81,8 @@ pub(crate) struct Listener {
     active_at: Duration,
     swept_at: Option<Duration>,
     sampled_at: Duration,
+    /// When spare closings were last looked for, or the newest epoch was noticed.
+    spares_at: Duration,
     /// Writers that the bell named, and when.
     named: BTreeMap<DeviceId, Duration>,
     /// When this poll should have begun.
@@ -119,6 +121,7 @@ impl Space {
         }
         self.read_closings().await?;
         self.notice_epoch(listener);
+        self.look_for_spares(listener).await?;
         let (began, rang) = (self.now(), self.with_session(|session| session.tidings.rang_myself));
         let relayed = self.uses_relays();
         if listener.watch_until.is_none() || !relayed {
@@ -170,7 +173,7 @@ impl Space {
         if listener.epoch.replace(top) == Some(top) {
             return;
         }
-        (listener.bells, listener.swept_at) = (Bells::new(), None);
+        (listener.bells, listener.swept_at, listener.spares_at) = (Bells::new(), None, now);
         listener.lanes.iter_mut().for_each(|lane| lane.finished = None);
         let open = self.with(|state| state.standing.open.clone());
         // A revoked device can forge the old boards, so they count only while a lease can last there.
@@ -185,6 +188,20 @@ impl Space {
         if open.len() > 1 {
             listener.watch_until = listener.watch_until.max(Some(drained_at));
         }
+    }
+
+    /// Looks for a closing that a clone has overwritten: while some history is missing, and as a
+    /// watch ends.
+    async fn look_for_spares(&self, listener: &mut Listener) -> Result<()> {
+        let now = self.now();
+        let is_ending = listener.watch_until.is_some_and(|until| now + pace::SPARE_PAUSE >= until);
+        if now >= listener.spares_at + pace::SPARE_PAUSE
+            && self.with(|s| s.standing.open.len() > 1 && (is_ending || s.lacks_history()))
+        {
+            self.read_spare_closings().await?;
+            listener.spares_at = now;
+        }
+        Ok(())
     }
 
     /// About hourly, looks for grants and at a few logs, in case the bell was silenced.

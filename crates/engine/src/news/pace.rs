@@ -37,6 +37,9 @@ pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 pub(super) const RECENT_FOR: Duration = millis(15_000);
 pub(super) const RECENT_ENTRIES_MAX: usize = 4096;
 
+/// The least time between looks for a spare closing. Only a clone makes one needed.
+pub(super) const SPARE_PAUSE: Duration = millis(8_000);
+
 /// How often an idle device samples logs, and how many.
 pub(super) const SAMPLE_PAUSE: Duration = Duration::from_secs(3600);
 pub(super) const SAMPLE_LOGS: usize = 24;
