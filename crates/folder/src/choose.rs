@@ -3,8 +3,8 @@
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, Skipped, ignores::IGNORE_FILE, plan::Wish,
-    workers::offload,
+    Error, Evicted, Folder, Result, Selection, Skipped, disk::Local, ignores::IGNORE_FILE,
+    plan::Wish, workers::offload,
 };
 
 impl Folder {
@@ -16,6 +16,16 @@ impl Folder {
     /// Whether this device has synced a copy of what is at a path.
     pub fn holds(&self, path: &DocPath) -> Result<bool> {
         Ok(self.0.index.record(path)?.is_some())
+    }
+
+    /// Whether the disk has a file at a path that is not as it was last synced. It looks nowhere else.
+    pub fn has_unsaved_file(&self, path: &DocPath) -> Result<bool> {
+        let synced = self.0.index.record(path)?.and_then(|record| record.file);
+        Ok(match self.0.open_tree()?.look(path) {
+            Local::File(stamp) => synced.is_none_or(|copy| copy.stamp != stamp),
+            Local::Blocked(_) => true,
+            Local::Absent | Local::Folder { .. } => false,
+        })
     }
 
     /// Fetches a document, or all those in a folder, and counts them. They stay in step until they
@@ -161,6 +171,7 @@ impl Folder {
         })
         .await
     }
+
     /// Uploads again the damaged documents that a check found and that this device has a good copy
     /// of, and returns their paths.
     pub async fn mend(&self, check: &cranny_engine::Check) -> Result<Vec<DocPath>> {

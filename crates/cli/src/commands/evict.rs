@@ -1,8 +1,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_device::Session;
+use cranny_format::DocPath;
 use serde_json::json;
 
+use super::follow::warn_if_empty;
 use crate::{context::Context, failure::Failure, words};
 
 /// Remove the local copy of a file or folder, and stop following it
@@ -27,10 +30,19 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.explain(format!("Kept {}: it is not saved, or cannot be removed.", words::safe(path)));
     }
     if evicted.kept.is_empty() {
-        return Ok(());
+        return path.map_or(Ok(()), |path| warn_of_surprises(&session, &path, cx));
     }
     let kept = words::count(evicted.kept.len(), "file");
     Err(Failure::unfinished(format!("{kept} kept"))
         .hint("`cranny sync` saves them, or says why not. Then evict again.")
         .into())
+}
+
+/// Nobody may think that a file is gone when it was ignored, or its name was mistyped.
+fn warn_of_surprises(session: &Session, path: &DocPath, cx: &Context) -> Result<()> {
+    if !session.root().join(path.as_str()).exists() {
+        return warn_if_empty(session, path, cx);
+    }
+    cx.warn(format!("STILL HERE, with what never synced: {}", words::safe(path)));
+    Ok(())
 }

@@ -24,6 +24,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Failure::error(format!("the space has no file {path}"))
             .hint("`cranny status` says if it is skipped or ignored.")
     })?;
+    // The stored version may hold the very words that the user has just taken out.
+    if session.folder.has_unsaved_file(&path)? {
+        let failure = Failure::error(format!("the space has an older {path} than this device"));
+        return Err(failure
+            .hint("It is skipped, ignored or still being written. Nothing was shared.")
+            .into());
+    }
     let shared = cx.retry(|| session.space.share(entry.version.doc));
     let link = cx.showing(|| "Copying it for the link".to_owned(), shared).await?.to_string();
     cx.explain(format!(

@@ -54,6 +54,10 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     let mut docs = linked(space, &path)?;
     request(&docs)?;
     cx.retry(|| space.refresh()).await?;
+    if docs.is_empty() && session.folder.has_unsaved_file(&path)? {
+        // It may be a shared file under a new name.
+        cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
+    }
     let more = &linked(space, &path)? - &docs;
     request(&more)?;
     docs.extend(more);

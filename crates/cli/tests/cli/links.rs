@@ -72,3 +72,29 @@ fn unshare_says_whether_it_will_finish_by_itself() {
     world.set_outage(false);
     crate::harness::until("the link to end", || desk.json("status")[0]["links"][0].is_null());
 }
+
+#[test]
+fn a_link_never_starts_from_an_older_version_than_the_users() {
+    let world = World::new();
+    let (desk, outsider) = (world.founder(), world.unnamed("outsider"));
+    desk.write("news/.crannyignore", "draft.txt");
+    desk.write("news/draft.txt", "[redacted]");
+    assert!(desk.exits(1, "share news/draft.txt").err.contains("older"));
+    desk.write("news/.crannyignore", "");
+    for (path, text) in [("news/city/new.txt", "brand new"), ("news/city/new.txt", "edited")] {
+        desk.write(path, text);
+        let link = &desk.json(&format!("share {path}"))[0]["link"];
+        outsider.ok(&format!("open {} copy", link.as_str().unwrap()));
+        assert_eq!(outsider.read("copy").unwrap(), text);
+    }
+}
+
+#[test]
+fn a_link_ends_by_a_name_that_is_not_saved_yet() {
+    let world = World::new();
+    let desk = world.founder();
+    let link = &desk.json("share news/draft.txt")[0]["link"];
+    std::fs::rename(desk.dir.join("news/draft.txt"), desk.dir.join("news/final.txt")).unwrap();
+    desk.ok("unshare news/final.txt");
+    desk.exits(1, &format!("open {} copy", link.as_str().unwrap()));
+}

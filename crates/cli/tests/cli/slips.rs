@@ -116,3 +116,14 @@ fn a_sync_that_could_not_write_a_file_is_not_finished() {
     laptop.ok("sync");
     assert_eq!(laptop.read("news/film"), desk.read("news/film"));
 }
+
+#[test]
+fn evict_says_what_it_did_not_remove() {
+    let world = World::new();
+    let desk = world.founder();
+    desk.write("news/sources/names.txt", "saved");
+    desk.write("news/sources/names.txt~", "an editor's backup");
+    assert!(desk.exits(0, "evict news/suorces").err.contains("nothing at suorces"));
+    assert!(desk.exits(0, "evict news/sources").err.contains("STILL HERE"));
+    assert_eq!(desk.exits(0, "evict news/draft.txt").err, "");
+}
