@@ -75,6 +75,7 @@ requests makes a seed draw another run.
 | A copy of an admin came back after three minutes offline, and put its queued entries over its twin's. One held the successor of a version that the twin had compacted away. | views | A device that has been away reads the position first, and stops. |
 | A clone overwrote a closing. Only `sync` and the kit read the spare copy, so a device that joined with a daemon never saw the history. One that had slept had no sign that any was missing. | delivery | A running device reads the spare too, and needs no sign. |
 | An admin's clone rotated, noticed its twin and stopped. The twin then overwrote its grants, and never learned of the epoch in which a third device had saved. | delivery | A clone that stops leaves the admins a note of its epochs, and a drain reads it. |
+| A pointer led a missed device past the epoch that appointed an admin, and the next did not list that admin. Its introduction was then too old to count, and the device saved into a dead epoch. | delivery | An appointment counts while its epoch is open, if a trusted tip repeats it. |
 
 ## Choices
 
