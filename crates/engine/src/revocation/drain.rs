@@ -147,7 +147,7 @@ impl Space {
                 else {
                     break;
                 };
-                if !self.with(|state| state.local.grants_incomplete) {
+                if self.with(|state| state.local.grants_incomplete.is_empty()) {
                     break;
                 }
                 self.clock()
@@ -174,7 +174,7 @@ impl Space {
         }
         let put = self.reach.put_until(homes, place.name, bytes, homes.len()).await;
         self.sweep_if_late(&lease, place.name, homes.clone()).await.and(put)?;
-        if epoch.issuer == self.me && self.with(|state| state.local.grants_incomplete) {
+        if epoch.issuer == self.me && self.with(|state| !state.local.grants_incomplete.is_empty()) {
             self.complete_grants().await?;
         }
         Ok(true)

@@ -178,7 +178,7 @@ impl Space {
                     .role_changes
                     .retain(|device, role| epoch.stratum.roles.get(device) != Some(role));
                 local.last_rotation = (number, epoch.recipients.clone());
-                local.grants_incomplete = true;
+                local.grants_incomplete.insert(number);
                 local.commits_sent.clear();
             });
             Litter { name: self.keys.draft(number).name, stores: old_homes, when: When::Saved(0) }
@@ -196,9 +196,7 @@ impl Space {
                     .all(|all| all)
                 {
                     // If this fails, the grants are only put once more.
-                    let _ = space.edit_local(|local| {
-                        local.grants_incomplete &= local.last_rotation.0 != number
-                    });
+                    let _ = space.edit_local(|local| local.grants_incomplete.remove(&number));
                 }
             };
             // A store that misses its marker is taken for wiped, and is repaired later.
@@ -213,17 +211,22 @@ impl Space {
         Ok(())
     }
 
-    /// Puts the grants of this admin's latest rotation on every home store.
+    /// Puts on every home store the grants of this admin's latest rotation, and of each earlier one
+    /// that some may lack. A device that misses one grant never reaches the next.
     pub(crate) async fn complete_grants(&self) -> Result<()> {
-        let latest = |state: &State| {
-            let mut mine = state.epochs.records.values().filter(|epoch| epoch.issuer == self.me);
-            mine.next_back().cloned()
-        };
-        let number = self.with(|state| state.local.last_rotation.0);
-        if let Some(epoch) = self.with(latest) {
+        let (incomplete, mut mine) = self.with(|state| {
+            let mine = state.epochs.records.values().filter(|epoch| epoch.issuer == self.me);
+            (state.local.grants_incomplete.clone(), Vec::from_iter(mine.cloned()))
+        });
+        let latest = mine.pop();
+        mine.retain(|epoch| {
+            epoch.rotations.get(&self.me).is_some_and(|it| incomplete.contains(it))
+        });
+        // The latest goes last, since each may replace a device's introduction.
+        for epoch in mine.into_iter().chain(latest) {
             self.put_grants(&epoch, true).await?;
         }
-        self.edit_local(|local| local.grants_incomplete &= local.last_rotation.0 != number)
+        self.edit_local(|local| local.grants_incomplete.retain(|it| !incomplete.contains(it)))
     }
 
     async fn put_grants(&self, epoch: &Epoch, everywhere: bool) -> Result<Vec<Rest>> {

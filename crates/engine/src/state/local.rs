@@ -40,8 +40,8 @@ pub struct Local {
     pub(crate) unshares: BTreeSet<DocId>,
     /// The number and recipients of this device's latest rotation.
     pub(crate) last_rotation: (u32, BTreeSet<DeviceId>),
-    /// Whether some home store may lack a grant of that rotation.
-    pub(crate) grants_incomplete: bool,
+    /// The numbers of its rotations of which some home store may lack a grant.
+    pub(crate) grants_incomplete: BTreeSet<u32>,
     /// The epochs whose commits this device has sent since its last rotation that succeeded.
     pub(crate) commits_sent: BTreeMap<EpochId, Stratum>,
     /// Emptied epochs whose objects came back on a store.
@@ -89,7 +89,7 @@ impl Local {
             trim: false,
             unshares: BTreeSet::new(),
             last_rotation: (0, BTreeSet::new()),
-            grants_incomplete: false,
+            grants_incomplete: BTreeSet::new(),
             commits_sent: BTreeMap::new(),
             resurfaced: BTreeSet::new(),
             pickup_postdates: BTreeSet::new(),

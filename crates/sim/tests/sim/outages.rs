@@ -1,6 +1,6 @@
 //! Reading while a store is out.
 
-use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -59,5 +59,29 @@ fn a_joiner_with_two_shares_reads_an_epoch_whose_retired_home_is_out() {
         let joiner = cluster.begin_join(&admin, ReadOnly, false).await.unwrap();
         sees(cluster, &joiner, "plan").await;
         until(cluster, "it catches up", || joiner.space().is_caught_up()).await;
+    });
+}
+
+#[test]
+fn a_sleeper_finds_the_first_of_two_quick_rotations_after_an_outage_and_a_rollback() {
+    play(setup(), async |cluster| {
+        let (admin, [sleeper, laptop, other]) = team(cluster, [Writer; 3]).await;
+        let (old, backup) = (epoch(&admin), cluster.store(1).backup());
+        sleeper.machine().pause();
+        cluster.store(2).stop();
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the keys change", || epoch(&admin) != old).await;
+        let first = epoch(&admin);
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "they change again", || epoch(&admin) != first).await;
+        cluster.store(1).restore(backup);
+        cluster.store(2).start();
+        admin.reach(&laptop, Stage::Done).await;
+
+        // Only the first store took the grants of both at the time, and has kept them.
+        cluster.store(0).stop();
+        sleeper.machine().resume();
+        sleeper.write("news", "").await.unwrap();
+        assert_eq!(epoch(&sleeper), epoch(&admin));
     });
 }
