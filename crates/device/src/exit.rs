@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use cranny_engine::Space;
+use cranny_engine::{EarlierPickups, Space};
 
 use crate::{Device, Result, Session, SlotId, resolve};
 
@@ -11,16 +11,17 @@ impl Device {
     ///
     /// The device stays in the roster, so a later revocation takes every step as usual. If this
     /// fails, the space stays shut, and another call finishes the job.
-    pub async fn leave(&self, id: SlotId) -> Result<()> {
+    pub async fn leave(&self, id: SlotId) -> Result<EarlierPickups> {
         self.edit_slot(id, |slot| slot.leaving = true)?;
         // A running space would take the deletions for a fault, and mend them.
         self.close_slot(id).await;
         let slot = self.slot(id)?;
+        let mut earlier = EarlierPickups::Destroyed;
         if let Some(anchor) = slot.anchor() {
             let (env, disk) = self.env(&slot);
             let destroyed = self.in_turn(id, Space::destroy_own_pickups(&env, anchor)).await;
             disk.close();
-            destroyed?;
+            earlier = destroyed?;
             self.withdraw_offers(anchor.space).await?;
         }
         self.forget(id).await?;
@@ -30,7 +31,8 @@ impl Device {
                 file.own_credentials.clear();
                 file.requests.clear();
             }
-        })
+        })?;
+        Ok(earlier)
     }
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that

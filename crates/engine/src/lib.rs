@@ -41,7 +41,7 @@ mod upkeep;
 
 pub use api::*;
 pub use credentials::{Outstanding, Remedy};
-pub use entry::Hindrance;
+pub use entry::{EarlierPickups, Hindrance};
 pub use env::*;
 pub use error::{Error, Result};
 pub use links::open_link;

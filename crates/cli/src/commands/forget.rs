@@ -36,7 +36,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 words::safe(failure)
             ));
         }
-        left => left?,
+        left => super::travel::warn_of(left?, cx),
     }
     cx.say(
         json!({"forgot": slot.folder().to_string_lossy()}),

@@ -2,7 +2,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Session, Slot};
-use cranny_engine::Hindrance;
+use cranny_engine::{EarlierPickups, Hindrance};
 use cranny_folder::Cleared;
 use serde_json::json;
 
@@ -67,7 +67,7 @@ async fn remove(slot: &Slot, cx: &Context) -> Result<(), Failure> {
         cleared = Some(cx.showing(checking, clearing).await?);
     }
     let leaving = cx.retry(|| cx.device().leave(slot.id));
-    cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await?;
+    let earlier = cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await?;
     // The folder's own name says what the space is. It stays if it holds anything or is a mount.
     let is_gone = fs::remove_dir(slot.folder()).is_ok() || !slot.folder().exists();
     let Cleared { removed, left } = cleared.unwrap_or_default();
@@ -81,7 +81,17 @@ async fn remove(slot: &Slot, cx: &Context) -> Result<(), Failure> {
     if !is_gone && left.is_empty() {
         cx.warn(format!("  STILL HERE: the folder {folder}, and whatever is in it."));
     }
+    warn_of(earlier, cx);
     Ok(())
+}
+
+/// Says so if a backup of this device may still open a space that it has left.
+pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
+    if earlier == EarlierPickups::LeftToRevoker {
+        cx.warn(
+            "  This device is being revoked. Older backups of it may open the space until that revocation says `cut off`.",
+        );
+    }
 }
 
 /// Nobody may cross a border thinking that a space is gone when it is not.

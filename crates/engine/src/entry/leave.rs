@@ -19,6 +19,15 @@ pub enum Hindrance {
     NoWayBack,
 }
 
+/// What has become of the pickups that a device had before its last, when it leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlierPickups {
+    /// They are destroyed, if it had any.
+    Destroyed,
+    /// A revocation has shut the database that lists them, and its cut-off destroys them.
+    LeftToRevoker,
+}
+
 impl Space {
     /// Why this device should not leave, if anything stands in the way.
     pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
@@ -44,7 +53,8 @@ impl Space {
 
     /// Destroys every pickup that this device has had, so that no remnant or backup of its disk opens
     /// anything. The space must not be open on this device. If this fails, call it again.
-    pub async fn destroy_own_pickups(env: &Env, anchor: &Anchor) -> Result<()> {
+    pub async fn destroy_own_pickups(env: &Env, anchor: &Anchor) -> Result<EarlierPickups> {
+        let mut earlier = EarlierPickups::Destroyed;
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         // Only the database lists the earlier pickups, so the one that opens it goes last.
@@ -56,21 +66,22 @@ impl Space {
                     space.close().await;
                     destroyed?;
                 }
-                Err(Error::PickupLost | Error::Revoked | Error::Cloned) => {}
+                Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
+                Err(Error::PickupLost | Error::Cloned) => {}
                 Err(error) => return Err(error),
             }
         }
         Reach::new(env.clone(), &anchor.homes, None).delete_shares(&anchor.ticket).await?;
         env.runtime.sleep(staleness).await;
-        Ok(())
+        Ok(earlier)
     }
 
     async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {
         let (_, tickets) = self.tickets(self.me)?;
-        for ticket in tickets.iter().filter(|ticket| ticket.seed != present.seed) {
-            self.reach.delete_shares(ticket).await?;
-        }
-        Ok(())
+        let earlier = tickets.iter().filter(|ticket| ticket.seed != present.seed);
+        // One whose store is out must not keep the others whole, since there may be no next try.
+        let deletions = earlier.map(|ticket| self.reach.delete_shares(ticket));
+        concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
     }
 
     /// Whether a device that is still in the roster has no pickup left, as after a journey. Only

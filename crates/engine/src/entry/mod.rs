@@ -8,4 +8,4 @@ mod pickup;
 mod recover;
 mod sponsor;
 
-pub use leave::Hindrance;
+pub use leave::{EarlierPickups, Hindrance};

@@ -1,6 +1,6 @@
 //! Leaving a space before a journey, and being let back in.
 
-use cranny_engine::{Error, InviteTerms, Result, Space};
+use cranny_engine::{EarlierPickups, Error, InviteTerms, Result, Space};
 use cranny_format::enrolment::Role;
 
 use super::{Cluster, INVITES_VALID_FOR, Node};
@@ -41,20 +41,21 @@ impl Node {
         // From here on no fault may bring the space back up.
         let anchor = self.machine().with_disk(|disk| disk.anchor.take()).ok_or(Error::Revoked)?;
         self.state().is_admin = false;
-        loop {
+        let earlier = loop {
             let process = self.machine().boot();
-            if process.run(Space::destroy_own_pickups(&process.env(), &anchor)).await
-                == Some(Ok(()))
-            {
-                break;
+            match process.run(Space::destroy_own_pickups(&process.env(), &anchor)).await {
+                Some(Ok(earlier)) => break earlier,
+                _ => self.world().sleep(super::node::RETRY_DELAY).await,
             }
-            self.world().sleep(super::node::RETRY_DELAY).await;
-        }
+        };
         self.crash();
         self.machine().with_disk(std::mem::take);
         self.tell(format_args!("has left"));
         self.history().count("a device left for a journey");
-        promises::revocation::check_left(self);
+        // Otherwise its user is told to wait for `cut off`, which has the same check.
+        if earlier == EarlierPickups::Destroyed || !self.is_leaving() {
+            promises::revocation::check_left(self);
+        }
         Ok(())
     }
 

@@ -1,10 +1,10 @@
 //! What pairing and travel ask of the engine.
 
-use cranny_engine::{Error, InviteTerms, Space, Stage};
+use cranny_engine::{EarlierPickups, Error, InviteTerms, Space, Stage, StoreErrorKind};
 use cranny_format::{DeviceTag, enrolment::Role};
-use cranny_sim::{Cluster, Setup, simulate};
+use cranny_sim::{Action, Cluster, Setup, Verb, simulate};
 
-use crate::script::secs;
+use crate::script::*;
 
 const TERMS: InviteTerms = InviteTerms { role: Role::Writer, mine: true, valid_for: secs(3600) };
 
@@ -65,4 +65,31 @@ fn travel_leaves_a_disk_that_opens_nothing_and_shortens_no_revocation() {
             assert_eq!(admin.read("notes.txt").await.unwrap(), b"saved before the border");
         });
     }
+}
+
+#[test]
+fn a_traveller_that_is_revoked_between_two_tries_has_destroyed_all_that_it_could() {
+    play(setup(), async |cluster| {
+        let (admin, [traveller]) = team(cluster, [Role::Writer]).await;
+        let mut earlier = Vec::new();
+        for _ in 0..2 {
+            let ticket = anchor(&traveller).ticket;
+            earlier.push(shares(&traveller));
+            cluster.store(0).poke(shares(&traveller)[0], None);
+            until(cluster, "the pickup moves", || anchor(&traveller).ticket != ticket).await;
+        }
+        let (anchor, process) = (anchor(&traveller), traveller.machine().boot());
+        let leave = async || Space::destroy_own_pickups(&process.env(), &anchor).await;
+        let outage = Action::Fail(StoreErrorKind::Unreachable);
+        on(cluster, outage, (&traveller, Verb::Delete), named(earlier[0].clone()));
+        leave().await.unwrap_err();
+        assert!(!earlier[1].iter().any(|share| is_stored(cluster, *share)));
+
+        let slow = on(cluster, outage, (&admin, Verb::Delete), named(earlier[0].clone()));
+        admin.revoke(&traveller).await.unwrap();
+        cluster.world().sleep(2 * STALENESS).await;
+        assert_eq!(leave().await, Ok(EarlierPickups::LeftToRevoker));
+        traveller.go_away();
+        slow.release();
+    });
 }
