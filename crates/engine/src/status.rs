@@ -9,6 +9,7 @@ use crate::{
     space::Session,
     state::{
         State,
+        archive::GivenUp,
         chains::{ManifestId, ManifestRow},
         roster::Device,
     },
@@ -116,17 +117,26 @@ impl Space {
         known.then(|| revocation(&state, &self.session.lock(), device))
     }
 
-    /// Whether manifests have long waited for earlier ones. A thief can destroy the archive before
+    /// Whether some manifests have long been missing. A thief can destroy the archive before
     /// any remaining admin has read it, and only an admin can write it anew.
     fn has_lost_history(&self, state: &State) -> bool {
+        let is_old = |since: u64| since + GAP_PATIENCE_SECONDS < self.wall();
         let is_stuck = |id: &ManifestId| {
             let row: ManifestRow = tables::get(&*self.db, &Table::Manifest.key(*id)).ok()??;
             let manifest = row.signed.open(self.space, &state.identity(id.0)?).ok()?;
             // A thief can leave gaps in its own chain, which no repair would fill.
             let counts = manifest.closing.is_some() || !state.standing.revoked.contains(&id.0);
-            Some(counts && row.seen_at + GAP_PATIENCE_SECONDS < self.wall())
+            Some(counts && is_old(row.seen_at))
         };
-        state.chains.waiting.iter().take(GAPS_EXAMINED_MAX).any(|id| is_stuck(id) == Some(true))
+        // What a closing held may have had nothing after it.
+        let given_up = tables::get::<GivenUp>(&*self.db, &Table::GivenUp.key(())).ok().flatten();
+        given_up.is_some_and(|it| is_old(it.at) && !state.chains.covers(&it.heads))
+            || state
+                .chains
+                .waiting
+                .iter()
+                .take(GAPS_EXAMINED_MAX)
+                .any(|id| is_stuck(id) == Some(true))
     }
 
     fn move_progress(&self, state: &State) -> Option<MoveProgress> {

@@ -99,6 +99,8 @@ pub enum Table {
     /// Epoch, position: an entry of this device's that it left unsaved in an epoch that nothing
     /// follows, and the sequence that carries it.
     Skipped,
+    /// No key: how far the closings went that this device could not read.
+    GivenUp,
 }
 
 /// A database key.

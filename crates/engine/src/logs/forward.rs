@@ -140,8 +140,7 @@ impl Space {
             return Ok(Next::After(wait));
         }
         if !cloned
-            && self
-                .with(|state| missed.iter().any(|(it, _)| !state.standing.open.contains(&it.epoch)))
+            && self.with(|state| missed.iter().any(|(it, _)| !state.is_read_by_all(it.epoch)))
         {
             // A blob that a compactor has just freed may still be served, and would look rescued.
             self.refresh().await?;
@@ -150,7 +149,7 @@ impl Space {
         let mut draft = Draft::default();
         let (mut old_copies, mut has_closing) = (Vec::new(), false);
         for (manifest, signed) in missed {
-            if self.with(|state| !state.standing.open.contains(&manifest.epoch)) && !cloned {
+            if self.with(|state| !state.is_read_by_all(manifest.epoch)) && !cloned {
                 self.rescue(&manifest, &mut draft.facts, &mut old_copies).await?;
                 has_closing |= manifest.closing.is_some();
             }
@@ -188,7 +187,8 @@ impl Space {
         for row in rows.take(if none_closed && none_forked { 0 } else { usize::MAX }) {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
-                || state.standing.shunned.contains(&row.epoch);
+                || state.standing.shunned.contains(&row.epoch)
+                || state.standing.open.contains(&row.epoch) && !state.is_read_by_all(row.epoch);
             if !closed && (none_forked || state.is_spread(&row)) {
                 continue;
             }

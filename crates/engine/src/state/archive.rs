@@ -14,10 +14,11 @@ use cranny_format::{
     keys::Identity,
     manifest::{Fact, Manifest, Vector},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     State, Update,
-    facts::Origin,
+    facts::{Origin, raise},
     forks::Comparison,
     snapshot::{is_restated, restated},
 };
@@ -38,6 +39,15 @@ pub(crate) struct Archive {
     pub unchecked: BTreeSet<Hash>,
     /// The uploads that an archive told of after their epoch was closed, until they are rescued.
     pub strays: BTreeSet<UploadId>,
+}
+
+/// What closings held whose pages were gone before this device could read them.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct GivenUp {
+    /// How far they took each device's chain.
+    pub heads: Vector,
+    /// When the last was given up, in seconds.
+    pub at: u64,
 }
 
 impl Archive {
@@ -112,6 +122,11 @@ impl Archive {
 /// up may close less than one that it has read meanwhile, and that must not reopen anything.
 fn replaces(closing: &Closing, hash: Hash, old: &Closing) -> bool {
     closing.replaces.contains(&hash) && old.below <= closing.below
+}
+
+/// How far a closing takes each device's chain.
+fn sequences(closing: &Closing) -> Vector {
+    closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect()
 }
 
 /// Keeps a manifest that bears on membership. Only its author's signature can stand for it in an
@@ -205,12 +220,10 @@ impl State {
                 update.tx.remove(Table::Closing.key(old_hash));
             }
         }
-        let sequences: Vector =
-            closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
         self.archive.discard_unread(update, hash);
         self.archive.current.insert(hash, closing.clone());
         update.tx.put(Table::Closing.key(hash), &(hash, &**closing));
-        update.tx.put(Table::ClosingHeads.key(hash), &sequences);
+        update.tx.put(Table::ClosingHeads.key(hash), &sequences(closing));
         update.standing_changed = true;
         self.chains.unchecked = true;
         self.release_waiting(update)
@@ -224,6 +237,13 @@ impl State {
         closing: &Closing,
     ) -> Result<()> {
         self.archive.discard_unread(update, hash);
+        // Rotations and cut-offs have waited for this.
+        update.standing_changed = true;
+        let (key, mut heads) = (Table::GivenUp.key(()), sequences(closing));
+        if !self.chains.covers(&heads) {
+            raise(&mut heads, &update.tx.get::<GivenUp>(&key)?.unwrap_or_default().heads);
+            update.tx.put(key, &GivenUp { heads, at: update.wall });
+        }
         if self.is_astray(closing.below) { Ok(()) } else { self.note_log_lengths(update, closing) }
     }
 

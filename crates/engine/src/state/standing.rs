@@ -258,6 +258,16 @@ impl State {
         !self.standing.frozen && !self.standing.trusted.iter().any(follows)
     }
 
+    /// Whether every device can be counted on to read an epoch. No admin takes up a contested one
+    /// once its issuer is silenced, so only those that already hold it do.
+    pub fn is_read_by_all(&self, epoch: EpochId) -> bool {
+        let Standing { open, contested, silenced, .. } = &self.standing;
+        let is_silenced = |record: &Arc<Epoch>| silenced.contains(&record.issuer);
+        open.contains(&epoch)
+            && !(contested.contains(&epoch)
+                && self.epochs.records.get(&epoch).is_some_and(is_silenced))
+    }
+
     /// The unrevoked admins of the epoch to write in, and those that a trusted epoch beside it has
     /// appointed. They may be the only ones left to merge the two.
     pub fn acting_admins(&self) -> impl Iterator<Item = DeviceId> + '_ {

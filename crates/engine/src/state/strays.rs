@@ -5,7 +5,7 @@
 
 use cranny_format::{
     checkpoint::Closing,
-    manifest::{Fact, Vector},
+    manifest::{Fact, Manifest, Vector},
 };
 
 use super::{State, Update, facts::raise, uploads::UploadRow};
@@ -27,6 +27,23 @@ impl State {
                 update.tx.put(Table::Stray.key(*upload), upload);
                 self.archive.strays.insert(*upload);
             }
+        }
+        Ok(())
+    }
+
+    /// Has the closings list the log that a carried manifest was first put in. If it was the first
+    /// entry there and has been deleted, no closing saw that log, and a backup could bring it back.
+    pub(super) fn note_carried_log(&self, update: &mut Update, carried: &Manifest) -> Result<()> {
+        if carried.position > 0 || !self.epochs.strata.contains_key(&carried.epoch) {
+            return Ok(());
+        }
+        let key = Table::ClosedLogs.key(carried.epoch);
+        let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
+        if self.roster.devices.contains_key(&carried.author)
+            && !lengths.contains_key(&carried.author)
+        {
+            lengths.insert(carried.author, 0);
+            update.tx.put(key, &lengths);
         }
         Ok(())
     }

@@ -62,6 +62,7 @@ impl State {
                 || self.is_allowed(&carried, epoch)
             {
                 self.note_closing(update, signed, &carried)?;
+                self.note_carried_log(update, &carried)?;
                 self.admit(
                     update,
                     signed,
@@ -128,8 +129,7 @@ impl State {
         if (id.1 <= head.sequence || self.chains.waiting.contains(&id))
             && let Some(mut row) = update.tx.get::<ManifestRow>(&key)?
         {
-            row.epoch =
-                if self.standing.open.contains(&row.epoch) { row.epoch.max(epoch) } else { epoch };
+            row.epoch = if self.is_read_by_all(row.epoch) { row.epoch.max(epoch) } else { epoch };
             row.carrier = carrier.or(row.carrier);
             update.tx.put(key, &row);
             if !update.keeps_high_water {

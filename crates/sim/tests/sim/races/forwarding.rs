@@ -1,4 +1,4 @@
-//! A reader holds the only record of a thief's accomplice, beside content that it must copy first.
+//! A device that is no admin holds the only record of something that the admin must learn.
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{Name, enrolment::Role::*};
@@ -64,5 +64,63 @@ fn content_in_a_branch_that_is_given_up_does_not_keep_an_accomplice_from_the_adm
         sees(cluster, &reader, "planted").await;
         assert_accomplice_is_revoked(cluster, [&admin, &reader, &laptop, &accomplice], &erased)
             .await;
+    });
+}
+
+#[test]
+fn a_write_in_a_branch_that_no_admin_knows_does_not_wait_for_the_move() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop, other]) = team(cluster, [Writer, Admin, Writer]).await;
+        admin.machine().pause();
+        let old = epoch(&laptop);
+        laptop.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the keys change", || epoch(&laptop) != old).await;
+        let commit = epoch_key(&laptop).commit().name;
+        laptop.go_away();
+        writer.sync().await.unwrap();
+        writer.write("plan", "secret").await.unwrap();
+        other.go_away();
+        writer.machine().pause();
+        laptop.tamper(commit, None).await;
+        cluster.world().sleep(2 * STALENESS).await;
+
+        let old_commit = named([epoch_key(&admin).commit().name]);
+        let stalled = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), old_commit);
+        admin.machine().resume();
+        admin.revoke(&laptop).await.unwrap();
+        writer.machine().resume();
+        sees(cluster, &admin, "plan").await;
+        assert_eq!(admin.read("plan").await.unwrap(), b"secret");
+        assert_eq!(admin.stage(&laptop), Some(Stage::CutOff));
+        stalled.release();
+    });
+}
+
+#[test]
+fn an_admin_that_gives_a_closing_up_asks_for_what_it_held_though_no_manifest_waits() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, author, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        sleeper.crash();
+        author.write("archived", "").await.unwrap();
+        author.crash();
+        let pages = on(cluster, Action::Watch, (&laptop, Verb::Put), is_content);
+        laptop.space().set_role(author.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        laptop.go_away();
+        for put in pages.caught() {
+            laptop.tamper(put.name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        revoke(&sleeper, &laptop).await;
+
+        let asks = || sleeper.space().status().warnings.iter().any(|it| it.contains("cranny role"));
+        until(cluster, "the admin says what to do", asks).await;
+        sleeper.space().set_role(reader.id(), Admin).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        reader.insist(async |space| space.check(true).await).await.unwrap();
+        sees(cluster, &sleeper, "archived").await;
+        assert!(!asks());
     });
 }
