@@ -76,6 +76,13 @@ requests makes a seed draw another run.
 | A clone overwrote a closing. Only `sync` and the kit read the spare copy, so a device that joined with a daemon never saw the history. One that had slept had no sign that any was missing. | delivery | A running device reads the spare too, and needs no sign. |
 | An admin's clone rotated, noticed its twin and stopped. The twin then overwrote its grants, and never learned of the epoch in which a third device had saved. | delivery | A clone that stops leaves the admins a note of its epochs, and a drain reads it. |
 | A pointer led a missed device past the epoch that appointed an admin, and the next did not list that admin. Its introduction was then too old to count, and the device saved into a dead epoch. | delivery | An appointment counts while its epoch is open, if a trusted tip repeats it. |
+| A reader that knew of an accomplice had to copy an unfinished upload, or one from a branch that was given up, before it could forward. The copy waited for a clean epoch, which waited for the forwarding. | progress | The copy is judged by the epoch where the blob was found. |
+| A write saved in a branch that the admin never heard of was carried only after the issuer's `done`. | delivery | It is carried once the issuer is silenced. |
+| An admin gave up a closing whose pages were gone. No later manifest waited, so it never said that it lacked anything. | views | It remembers how far that closing went. |
+| One home was out for two quick rotations, and another was then rolled back. Only the second rotation's grants were completed, so a sleeper missed the first and saved in an emptied epoch. | revocation, delivery | The drain completes the grants of every open epoch of its admin. |
+| A device's first entry in an epoch was carried and deleted before the drain, so no closing listed its log. A backup brought it back, and no sweep knew the name. | revocation | A carried first entry adds its log to the closings. |
+| A blob that the move never knew looked like a restored backup, and the sweep deleted its only copies before a forwarder got to it. | retention | A sweep rescues what it finds unmoved. |
+| A device that was leaving stopped at an old pickup whose store was out, and was then revoked. It could no longer list its pickups, and said that it had left. | travel | It destroys all that it can at once, and says if the rest is left to the revoker. |
 
 ## Choices
 

@@ -1,8 +1,14 @@
 //! Rescuing uploads that a move passed by, because the closing that started it lacked their record.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use cranny_format::{checkpoint::Closing, document::UploadId, epoch::EpochId};
+use cranny_format::{
+    StoreId,
+    checkpoint::Closing,
+    document::{BlobId, UploadId},
+    epoch::{EpochId, Stratum},
+    layout::Layout,
+};
 
 use crate::{
     Result, Space, Traffic,
@@ -11,8 +17,11 @@ use crate::{
         uploads::{self, UploadRow},
     },
     tables::{self, Table},
+    tasks::try_concurrently,
     upkeep::litter::OldCopies,
 };
+
+const LOOKS_AT_ONCE: usize = 64;
 
 impl Space {
     /// Rescues the uploads that only a concurrent closing held. Nobody forwards their manifests,
@@ -26,16 +35,77 @@ impl Space {
         // A blob that a compactor has just freed may still be served.
         self.refresh().await?;
         for id in strays {
-            let mut old_copies = OldCopies::new();
-            self.rescue_upload(id, &mut old_copies).await?;
-            self.update(|state, update| {
-                state.discard_once_saved(update, old_copies);
-                state.archive.strays.remove(&id);
-                update.tx.remove(Table::Stray.key(id));
-                Ok(())
-            })?;
+            self.rescue_and_discard(id).await?;
         }
         Ok(())
+    }
+
+    /// Rescues the uploads of which a store that is to be swept holds a blob that was never moved.
+    /// What looks like a restored backup may be the only copy, in an upload that no job knew.
+    pub(crate) async fn rescue_unmoved(
+        &self,
+        old: &Stratum,
+        store: StoreId,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let mut blobs = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = Arc::new(row?);
+            if self.with(|state| state.may_hold(&row, old.id)) {
+                blobs.extend(
+                    row.blobs().filter(|it| row.is_wanted(it.index)).map(|it| (row.clone(), it)),
+                );
+            }
+        }
+        let looks = blobs.into_iter().map(|(row, blob)| async move {
+            let (name, stores) = self.blob_sites(old, blob);
+            let is_unmoved = stores.contains(&store)
+                && self.reach.holds(store, name, Traffic::Move).await?
+                && !self.is_moved(&row, blob, leaving).await;
+            Ok(is_unmoved.then_some(row.id))
+        });
+        let unmoved: BTreeSet<_> =
+            try_concurrently(LOOKS_AT_ONCE, looks).await?.into_iter().flatten().collect();
+        if !unmoved.is_empty() {
+            self.reach.rare("a sweep found an upload that was never moved");
+            // A blob that a compactor has just freed is not in the new epoch either.
+            self.refresh().await?;
+        }
+        for id in unmoved {
+            self.rescue_and_discard(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether an epoch that stays is seen to hold enough pieces of a blob. They are asked from the
+    /// lowest up, which a move that is under way cannot outrun.
+    async fn is_moved(&self, row: &UploadRow, blob: BlobId, leaving: &[EpochId]) -> bool {
+        for epoch in self.with(|state| state.holders(row)).iter().filter(|it| !leaving.contains(it))
+        {
+            let layout = Layout::new(&self.stratum(*epoch), blob);
+            let mut pieces = 0;
+            for store in self.reach.existing(&layout.stores) {
+                pieces += usize::from(
+                    self.reach.holds(store, layout.name(), Traffic::Move).await == Ok(true),
+                );
+                if pieces == layout.scheme.needed {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Copies an upload out of the closed epochs, and arranges to delete it there.
+    async fn rescue_and_discard(&self, id: UploadId) -> Result<()> {
+        let mut old_copies = OldCopies::new();
+        self.rescue_upload(id, &mut old_copies).await?;
+        self.update(|state, update| {
+            state.discard_once_saved(update, old_copies);
+            state.archive.strays.remove(&id);
+            update.tx.remove(Table::Stray.key(id));
+            Ok(())
+        })
     }
 
     /// The uploads that may have no record but a missed closing, which was published in `epoch`.
@@ -80,7 +150,7 @@ impl Space {
             self.with(|state| {
                 let epochs = state.epochs.strata.keys().copied();
                 let held = epochs.filter(|it| Some(*it) == found || state.may_hold(&row, *it));
-                held.filter(|it| !state.standing.open.contains(it)).collect()
+                held.filter(|it| !state.is_read_by_all(*it)).collect()
             })
         };
         let mut is_whole = true;

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{Name, StoreId, epoch::Stratum, manifest::Job, pickup::read_quorum};
+use cranny_format::{
+    Name, StoreId,
+    epoch::{EpochId, Stratum},
+    manifest::Job,
+    pickup::read_quorum,
+};
 
 use crate::{Result, Space, Traffic, state::uploads, tasks::try_concurrently};
 
@@ -76,7 +81,7 @@ impl Space {
             if !begun && !try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
                 continue;
             }
-            self.sweep_again(&stratum, store).await?;
+            self.sweep_again(&stratum, store, &[]).await?;
         }
         Ok(())
     }
@@ -100,18 +105,25 @@ impl Space {
         for store in self.reach.existing(&Vec::from_iter(restored)) {
             self.reach.rare("a store was restored during a move");
             for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-                self.sweep_again(&stratum, store).await?;
+                self.sweep_again(&stratum, store, &job.from).await?;
             }
             self.sweep_if_restored(store, Search::Markers).await?;
         }
         Ok(())
     }
 
-    /// Deletes every name of an epoch from one store, and reads that back.
-    async fn sweep_again(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+    /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
+    /// that an unfinished job is emptying.
+    async fn sweep_again(
+        &self,
+        stratum: &Stratum,
+        store: StoreId,
+        leaving: &[EpochId],
+    ) -> Result<()> {
         let key = (stratum.id, store);
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
+        self.rescue_unmoved(stratum, store, leaving).await?;
         let mut names = self.names_on(stratum, store)?;
         names.push(stratum.key.marker().name);
         for batch in names.chunks(16 * REQUESTS_AT_ONCE) {

@@ -1,6 +1,6 @@
 //! Objects under old keys that no job knows to delete.
 
-use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{Name, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Request, Rule, Setup, Verb};
 
@@ -172,5 +172,54 @@ fn a_carried_entry_is_deleted_without_a_move_though_its_last_copy_was_late() {
         // The write is queued, and is saved once it has been carried.
         drop(tokio::join!(biased; writer.write("title", ""), meanwhile));
         assert_deleted(cluster, &[entry]).await;
+    });
+}
+
+#[test]
+fn a_restored_store_is_swept_of_an_entry_that_was_carried_before_any_closing_saw_its_log() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        laptop.go_away();
+        let entry = log_of(&writer)[0];
+        // Only one store takes the entry, and no reader asks it.
+        let short =
+            move |it: &Request| it.name == entry && (it.verb == Verb::Get) == (it.store == 2);
+        let outage = cluster
+            .world()
+            .rule(Action::Fail(Unreachable), move |it| it.verb != Verb::Delete && short(it));
+        writer.write("title", "").await.unwrap_err();
+        let backup = cluster.store(2).backup();
+        assert!(is_stored(cluster, entry));
+        admin.revoke(&laptop).await.unwrap();
+        assert_deleted(cluster, &[entry]).await;
+        writer.crash();
+        cluster.world().sleep(STALENESS).await;
+        outage.release();
+        admin.reach(&laptop, Stage::Done).await;
+
+        cluster.store(2).restore(backup);
+        cluster.world().sleep(STALENESS).await;
+        admin.insist(async |space| space.check(true).await).await.unwrap();
+        assert!(!is_stored(cluster, entry));
+    });
+}
+
+#[test]
+fn a_sweep_rescues_content_that_no_move_knew_of() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        writer.write("plan", "secret").await.unwrap();
+        behead_log(cluster, &laptop, &writer).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        // Its blob is still in the emptied epoch, as if a backup had brought it back.
+        writer.start_idle();
+        writer.opened().await.unwrap();
+        writer.insist(async |space| space.check(true).await).await.unwrap();
+        assert!(took(cluster, "a restored store was swept"));
+        writer.start();
+        sees(cluster, &admin, "plan").await;
+        assert_eq!(admin.read("plan").await.unwrap(), b"secret");
     });
 }
