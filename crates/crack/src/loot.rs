@@ -104,6 +104,11 @@ impl Loot {
         self.keys.values()
     }
 
+    /// Keeps every key and name, and throws the objects away, so that each counts as a gain again.
+    pub fn discard_objects(&mut self) {
+        self.captured.clear();
+    }
+
     pub(crate) fn learn_epoch(&mut self, epoch: &Epoch) {
         epoch.strata().for_each(|stratum| self.learn_stratum(stratum));
         self.learn_stores(&epoch.stores);

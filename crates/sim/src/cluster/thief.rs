@@ -9,7 +9,7 @@ use cranny_format::{Name, epoch::EpochId};
 use futures::FutureExt;
 
 use super::{Node, history::Strike};
-use crate::{Process, StoreProfile, World, Xray};
+use crate::{Process, StoreProfile, World, Xray, world::Hindsight};
 
 impl Node {
     /// Takes the device's live keys, or follows those taken earlier as far as they now lead.
@@ -93,8 +93,21 @@ pub(crate) fn crack_at_once(
     disk: Option<&dyn Disk>,
     reach: Reach,
 ) -> Report {
-    let stores = Xray(world.clone());
-    let mut walk = Box::pin(tokio::task::unconstrained(crack(loot, &stores, disk, reach)));
+    crack_through(&Xray(world.clone()), loot, disk, reach)
+}
+
+/// Adds every key and name that a thief could have read at any moment after `since`.
+pub(crate) fn eavesdrop(world: &World, loot: &mut Loot, since: Duration) {
+    crack_through(&Hindsight(world.clone(), since), loot, None, Reach::Keys);
+}
+
+fn crack_through(
+    stores: &dyn Connector,
+    loot: &mut Loot,
+    disk: Option<&dyn Disk>,
+    reach: Reach,
+) -> Report {
+    let mut walk = Box::pin(tokio::task::unconstrained(crack(loot, stores, disk, reach)));
     loop {
         // The walk yields now and then for fairness, but never waits.
         if let Some(report) = walk.as_mut().now_or_never() {

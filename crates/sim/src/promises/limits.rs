@@ -99,12 +99,13 @@ pub(super) fn was_erased(world: &World, history: &History, author: MachineId) ->
     })
 }
 
-/// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it.
+/// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it,
+/// or that admin's twin can have overwritten it.
 pub(super) fn may_hide_a_compaction(world: &World, history: &History) -> bool {
     history.devices.iter().any(|(machine, admin)| {
         history.compactors.contains(admin)
             && history.may_forget(*admin)
-            && was_erased(world, history, *machine)
+            && (history.cloned.contains(admin) || was_erased(world, history, *machine))
     })
 }
 

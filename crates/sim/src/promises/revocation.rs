@@ -1,7 +1,8 @@
 //! `cut off` and `done` are true when they are reported.
 //!
-//! The thief is given the best of luck: live keys taken before the revocation began, every copy of
-//! the disk that ever existed, and every answer that a stale store could give.
+//! The thief is given the best of luck: live keys taken before the revocation began, all that they
+//! led to at any moment since, every copy of the disk that ever existed, and every answer that a stale
+//! store could give.
 
 use std::time::Duration;
 
@@ -15,7 +16,10 @@ use cranny_format::{
 use super::{demand, limits::was_erased};
 use crate::{
     Exchange, Node, Verb, World,
-    cluster::{history::History, thief::crack_at_once},
+    cluster::{
+        history::History,
+        thief::{crack_at_once, eavesdrop},
+    },
 };
 
 /// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
@@ -106,16 +110,18 @@ pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, excuse: Ex
 
 /// Checks that the device's live keys lead to no record and no content.
 pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Excuse) {
-    let loot = node.history().cases.get(&device).and_then(|case| case.loot.clone());
-    let Some(mut loot) = loot else { return };
+    let case = node.history().cases.get(&device).map(|case| (case.loot.clone(), case.asked_at));
+    let Some((Some(mut loot), asked_at)) = case else { return };
+    // The logs and grants that are deleted by now named blobs and epochs that must be gone too.
+    eavesdrop(node.world(), &mut loot, asked_at.unwrap_or_default());
+    // An object counts even if this thief has a copy already, as a slower one would not.
+    loot.discard_objects();
     let report = crack_at_once(node.world(), &mut loot, None, Reach::Everything);
-    // Stricter than `gains`: a log entry counts even if the thief has a copy already.
-    let logs = report.served.iter().filter(|served| served.opened && served.kind == Kind::Log);
     // Only its issuer can name a grant or an answer to an invite, and the issuer may be gone. These
     // hold nothing but keys, so they are judged by what the keys lead to.
     let holds_only_keys =
         |served: &&Served| matches!(served.kind, Kind::Grant | Kind::Entry | Kind::Draft);
-    for served in report.gains().filter(|served| !holds_only_keys(served)).chain(logs) {
+    for served in report.gains().filter(|served| !holds_only_keys(served)) {
         demand!(
             Revocation,
             is_excused(node, served, excuse)

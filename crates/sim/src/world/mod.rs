@@ -19,6 +19,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 pub use rules::{Action, Rule};
 pub use store::{Backup, Damage, SimStore, StoreProfile};
 use tokio::{sync::Notify, time::Instant};
+pub(crate) use xray::Hindsight;
 pub use xray::Xray;
 
 /// The simulator's random number generator. Its output is the same on every platform.

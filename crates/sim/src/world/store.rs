@@ -74,6 +74,8 @@ pub(super) struct State {
     pub outage: Option<StoreErrorKind>,
     pub cancelled: BTreeSet<String>,
     pub objects: Backup,
+    /// What each name held before its last deletion, and when that was.
+    pub deleted: BTreeMap<Name, (Duration, Bytes)>,
     damage: Damage,
     destroyed: bool,
     /// States that were replaced within the last S, oldest first.
@@ -84,7 +86,9 @@ impl State {
     pub fn write(&mut self, now: Duration, name: Name, value: Option<Bytes>) {
         let old = match value {
             Some(bytes) => self.objects.insert(name, bytes),
-            None => self.objects.remove(&name),
+            None => self.objects.remove(&name).inspect(|old| {
+                self.deleted.insert(name, (now, old.clone()));
+            }),
         };
         self.replaced.push_back((now, name, old));
     }
@@ -133,6 +137,7 @@ impl World {
             outage: None,
             cancelled: BTreeSet::new(),
             objects: Backup::new(),
+            deleted: BTreeMap::new(),
             damage: Damage::default(),
             destroyed: false,
             replaced: VecDeque::new(),

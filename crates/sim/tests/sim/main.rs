@@ -5,6 +5,7 @@ mod archives;
 mod back_doors;
 mod branches;
 mod bulk;
+mod checkers;
 mod clones;
 mod closings;
 mod credentials;
