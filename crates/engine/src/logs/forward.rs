@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::Draft;
 use crate::{
-    Error, Result, Safeguard, Space, VersionRef,
+    Result, Safeguard, Space, VersionRef,
     reach::Need,
     state::{
         State,
@@ -101,7 +101,7 @@ impl Space {
         // The copy's log continues all that this device has saved, so stopping loses none of it.
         if found.iter().all(|other| other.manifest.previous == manifest.previous) {
             self.edit_local(|local| local.cloned = true)?;
-            return Err(self.reach.stop(Error::Cloned));
+            return Err(self.stop_as_clone().await);
         }
         // Once they are read, the entries are carried like any side of a fork.
         self.accept(found).await?;
@@ -131,7 +131,7 @@ impl Space {
         let cloned = self.with(|state| state.local.cloned);
         if missed.is_empty() {
             self.with_session(|session| session.noticed.retain(|(work, _), _| *work != "forward"));
-            return if cloned { Err(self.reach.stop(Error::Cloned)) } else { Ok(Next::Idle) };
+            return if cloned { Err(self.stop_as_clone().await) } else { Ok(Next::Idle) };
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
         let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
@@ -161,7 +161,7 @@ impl Space {
         };
         let published = self.publish_with(|_| Ok(draft), then).await;
         if cloned {
-            return Err(self.reach.stop(Error::Cloned));
+            return Err(self.stop_as_clone().await);
         }
         published?;
         // Whoever erased a closing may have destroyed its pages too.

@@ -15,16 +15,18 @@ use bytes::Bytes;
 use cranny_format::{
     DeviceId,
     envelope::{bundle, unbundle, unwrap, wrap},
-    epoch::{Epoch, EpochId, Rival},
+    epoch::{Epoch, EpochId, Rival, Stratum},
+    keys::Identity,
     limits::BUNDLE_PARTS_MAX,
 };
 
 use super::grants::open_commit;
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     reach::Need,
     state::{State, roster::Papers},
     tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
     upkeep::{
         Next,
         litter::{Litter, When},
@@ -39,6 +41,9 @@ const REPEAT_PAUSE: Duration = Duration::from_secs(60);
 
 /// Finding the gaps takes a pass over the roster, so it is not done at every change.
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
+
+/// Few epochs are open at a time, and each note is small.
+const NOTES_AT_ONCE: usize = 8;
 
 /// Devices, each with the epochs to tell it of, lowest first.
 type Untold = Vec<(DeviceId, Vec<Arc<Epoch>>)>;
@@ -73,6 +78,20 @@ impl State {
             .collect()
     }
 
+    /// The open epochs that this device issued and `epoch` does not know, for each of its admins.
+    /// That includes this device, whose copy may have overwritten every grant of them.
+    fn bequest(&self, epoch: &Epoch) -> Untold {
+        let is_unknown = |other: &Epoch| epoch.strata().all(|stratum| stratum.id != other.id());
+        let own = Vec::from_iter(self.open_records().filter(|it| it.issuer == self.me));
+        let heirs = epoch.admins.iter().map(Identity::id).take(BUNDLE_PARTS_MAX);
+        let heirs = heirs.filter(|admin| !self.standing.revoked.contains(admin));
+        let due = |admin| {
+            let granted = own.iter().filter(|it| is_unknown(it) && self.holds(admin, it));
+            (admin, Vec::from_iter(granted.copied().cloned()))
+        };
+        heirs.map(due).filter(|(_, epochs)| !epochs.is_empty()).collect()
+    }
+
     /// Whether a device holds `epoch`, and none that follows it.
     fn is_last_in(&self, device: DeviceId, epoch: &Epoch) -> bool {
         let follows = |later: &&Arc<Epoch>| later.ancestors.iter().any(|it| it.id == epoch.id());
@@ -102,7 +121,7 @@ impl Space {
             if self.now()
                 >= self.with_session(|session| *session.rivals_due.entry(pair).or_insert(turn))
             {
-                self.put_rivals(&epoch, untold).await?;
+                self.put_rivals(&epoch, State::untold).await?;
                 self.with_session(|session| {
                     session.rivals_due.insert(pair, self.now() + REPEAT_PAUSE)
                 });
@@ -111,11 +130,22 @@ impl Space {
         Ok(next)
     }
 
+    /// Stops this device, which has a clone. Others may have saved in an epoch that it issued, and
+    /// it will not be there to merge that with its twin's, so it first tells the admins.
+    pub(super) async fn stop_as_clone(&self) -> Error {
+        let mut epochs = self.with(|state| Vec::from_iter(state.open_records().cloned()));
+        epochs.retain(|epoch| self.with(|state| !state.bequest(epoch).is_empty()));
+        let puts = epochs.iter().map(|epoch| self.put_rivals(epoch, State::bequest));
+        // A store that is out must not keep a clone running.
+        drop(concurrently(NOTES_AT_ONCE, puts).await);
+        self.reach.stop(Error::Cloned)
+    }
+
     /// No lease covers this put, so the note holds nothing that the epoch's key opens.
-    async fn put_rivals(&self, epoch: &Epoch, untold: Untold) -> Result<()> {
+    async fn put_rivals(&self, epoch: &Epoch, untold: fn(&State, &Epoch) -> Untold) -> Result<()> {
         let (place, stratum, mut rng) = (epoch.stratum.key.rivals(), &epoch.stratum, self.rng());
         let mut notes = Vec::new();
-        for (device, epochs) in untold {
+        for (device, epochs) in self.with(|state| untold(state, epoch)) {
             let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))?
             else {
                 continue;
@@ -128,7 +158,7 @@ impl Space {
         let lease = self.recheck_epoch().await?;
         self.look_for_closings().await?;
         let still: BTreeSet<_> =
-            self.with(|state| state.untold(epoch).into_iter().map(|(id, _)| id).collect());
+            self.with(|state| untold(state, epoch).into_iter().map(|(id, _)| id).collect());
         notes.retain(|(device, _)| still.contains(device));
         if notes.is_empty() || !self.with(|state| state.is_unclosed(epoch.id())) {
             return Ok(());
@@ -154,18 +184,27 @@ impl Space {
         let is_rung = |top: &Arc<Epoch>| {
             self.with_session(|session| session.tidings.superseded) == Some(top.id())
         };
-        let Some(top) = own_tip.or_else(|| Some(self.top()).filter(is_rung)) else {
-            return Ok(false);
-        };
-        let place = top.stratum.key.rivals();
+        match own_tip.or_else(|| Some(self.top()).filter(is_rung)) {
+            Some(top) => self.read_note(&top.stratum).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Reads the notes of the open epochs that `epoch` follows, before they are closed.
+    pub(crate) async fn read_rivals_below(&self, epoch: EpochId) -> Result<()> {
+        let below = self.with(|state| &state.epochs.ancestors(epoch) & &state.standing.open);
+        let reads =
+            below.into_iter().map(|id| async move { self.read_note(&self.stratum(id)).await });
+        try_concurrently(NOTES_AT_ONCE, reads).await.map(drop)
+    }
+
+    /// Adopts what one epoch's note has for this device, and returns whether any is new.
+    async fn read_note(&self, stratum: &Stratum) -> Result<bool> {
+        let (name, homes) = (stratum.key.rivals().name, &stratum.homes);
         let open = |bytes: Bytes| unbundle(&bytes).ok();
-        let found = self
-            .reach
-            .find(&top.stratum.homes, place.name, Need::Quorum, Traffic::Control, open)
-            .await?;
+        let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, open).await?;
         let notes = found.values.iter().flatten();
-        let notes =
-            notes.filter_map(|note| unwrap::<Vec<Rival>>(&self.keys, place.name, note).ok());
+        let notes = notes.filter_map(|note| unwrap::<Vec<Rival>>(&self.keys, name, note).ok());
         let mut adopted = false;
         for rival in Vec::from_iter(notes.flatten()) {
             adopted |= self.adopt_rival(rival).await?;

@@ -87,6 +87,7 @@ impl Space {
 
     /// Reads the logs below an epoch on every home store, and closes them if they have drained.
     async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
+        self.read_rivals_below(epoch).await?;
         self.look_on_former_homes().await?;
         self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch));

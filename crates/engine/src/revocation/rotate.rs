@@ -89,7 +89,12 @@ impl Space {
             self.with_session(|s| (s.caught_up, s.own_rotation_unfinished));
         let is_due = |state: &State| unfinished || state.needs_rotation();
         caught_up
-            && self.with(|state| state.is_acting_admin() && state.knows_roster() && is_due(state))
+            && self.with(|state| {
+                state.is_acting_admin()
+                    && state.knows_roster()
+                    && is_due(state)
+                    && !state.local.cloned
+            })
     }
 
     /// The last rotation that this device began and did not commit. Some of its grants may be out,

@@ -1,7 +1,8 @@
 //! An admin and its clone. What a third device has saved must outlast their overwriting each other.
 
-use cranny_engine::Stage;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Verb};
 
 use crate::script::*;
 
@@ -30,5 +31,39 @@ fn a_running_device_finds_a_closing_that_a_clone_overwrote() {
         cluster.world().sleep(STALENESS).await;
         sleeper.start();
         sees(cluster, &sleeper, "plan").await;
+    });
+}
+
+#[test]
+fn a_clone_that_stops_hands_over_the_epoch_whose_grants_its_twin_overwrites() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        other.crash();
+        let (old, log, machine) = (epoch(&admin), named(log_of(&admin)), admin.machine().clone());
+        let draft = named([admin.steal_keys().unwrap().device_keys().unwrap().draft(2).name]);
+        let clone = cluster.clone_from(admin.snapshot());
+        clone.opened().await.unwrap();
+        clone.call(async |space| space.refresh().await).await.unwrap();
+        let blind = on(cluster, Action::Fail(Unreachable), (&clone, Verb::Get), log);
+        admin.write("original", "").await.unwrap();
+        // The original has found no draft, and is frozen as it puts its own.
+        let late = on(cluster, Action::Hold, (&admin, Verb::Put), draft);
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        caught(cluster, &late, 3).await;
+        machine.pause();
+        clone.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the writer follows the clone", || epoch(&writer) != old).await;
+        writer.write("plan", "").await.unwrap();
+        writer.go_away();
+        blind.release();
+        until(cluster, "the clone stops", || clone.fate().is_some()).await;
+        // It next looks for grants once it has overwritten the clone's.
+        let own = named(grants(&admin, &admin));
+        let looks = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), own);
+        late.release();
+        machine.resume();
+        cluster.world().sleep(2 * STALENESS).await;
+        looks.release();
+        sees(cluster, &admin, "plan").await;
     });
 }
