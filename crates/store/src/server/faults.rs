@@ -1,6 +1,6 @@
 //! The ways in which a stand-in store can misbehave.
 
-use std::{f64::consts::TAU, time::Duration};
+use std::{f64::consts::TAU, net::IpAddr, time::Duration};
 
 use clap::ValueEnum;
 use humantime::{format_duration, parse_duration};
@@ -19,6 +19,9 @@ pub struct Faults {
     /// The 99th percentile of that delay, which is log-normal [default: the median]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     pub latency_p99: Option<Duration>,
+    /// A further delay for the clients at one address, as if they were at another site; repeats
+    #[arg(long = "distance", value_name = "IP=T", value_parser = parse_distance)]
+    pub distances: Vec<(IpAddr, Duration)>,
     /// A get may answer with any state that the name had this recently
     #[arg(long, value_name = "T", default_value = "0s", value_parser = parse_duration)]
     pub stale: Duration,
@@ -123,7 +126,15 @@ impl Faults {
         let values =
             values.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
         let switches = switches.into_iter().filter(|(_, on)| *on);
-        values.chain(switches.map(|(flag, _)| format!("--{flag}"))).collect()
+        let distance =
+            |(ip, delay): &(_, _)| format!("--distance={ip}={}", format_duration(*delay));
+        let distances = self.distances.iter().map(distance);
+        values.chain(switches.map(|(flag, _)| format!("--{flag}"))).chain(distances).collect()
+    }
+
+    /// The fixed delay of each request from `client`.
+    pub(super) fn distance(&self, client: IpAddr) -> Duration {
+        self.distances.iter().filter(|(ip, _)| *ip == client).map(|(_, delay)| *delay).sum()
     }
 
     /// Draws one request's delay.
@@ -156,6 +167,12 @@ fn parse_chance(text: &str) -> Result<f64, &'static str> {
     chance.ok_or("expected a number from 0 to 1")
 }
 
+fn parse_distance(text: &str) -> Result<(IpAddr, Duration), &'static str> {
+    let parts = text.split_once('=');
+    let distance = parts.and_then(|(ip, delay)| ip.parse().ok().zip(parse_duration(delay).ok()));
+    distance.ok_or("expected an address and a time, as in 10.0.0.2=80ms")
+}
+
 #[cfg(test)]
 mod tests {
     use clap::{Args, FromArgMatches};
@@ -181,6 +198,15 @@ mod tests {
     }
 
     #[test]
+    fn a_distance_delays_only_its_own_address() {
+        let distances = vec![parse_distance("10.0.0.2=80ms").unwrap()];
+        let faults = Faults { distances, ..Faults::default() };
+        assert_eq!(faults.distance([10, 0, 0, 2].into()), Duration::from_millis(80));
+        assert_eq!(faults.distance([10, 0, 0, 3].into()), Duration::ZERO);
+        assert!(parse_distance("10.0.0.2").is_err() && parse_distance("east=80ms").is_err());
+    }
+
+    #[test]
     fn outages_end_each_period() {
         let faults = Faults { outage_every: Some(Duration::from_secs(3)), ..Faults::default() };
         let out = (0..6).map(|second| faults.is_out(Duration::from_secs(second)));
@@ -193,6 +219,7 @@ mod tests {
             stale: Duration::from_millis(1500),
             stale_kinds: vec![StaleKind::Deleted],
             rate_limit: Some(9),
+            distances: vec![([10, 0, 0, 2].into(), Duration::from_millis(1080))],
             undelete: true,
             ..slow()
         };

@@ -239,7 +239,7 @@ async fn accept(
             connections.join_next().await;
             continue;
         }
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, client)) = listener.accept().await else {
             // Most likely out of descriptors: give other connections time to end.
             tokio::time::sleep(Duration::from_millis(20)).await;
             continue;
@@ -249,7 +249,7 @@ async fn accept(
         let answer = service_fn(move |request| {
             // When room runs short, idle connections must not keep other clients out.
             let is_crowded = Arc::strong_count(&open) > room - room / 8;
-            service.clone().answer(request).map_ok(move |mut response| {
+            service.clone().answer(client.ip(), request).map_ok(move |mut response| {
                 if is_crowded {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -93,12 +94,13 @@ impl Service {
     /// An error makes the server hang up.
     pub async fn answer(
         self: Arc<Self>,
+        client: IpAddr,
         request: Request<Incoming>,
     ) -> io::Result<Response<Full<Bytes>>> {
         let (head, body) = request.into_parts();
         let mut line = describe(&head);
         let faults = self.faults.read().clone();
-        let delay = faults.delay(&mut *self.rng.lock()) / 2;
+        let delay = (faults.delay(&mut *self.rng.lock()) + faults.distance(client)) / 2;
         let answer = if faults.is_out(self.started.elapsed()) {
             None
         } else {
