@@ -10,7 +10,11 @@ use cranny_format::{
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
-use crate::{Error, Result, Space, Traffic, content::offload, state::uploads::UploadRow};
+use crate::{
+    Error, Result, Space, Traffic,
+    content::offload,
+    state::{State, uploads::UploadRow},
+};
 
 /// How long a read may take before another store is asked too.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -29,7 +33,12 @@ impl Space {
                 Ok(None) => {}
                 // The store that is out may only hide that the blob has moved to an epoch not yet known.
                 Err(_) if self.hold_epoch().await?.epoch.id() != top => continue,
-                Err(error) => return Err(error),
+                // Or that it was rescued into an epoch that receives no moves.
+                Err(error) => {
+                    let others = self.with(|state| state.unlikely_holders(row));
+                    let found = self.read_first(others, row, blob, Traffic::Content).await;
+                    return found.ok().flatten().map(|(_, plain)| plain).ok_or(error);
+                }
             }
             if last {
                 self.with_session(|session| session.damaged.insert(blob.upload));
@@ -52,11 +61,9 @@ impl Space {
     ) -> Result<Option<(EpochId, Bytes)>> {
         let epochs = self.with(|state| {
             let mut epochs = state.holders(row);
-            let others =
-                state.epochs.strata.keys().rev().filter(|id| everywhere && !epochs.contains(id));
-            let possible =
-                |id: &&EpochId| state.may_hold(row, **id) || !state.standing.emptied.contains(id);
-            epochs.extend(others.filter(possible).copied().collect::<Vec<_>>());
+            if everywhere {
+                epochs.extend(state.unlikely_holders(row));
+            }
             epochs
         });
         self.read_first(epochs, row, blob, traffic).await
@@ -193,5 +200,16 @@ impl Space {
         let ranks = offload(&self.runtime(), move || shared.false_ranks(&plain, &pieces)).await;
         ranks.iter().for_each(|rank| self.reach.report_tampering(layout.stores[*rank]));
         ranks
+    }
+}
+
+impl State {
+    /// The epochs beyond [`Self::holders`] in which a blob could lie, newest first.
+    fn unlikely_holders(&self, row: &UploadRow) -> Vec<EpochId> {
+        let holders = self.holders(row);
+        let others = self.epochs.strata.keys().rev().filter(|id| !holders.contains(id));
+        let possible =
+            |id: &&EpochId| self.may_hold(row, **id) || !self.standing.emptied.contains(id);
+        others.filter(possible).copied().collect()
     }
 }

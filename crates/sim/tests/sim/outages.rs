@@ -43,6 +43,36 @@ fn a_moved_blob_is_found_while_a_store_is_out() {
     });
 }
 
+/// A change of role moves nothing, so the reader expects no old blob in the new epoch.
+#[test]
+fn a_rescued_blob_is_found_while_a_store_is_out() {
+    play(Setup { stores: 5, ..setup() }, async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        admin.machine().pause();
+        let before = log_end(cluster, &writer);
+        let version = writer.write("plan", "secret").await.unwrap();
+        sees(cluster, &reader, "plan").await;
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        let entries = log_of(&writer)[before..log_end(cluster, &writer)].to_vec();
+        writer.crash();
+        for entry in entries {
+            cluster.world().stores().iter().for_each(|store| store.poke(entry, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        admin.start();
+        admin.opened().await.unwrap().set_role(reader.id(), Writer).unwrap();
+        // Long enough for a closing, and short enough for the write to arrive in time.
+        cluster.world().sleep(secs(15)).await;
+        writer.start();
+        sees(cluster, &admin, "plan").await;
+        cluster.world().sleep(secs(60)).await;
+        cluster.store(4).stop();
+        let read = reader.call(async |space| space.read(version).await).await;
+        assert_eq!(read.unwrap(), b"secret");
+    });
+}
+
 #[test]
 fn a_joiner_with_two_shares_reads_an_epoch_whose_retired_home_is_out() {
     play(Setup { stores: 4, ..setup() }, async |cluster| {
