@@ -21,6 +21,8 @@ use crate::MachineId;
 #[derive(Default)]
 pub(crate) struct History {
     pub writes: BTreeMap<VersionRef, Write>,
+    /// What followed each version, where one of the two is no write but the engine's revival.
+    pub revival_links: BTreeMap<VersionRef, BTreeSet<VersionRef>>,
     /// Saved writes, in the order in which their authors were told.
     pub saved: Vec<(Duration, VersionRef)>,
     pub cases: BTreeMap<DeviceId, Case>,
@@ -111,6 +113,16 @@ impl History {
         {
             write.saved_at = Some(now);
             self.saved.push((now, version));
+        }
+    }
+
+    /// Notes what an accepted version follows, if it or its parent is none of the users' writes.
+    pub fn note_revival(&mut self, space: &Space, version: VersionRef) {
+        let Ok(Some(revision)) = space.revision(version) else { return };
+        for parent in revision.parents.into_iter().map(|id| VersionRef { id, ..version }) {
+            if !self.writes.contains_key(&version) || !self.writes.contains_key(&parent) {
+                self.revival_links.entry(parent).or_default().insert(version);
+            }
         }
     }
 

@@ -281,6 +281,7 @@ impl Node {
         match event {
             Event::Accepted { heads, versions, .. } => {
                 promises::revocation::check_accepted(self, &versions);
+                versions.iter().for_each(|version| self.history().note_revival(space, *version));
                 let view = &mut self.state().view;
                 view.versions.extend(versions.iter());
                 for (device, sequence) in heads {

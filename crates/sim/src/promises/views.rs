@@ -1,12 +1,12 @@
 //! Views converge, and none moves back.
 
-use cranny_engine::Space;
+use cranny_engine::{Space, VersionRef};
 
 use super::{
     demand,
     limits::{may_be_destroyed, may_be_lost},
 };
-use crate::Node;
+use crate::{Node, cluster::history::History};
 
 /// Checks that no head is below one that the device has shown before.
 pub(crate) fn check_heads(node: &Node, space: &Space) {
@@ -63,7 +63,19 @@ fn check_shows(node: &Node, space: &Space, witness: &Node) {
     let versions = witness.state().view.versions.clone();
     let history = node.history();
     for version in versions.into_iter().filter(|version| history.writes.contains_key(version)) {
-        let seen = history.is_seen(space, version);
+        let seen = shows_or_supersedes(&history, space, version);
         demand!(Views, seen, "{node} lacks {version:?}, which {witness} has shown");
     }
+}
+
+/// Like [`History::is_seen`], but the line may pass through the version with which the engine
+/// undid one whose content was destroyed.
+fn shows_or_supersedes(history: &History, space: &Space, version: VersionRef) -> bool {
+    let write = history.writes.get(&version);
+    let links = history.revival_links.get(&version);
+    let links = links.filter(|_| write.is_none() || may_be_destroyed(history, version));
+    let mut later =
+        write.into_iter().flat_map(|it| &it.children).chain(links.into_iter().flatten());
+    space.revision(version).is_ok_and(|revision| revision.is_some())
+        || later.any(|next| shows_or_supersedes(history, space, *next))
 }

@@ -125,6 +125,20 @@ fn r24_limit_the_reader_sleeps_until_the_missed_manifests_chunks_are_gone() {
 }
 
 #[test]
+fn a_version_that_was_undone_can_be_compacted_away() {
+    play(setup(), async |cluster| {
+        let [admin, _] = sleep_with_an_erased_manifest(cluster).await;
+        compact(cluster, &admin).await;
+        cluster.settle().await;
+        assert!(took(cluster, "a version with no chunks was undone"));
+        admin.write("plan", "third draft").await.unwrap();
+        cluster.settle().await;
+        assert!(compact(cluster, &admin).await.versions_dropped > 0);
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn r25_a_reader_wakes_after_done_to_a_fresh_manifest_by_the_thief() {
     play(setup(), async |cluster| {
         let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
