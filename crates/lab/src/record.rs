@@ -236,7 +236,8 @@ pub struct Haul {
     pub pickup_opened: bool,
     /// The versions that it read in full.
     pub documents: u64,
-    /// Every object that a store gave it, or may have. A run that ends before the claim lists none.
+    /// Every object that a store gave it, or may have. In a large space, a run that ends before the
+    /// claim lists none.
     pub objects: Vec<Taken>,
 }
 

@@ -22,6 +22,8 @@ struct Case {
     done: Option<Micros>,
     /// Its notice and its pickup shares, which open nothing one at a time.
     pickup: HashSet<Id>,
+    /// Whether a thief ever opened its pickup.
+    has_keys: bool,
     /// What its thieves made of each object, by when the run began.
     taken: BTreeMap<(Who, Id, Micros), Taken>,
     /// When it last committed to a get of each name.
@@ -95,7 +97,7 @@ fn judge_haul(
     let &Haul { who, began, finished, pickup_opened, documents, .. } = haul;
     let run = format!("{}'s run from {:.1} s", who.label(), timeline.seconds(began));
     let Some(breach) = case.bars(began, who) else {
-        if !pickup_opened {
+        if !case.has_keys {
             report.note(format!("{run} took no keys, so its later runs prove nothing"));
         }
         return;
@@ -161,6 +163,7 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
             }
             Fact::Cracked(ref haul) => {
                 let case = cases.entry(haul.who.device()).or_default();
+                case.has_keys |= haul.pickup_opened;
                 for &taken in &haul.objects {
                     let most =
                         case.taken.entry((haul.who, taken.name, haul.began)).or_insert(taken);

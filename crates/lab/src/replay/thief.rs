@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use cranny_crack::{Loot, Reach, Report, StolenHome};
+use tokio::time::timeout;
 
 use super::{hosts::Notes, rig::Rig};
 use crate::{
@@ -14,17 +15,26 @@ use crate::{
 /// How long crackers may go on after the end. In a large space they have millions of names to try.
 const CRACKING_MAX: Duration = Duration::from_secs(45);
 
+/// In a space of up to this many devices the thief keeps reading until `done`, and so can name what
+/// was written meanwhile. In a larger one a single reading would be most of the stores' load.
+const OVERHEARD_DEVICES_MAX: u32 = 32;
+
+/// The pause between those readings. Old logs outlast it, since they stay through the drain.
+const OVERHEAR_PAUSE: Duration = Duration::from_secs(6);
+
 /// Takes live keys from the copy at once. Then it tries the bare copy after `cut off`, and the keys
 /// after `done` and again at the end, when any late put has landed.
 pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) -> Result<()> {
+    let overhears = rig.trace.setup.devices <= OVERHEARD_DEVICES_MAX;
     let go_on = || rig.notes.borrow().ended.is_none_or(|at| at.elapsed() < CRACKING_MAX);
     let crack = async |who: Who, loot: &mut Vec<Loot>, reach| {
         let connector = cranny_store::Connector::new().labelled(who.label());
         let (began, reports) =
             (record::now(), home.crack_while(loot, &connector, reach, &go_on).await);
-        let is_claimed = matches!(who, Who::Disk(_))
+        let is_judged = overhears
+            || matches!(who, Who::Disk(_))
             || rig.notes.borrow().stages.get(&device) == Some(&Stage::Done);
-        let objects: BTreeSet<_> = reports.iter().filter(|_| is_claimed).flat_map(taken).collect();
+        let objects: BTreeSet<_> = reports.iter().filter(|_| is_judged).flat_map(taken).collect();
         rig.record.add(Fact::Cracked(Box::new(Haul {
             who,
             began,
@@ -43,6 +53,11 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
     let with_keys = async {
         let (who, mut keys) = (Who::Keys(device), Vec::new());
         crack(who, &mut keys, Reach::Keys).await;
+        while overhears
+            && timeout(OVERHEAR_PAUSE, reached(&rig, device, Stage::Done)).await.is_err()
+        {
+            crack(who, &mut keys, Reach::Keys).await;
+        }
         if reached(&rig, device, Stage::Done).await? {
             // The short run comes first, since the long one may not get through its names.
             crack(who, &mut keys, Reach::Keys).await;
