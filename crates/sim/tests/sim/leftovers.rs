@@ -112,6 +112,8 @@ fn a_note_and_a_ring_that_land_in_an_emptied_epoch_tell_its_thief_nothing() {
         })
         .await;
         revoke(&deputy, &laptop).await;
+        // The deputy deletes the hints that it put itself, and the late ones must land after that.
+        cluster.world().sleep(STALENESS).await;
 
         let loot = laptop.steal_keys().unwrap();
         late.iter().for_each(Rule::release);
