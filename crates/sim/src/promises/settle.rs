@@ -56,7 +56,12 @@ impl Cluster {
                     break members;
                 }
                 Ok(_) => {}
-                Err(why) => demand!(Progress, self.world().now() < deadline, "{why}"),
+                Err(why) => {
+                    demand!(Progress, self.world().now() < deadline, "{why}");
+                    if self.world().now() + SETTLE_TIME_MAX / 2 >= deadline {
+                        self.leave_one_admin().await;
+                    }
+                }
             }
         };
         views::check_converged(&members);
@@ -169,6 +174,30 @@ impl Cluster {
             return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
+    }
+
+    /// If a vandal has destroyed an archive that none of the admins has read, does as one of them
+    /// asks, and revokes the others.
+    async fn leave_one_admin(&self) {
+        let asks = |space: &Space| {
+            space.status().warnings.iter().any(|it| it.contains("revoke all admins but one"))
+        };
+        let staying = self.nodes().into_iter().filter(|node| !node.is_leaving());
+        let open: Vec<_> = staying.filter_map(|node| Some((node.try_space()?, node))).collect();
+        let asker =
+            open.iter().find(|(space, _)| asks(space) && space.status().role == Role::Admin);
+        let Some((space, admin)) = asker else { return };
+        let mut others = space.devices();
+        others.retain(|it| it.role == Role::Admin && !it.revoked && it.id != space.device());
+        let others: Vec<_> = others.iter().map(|it| it.id).collect();
+        let has_read = |(it, _): &(Space, Node)| {
+            others.contains(&it.device()) && it.is_caught_up() && !asks(it)
+        };
+        if self.history().harmful_strikes().next().is_some() && !open.iter().any(has_read) {
+            self.history().count("limit: no admin had read a destroyed archive");
+            // A failure shows in the next round.
+            drop(admin.revoke_ids(&others, NOW).await);
+        }
     }
 
     /// The devices that users asked to revoke, and those that can no longer run.

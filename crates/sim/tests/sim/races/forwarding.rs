@@ -124,3 +124,26 @@ fn an_admin_that_gives_a_closing_up_asks_for_what_it_held_though_no_manifest_wai
         assert!(!asks());
     });
 }
+
+#[test]
+fn limit_two_admins_that_lack_a_destroyed_archive_wait_until_one_is_revoked() {
+    play(setup(), async |cluster| {
+        let (founder, [second, laptop, other]) = team(cluster, [Admin, Admin, Writer]).await;
+        [&founder, &second].into_iter().for_each(Node::crash);
+        other.write("archived", "").await.unwrap();
+        let pages = on(cluster, Action::Watch, (&laptop, Verb::Put), is_content);
+        laptop.space().set_role(other.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        laptop.go_away();
+        for put in pages.caught() {
+            laptop.tamper(put.name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        [&founder, &second].into_iter().for_each(Node::start);
+        founder.opened().await.unwrap();
+        founder.revoke(&laptop).await.unwrap();
+        cluster.settle().await;
+        assert!(took(cluster, "limit: no admin had read a destroyed archive"));
+        assert_eq!(founder.stage(&laptop), Some(Stage::Done));
+    });
+}
