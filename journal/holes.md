@@ -83,6 +83,7 @@ requests makes a seed draw another run.
 | A device's first entry in an epoch was carried and deleted before the drain, so no closing listed its log. A backup brought it back, and no sweep knew the name. | revocation | A carried first entry adds its log to the closings. |
 | A blob that the move never knew looked like a restored backup, and the sweep deleted its only copies before a forwarder got to it. | retention | A sweep rescues what it finds unmoved. |
 | A device that was leaving stopped at an old pickup whose store was out, and was then revoked. It could no longer list its pickups, and said that it had left. | travel | It destroys all that it can at once, and says if the rest is left to the revoker. |
+| A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | A disk that finds it was restored writes an empty manifest first. One that cannot tell, because the backup is from just before that put, is like a clone. |
 
 ## Choices
 

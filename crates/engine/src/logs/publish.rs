@@ -52,6 +52,11 @@ impl Space {
         then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
     ) -> Result<()> {
         self.settle().await?;
+        // A put from before the disk was restored may still land at the next position, so that gets
+        // a manifest whose loss costs nothing.
+        if std::mem::take(&mut self.state.lock().chains.restored) {
+            self.update(|state, update| self.compose(state, update, Draft::default()))?;
+        }
         // In an outage the caller keeps its work, instead of piling manifests up.
         self.flush().await?;
         self.hold_epoch().await?;

@@ -25,6 +25,7 @@ mod pairing;
 mod races;
 mod recovery;
 mod regressions;
+mod restores;
 mod rotations;
 mod script;
 mod seeds;

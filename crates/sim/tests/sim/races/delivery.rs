@@ -208,7 +208,8 @@ fn r22_a_restored_device_reads_its_own_log_before_it_writes() {
         let next = laptop.write("after", "").await.unwrap();
         cluster.world().sleep(PAST_THE_PROMISE).await;
         let sequence = |version| reader.space().revision(version).unwrap().unwrap().sequence;
-        assert_eq!(sequence(next), sequence(forgotten) + 1);
+        // A restored device leaves one position to a put that may still be on its way.
+        assert_eq!(sequence(next), sequence(forgotten) + 2);
     });
 }
 
