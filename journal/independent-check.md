@@ -24,6 +24,22 @@ Two ways to keep every object identified:
 The checker had also excused any control object that the thief already had. That made a leftover log
 entry harmless only because this thief had been thorough, so it now counts.
 
+## A thief who looked away
+
+Both crackers took the keys when a revocation was asked for, and looked again at `done`. By then the
+old logs and grants are deleted. So neither could name a blob written in between, or an epoch that a
+concurrent rotation had granted: the objects most likely to be left behind. `checkers.rs` plants such
+a blob, and without the change below the run passes.
+
+| option, in the simulator | processor time for a seed |
+|---|---|
+| As it was | 0.32 s (200 seeds) |
+| Read again each second in which a device has learnt something. It can still miss a short-lived entry. | 0.56 s (200 seeds) |
+| At `done`, first read all that has been deleted since the request. Chosen. | 0.26 s (800 seeds) |
+
+These are development builds on a busy machine, so only the middle row differs by more than noise.
+Real stores keep nothing that is deleted, so a replay's thief reads every 6 s, in small spaces only.
+
 ## Traces that did nothing
 
 `compact-away` and `faults` freed 0 bytes. Nothing is garbage until every device has published a
@@ -39,6 +55,17 @@ Both of these were inside an excuse of the simulator's, so no seed could have fo
 | A store is restored from a backup during a move (`lost-disks`, seeds 202 and 5001). | The move then deleted the marker that would have shown it. `done` was false for good, and a thief read 311 versions. | bda264f: before `done`, ask each store for one deleted name of each piece. |
 | A device is restored from a backup made before it moved its pickup. | It could never open again. Revoking any admin or sibling was enough. | eb5c6c5: the old shares stay, since a revoker deletes every announced pickup anyway. |
 
+## Changes of stores, and the kit
+
+`change-stores` and `recovery` were the first to run these on real processes. They found no fault in
+the product, and three in the replay:
+
+| flag | cause | change |
+|---|---|---|
+| `false_done`, for two grants | The kit and a since-revoked admin had issued them, and nobody else can name them. That limit was stated, but no trace had reached it. | The checker allows exactly those. |
+| `stuck`, for `store destroyed` | The command also waits for moves that others start, and outlasted the replay's 180 s. | The replay waits 360 s. |
+| the same, on the next seed | The replay's user gave up at one failed put. | It retries, as the command line does. That trace then held. |
+
 ## Excuses wider than their limits
 
 The simulator excused any slow put for ever, and every undeleted object once a run had a vandal or a
@@ -46,3 +73,7 @@ clone anywhere. The guess was that narrowing them would fail many seeds. It fail
 saved write was lost without the excuse for a device that saves while it is being revoked. Larger
 sweeps under the narrow excuses then found both real faults and a few cases cut too close, which
 were given back one by one.
+
+A third reading tied each remaining excuse to its cause. A lost pickup needs one for each missing
+share, a leftover object needs a blow on its author's own records, and a client that fetches after
+its cut-off must have been served a pickup.
