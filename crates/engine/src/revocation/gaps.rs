@@ -38,6 +38,12 @@ impl Space {
         number: u32,
         places: &BTreeSet<Vec<StoreId>>,
     ) -> Result<Option<Vec<Gap>>> {
+        // A merge can follow this admin's own rotation at once, before its grants are sure to show.
+        if places.len() > 1
+            && let Some(wait) = self.wait_left(self.staleness(), "own grants", self.top().id())
+        {
+            self.clock().sleep(wait).await;
+        }
         let name = self.keys.pair(to).grant(self.space, self.me, number);
         let looks = places.iter().map(|homes| async move {
             let quorum = write_quorum(homes.len());

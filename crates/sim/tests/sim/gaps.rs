@@ -2,7 +2,7 @@
 
 use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Verb};
+use cranny_sim::{Action, Setup, StoreProfile, Verb};
 
 use crate::script::*;
 
@@ -94,5 +94,27 @@ fn a_device_that_was_pointed_past_an_epoch_hears_the_admin_that_it_appointed() {
         revoke(&deputy, &founder).await;
         joiner.write("news", "").await.unwrap();
         sees(cluster, &deputy, "news").await;
+    });
+}
+
+#[test]
+fn a_grant_that_is_too_new_to_show_is_not_taken_for_absent() {
+    let profile = StoreProfile { stale_chance: 0.0, ..setup().profile };
+    play(Setup { stores: 1, profile, ..setup() }, async |cluster| {
+        let (ana, [ben, reader]) = team(cluster, [Admin, Writer]).await;
+        let (first, grant) = (epoch(&ana), grants(&ben, &ana)[0]);
+        cluster.world().rule(Action::Stale, move |it| (it.verb, it.name) == (Verb::Get, grant));
+        ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        let added = cluster.world().add_store(cluster.setup().profile);
+        ana.space().set_store(added.spec()).unwrap();
+        until(cluster, "Ana rotates beside him", || epoch(&ana) != first).await;
+        ana.machine().pause();
+        ben.space().set_role(reader.id(), Writer).unwrap();
+        until(cluster, "Ben merges", || epoch(&ben).depth == first.depth + 2).await;
+        assert!(took(cluster, "concurrent epochs were merged"));
+        // With two homes a read takes either one's word.
+        assert!(added.peek(grant).is_some(), "the new home hides Ben's grants from Ana");
+        ana.machine().resume();
     });
 }
