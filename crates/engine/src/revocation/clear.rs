@@ -9,7 +9,7 @@ use cranny_format::{
 };
 use parking_lot::Mutex;
 
-use super::share::Crew;
+use super::share::{Crew, owner};
 use crate::{
     Result, Safeguard, Space, Traffic,
     logs::Draft,
@@ -54,24 +54,27 @@ impl Space {
         if wanted && self.is_resident() && self.is_caught_up() {
             self.publish(vec![Fact::Volunteer(top.id())]).await?;
         }
-        let Some(starter) = self.awaited_starter() else { return Ok(Next::Idle) };
+        let Some(starters) = self.awaited_starters() else { return Ok(Next::Idle) };
         // The job reaches a volunteer seconds sooner this way than through a relay.
         self.clock().sleep(REPORT_PAUSE / 2).await;
-        self.scan([(self.top().id(), starter)].into(), Need::Peek(self.reach.turn())).await?;
+        let logs = starters.into_iter().map(|admin| (self.top().id(), admin));
+        self.scan(logs.collect(), Need::Peek(self.reach.turn())).await?;
         Ok(Next::Again)
     }
 
-    /// The admin that is about to start a job that this device has offered to help with. That is
-    /// whoever finishes the job before it, or else whoever closes the newest epoch.
-    fn awaited_starter(&self) -> Option<DeviceId> {
-        let (offer, patience, starter) = self.with(|state| {
+    /// The admins that may be about to start a job that this device has offered to help with: the
+    /// one that is finishing the job before it, and the one that closes the newest epoch.
+    fn awaited_starters(&self) -> Option<Vec<DeviceId>> {
+        let (offer, patience, starters) = self.with(|state| {
             let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
             let (offer, _) = offers.next_back().filter(|_| state.owes_move())?;
-            let finisher = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
-            let starter = finisher.map_or(state.standing.top.issuer, |(admin, _)| *admin);
-            Some((*offer, DRAINS_WATCHED * state.drain_time(), starter))
+            let plan = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
+            let admins =
+                plan.map(|(admin, _)| *admin).into_iter().chain([state.standing.top.issuer]);
+            let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
+            Some((*offer, DRAINS_WATCHED * state.drain_time(), others))
         })?;
-        (starter != self.me && self.waited("volunteer", offer) < patience).then_some(starter)
+        (!starters.is_empty() && self.waited("volunteer", offer) < patience).then_some(starters)
     }
 
     /// Does this device's share of the active job. An admin also starts and finishes jobs.
@@ -96,7 +99,11 @@ impl Space {
         if progress.pieces_left().next().is_none() {
             return if is_admin { self.finish_job(&job, &progress).await } else { Ok(Next::Idle) };
         }
-        let pieces = self.my_pieces(&job, &progress);
+        let is_mine = progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me);
+        let mut pieces = self.my_pieces(&job, &progress);
+        if pieces.is_empty() && is_admin && is_mine {
+            pieces = self.neglected_pieces(&job, &progress);
+        }
         if pieces.is_empty() {
             // An idle helper that fell silent would count on being heir to pieces, and nobody else
             // would agree.
@@ -104,7 +111,7 @@ impl Space {
                 self.report(&job, &Mutex::default(), self.is_heartbeat_due(&job)).await?;
             }
             // The helpers' reports reach everyone, but sooner this way.
-            if is_admin && progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me) {
+            if is_admin && is_mine {
                 self.clock().sleep(REPORT_PAUSE / 2).await;
                 self.scan(
                     self.with(|state| state.logs_of(job.helpers.clone())),
@@ -166,10 +173,25 @@ impl Space {
             } else {
                 Vec::new()
             };
-            if mine.iter().any(|piece| crew.owner(*piece) != Some(self.me)) {
+            if mine.iter().any(|piece| owner(&job.helpers, *piece) != Some(self.me)) {
                 self.reach.rare("a helper's pieces were taken over");
             }
             mine
+        })
+    }
+
+    /// The pieces that the job's admin does when it has none of its own, since nobody else may.
+    ///
+    /// A revoked helper's last report counts for those that read it before its revocation. So its
+    /// heirs can take pieces for finished that this admin never will.
+    fn neglected_pieces(&self, job: &Job, progress: &JobState) -> Vec<u16> {
+        let (age, idle) = (self.waited("job", job.below), self.waited("idle", job.below));
+        let is_overdue = idle >= self.helper_patience(job).max(age.saturating_sub(idle));
+        self.with(|state| {
+            let is_orphan = |piece| {
+                owner(&job.helpers, piece).is_some_and(|id| state.standing.revoked.contains(&id))
+            };
+            progress.pieces_left().filter(|piece| is_overdue || is_orphan(*piece)).collect()
         })
     }
 

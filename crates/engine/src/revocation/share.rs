@@ -20,12 +20,12 @@ pub(super) struct Crew<'a> {
     pub tallies: &'a BTreeMap<DeviceId, usize>,
 }
 
-impl Crew<'_> {
-    /// The helper that a piece was dealt to.
-    pub fn owner(&self, piece: u16) -> Option<DeviceId> {
-        self.helpers.get(usize::from(piece) % self.helpers.len().max(1)).copied()
-    }
+/// The helper that a piece was dealt to.
+pub(super) fn owner(helpers: &[DeviceId], piece: u16) -> Option<DeviceId> {
+    helpers.get(usize::from(piece) % helpers.len().max(1)).copied()
+}
 
+impl Crew<'_> {
     /// The pieces for `me` to do next, in order: its own, then its part of those of the silent.
     ///
     /// With none of those, it relieves helpers that are behind. `is_worth_relief` is told how many
@@ -53,7 +53,7 @@ impl Crew<'_> {
         let mut queues = BTreeMap::<_, Vec<_>>::new();
         let mut orphans = Vec::new();
         for &piece in &self.left {
-            match self.owner(piece).filter(|owner| self.alive.contains(owner)) {
+            match owner(self.helpers, piece).filter(|owner| self.alive.contains(owner)) {
                 Some(owner) => queues.entry(owner).or_default().push(piece),
                 None => orphans.push(piece),
             }

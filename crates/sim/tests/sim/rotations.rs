@@ -189,3 +189,32 @@ fn a_rotation_among_many_joiners_sets_off_no_endless_chain() {
         assert!(rotations <= 9, "{rotations} rotations");
     });
 }
+
+/// The others read the helper's last report before its revocation, and the admin reads it after.
+#[test]
+fn a_helper_that_is_revoked_as_it_reports_does_not_stall_the_move() {
+    play(setup(), async |cluster| {
+        let (admin, [lost, helper, _, _]) = team(cluster, [Writer; 4]).await;
+        for index in 0..200 {
+            admin.write(&format!("archive/{index}"), "old").await.unwrap();
+        }
+        admin.revoke(&lost).await.unwrap();
+        let moves = on(cluster, Action::Watch, (&helper, Verb::Delete), is_move);
+        caught(cluster, &moves, 1).await;
+        let reports = on(cluster, Action::Hold, (&helper, Verb::Put), named(log_of(&helper)));
+        cluster.world().sleep(secs(7)).await;
+
+        let request = on(cluster, Action::Hold, (&admin, Verb::Put), |_| true);
+        let cut_off = on(cluster, Action::Hold, (&admin, Verb::Delete), named(shares(&helper)));
+        admin.revoke(&helper).await.unwrap();
+        cluster.world().sleep(secs(1)).await;
+        reports.release();
+        cluster.world().sleep(secs(8)).await;
+        request.release();
+        cut_off.release();
+        let released = cluster.world().now();
+        admin.reach(&lost, Stage::Done).await;
+        let wait = cluster.world().now() - released;
+        assert!(wait < secs(15), "{wait:?} is as long as it takes to give up on the heirs");
+    });
+}
