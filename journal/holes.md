@@ -87,6 +87,12 @@ requests makes a seed draw another run.
 
 ## Choices
 
+**A put from before a restore.** An empty first manifest after every start would also cover the disk
+that cannot tell it was restored. It costs a put and a round trip in every command that writes,
+`revoke` among them. The case needs a backup from just before a put, a restore and a new write before
+that put lands, and then the loss of the device before anyone has read the write. So only a disk that
+knows pays.
+
 **Hints in an old epoch.** Their writers hold no lease there. The last step of a move could have waited
 S + E from the closing and deleted them again. That adds E to each small `done`, and does nothing for a
 branch that no admin clears. The note's keys were wrapped already, and all that the seal gave a thief
