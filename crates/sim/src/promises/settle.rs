@@ -168,6 +168,11 @@ impl Cluster {
                 drop(timeout(SETTLE_TIME_MAX, join_all(refreshes)).await);
                 return Err(format!("{member} has heads {ours:?}, and {admin} has {theirs:?}"));
             }
+            // It may hold an epoch that the admin has yet to hear of.
+            let mut reports = status.revocations.iter().filter(|it| it.undecided.is_empty());
+            if let Some(report) = reports.find(|it| it.stage != Stage::Done) {
+                return Err(format!("{member} does not finish {report:?}"));
+            }
         }
         // Until then it is not known who the members are.
         if is_anyone_leaving {

@@ -401,3 +401,16 @@ fn a_missed_device_waits_for_content_that_has_moved_out_of_its_reach() {
         assert_eq!(joiner.read("plan").await.unwrap(), b"secret");
     });
 }
+
+#[test]
+fn a_run_is_not_judged_while_one_admin_has_taken_a_revocation_up_again() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
+        revoke(&ana, &laptop).await;
+        cluster.world().sleep(secs(300)).await;
+        commit.release();
+        cluster.settle().await;
+        assert!(!is_stored(cluster, name));
+    });
+}
