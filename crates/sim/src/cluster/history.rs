@@ -105,6 +105,8 @@ pub(crate) struct Strike {
     pub pickups: bool,
     /// The admins that had reached the newest epoch that the vandal could name.
     pub abreast: BTreeSet<DeviceId>,
+    /// If it went for content after `done`: the devices whose uploads its keys still opened.
+    pub exposed: BTreeSet<DeviceId>,
 }
 
 impl History {

@@ -13,7 +13,7 @@ use cranny_format::{
 
 use crate::{
     Cluster, MachineId, Node, Request, SimStore, Verb, World,
-    cluster::history::{History, Strike},
+    cluster::history::{History, Strike, Write},
 };
 
 /// Notes who is an admin, who is listed as revoked, and whom an admin has never heard of.
@@ -116,7 +116,15 @@ pub(super) fn may_hide_a_compaction(world: &World, history: &History) -> bool {
 pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
     let done_at = |keys_of| history.cases[keys_of].done_at;
     let sources = history.lineage(version);
-    if sources.iter().any(|source| history.is_by_clone(source)) {
+    // A move leaves what an erased record named under the vandal's key.
+    let was_left = |source: &&Write| {
+        history.strikes.iter().any(|strike| {
+            strike.exposed.contains(&source.author)
+                && done_at(&strike.keys_of).is_some_and(|at| source.written_at < at)
+                && history.harmful_strikes().next().is_some()
+        })
+    };
+    if sources.iter().any(|source| history.is_by_clone(source) || was_left(source)) {
         return true;
     }
     history.harmful_strikes().any(|strike| {

@@ -305,3 +305,26 @@ fn limit_a_version_stays_listed_if_a_stolen_admin_erases_the_record_of_freeing_i
         assert_eq!(admin.read_version(old).await, Err(Error::Missing));
     });
 }
+
+#[test]
+fn limit_content_that_an_erased_record_hid_from_the_move_can_be_destroyed_after_done() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        let version = writer.write("plan", "secret").await.unwrap();
+        laptop.sync().await.unwrap();
+        let (log, end) = (log_of(&writer), log_end(cluster, &writer));
+        writer.crash();
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        writer.start();
+        writer.opened().await.unwrap();
+        assert_eq!(writer.read_version(version).await, Err(Error::Missing));
+    });
+}
