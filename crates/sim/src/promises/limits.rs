@@ -2,7 +2,10 @@
 //!
 //! A checker excuses nothing else, apart from the copies that `revocation` lists.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_engine::{Traffic, VersionRef};
 use cranny_format::{
@@ -99,13 +102,28 @@ pub(super) fn was_erased(world: &World, history: &History, author: MachineId) ->
     })
 }
 
+/// Whether this machine and a twin have put a record under one name. Names that other devices put
+/// too are hints.
+fn was_overwritten(world: &World, history: &History, author: MachineId) -> bool {
+    let mut putters = BTreeMap::<Name, BTreeSet<MachineId>>::new();
+    world.with_log(|log| {
+        for Request { from, verb, traffic, name, .. } in log.iter().map(|it| it.request) {
+            if (verb, traffic) == (Verb::Put, Traffic::Control) {
+                putters.entry(name).or_default().insert(from);
+            }
+        }
+    });
+    let is_same = |machine| history.devices.get(machine) == history.devices.get(&author);
+    putters.values().any(|all| all.len() > 1 && all.contains(&author) && all.iter().all(is_same))
+}
+
 /// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it,
 /// or that admin's twin can have overwritten it.
 pub(super) fn may_hide_a_compaction(world: &World, history: &History) -> bool {
     history.devices.iter().any(|(machine, admin)| {
         history.compactors.contains(admin)
             && history.may_forget(*admin)
-            && (history.cloned.contains(admin) || was_erased(world, history, *machine))
+            && (was_erased(world, history, *machine) || was_overwritten(world, history, *machine))
     })
 }
 
