@@ -1,6 +1,9 @@
 //! A saved write is never lost, and every device that is online sees it within 30 s.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_engine::{Space, VersionRef};
 use cranny_format::DeviceId;
@@ -20,12 +23,17 @@ const SEEN_WITHIN: Duration = Duration::from_secs(30);
 const FAILURE_CHANCE_MAX: f64 = 0.02;
 
 /// Holds each device to the deadline. Its 30 s start when the write is saved, the device is running
-/// and online, and the stores are fit, whichever comes last.
+/// and online, and the stores are fit, whichever comes last. A write whose author's enrolment was
+/// erased can be lost. If the enrolment comes back, the 30 s start then.
 #[derive(Default)]
 pub(super) struct Watch {
     unfit_at: Option<Duration>,
     /// When each device was last kept from its pickup by an outage.
     stranded_at: BTreeMap<MachineId, Duration>,
+    /// When each device was last a stranger to an admin, with an enrolment that may be erased.
+    unlisted_at: BTreeMap<DeviceId, Duration>,
+    /// For each device, the places among the saved writes of those whose 30 s started later.
+    deferred: BTreeMap<MachineId, BTreeSet<usize>>,
     /// For each device: since when it has been steady, and how many saved writes it was checked for.
     checked: BTreeMap<MachineId, (Duration, usize)>,
 }
@@ -41,6 +49,7 @@ impl Watch {
         for node in nodes.iter().filter(|node| !all_up && is_short_of_shares(node)) {
             self.stranded_at.insert(node.machine().id(), now);
         }
+        self.unlisted_at.extend(cluster.history().ghosts.iter().map(|ghost| (*ghost, now)));
         let is_due = |since: Duration| since + SEEN_WITHIN <= now;
         let due = cluster.history().saved.partition_point(|(at, _)| is_due(*at));
         for node in nodes.iter().filter(|_| self.unfit_at.is_none_or(is_due)) {
@@ -54,7 +63,10 @@ impl Watch {
             let checked = self.checked.entry(node.machine().id()).or_default();
             let from = if checked.0 == since { checked.1 } else { 0 };
             *checked = (since, due);
-            if from == due
+            let deferred = self.deferred.entry(node.machine().id()).or_default();
+            let mut places = std::mem::take(deferred);
+            places.extend(from..due);
+            if places.is_empty()
                 || !node.state().tended
                 || node.is_leaving()
                 || came_too_late(node, nodes)
@@ -63,7 +75,13 @@ impl Watch {
                 continue;
             }
             let history = node.history();
-            for (at, version) in &history.saved[from..due] {
+            for place in places {
+                let (at, version) = &history.saved[place];
+                let unlisted_at = self.unlisted_at.get(&history.writes[version].author);
+                if unlisted_at.is_some_and(|at| !is_due(*at)) {
+                    deferred.insert(place);
+                    continue;
+                }
                 demand!(
                     Delivery,
                     history.is_seen(&space, *version)
