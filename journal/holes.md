@@ -84,6 +84,12 @@ requests makes a seed draw another run.
 | A blob that the move never knew looked like a restored backup, and the sweep deleted its only copies before a forwarder got to it. | retention | A sweep rescues what it finds unmoved. |
 | A device that was leaving stopped at an old pickup whose store was out, and was then revoked. It could no longer list its pickups, and said that it had left. | travel | It destroys all that it can at once, and says if the rest is left to the revoker. |
 | A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | A disk that finds it was restored writes an empty manifest first. One that cannot tell, because the backup is from just before that put, is like a clone. |
+| The same with both admins alive, for 30 s: each look happened to ask the new home. | delivery | Every look also asks the former homes, and does not wait long for them. |
+| A thief erased a commit, and its issuer, restored from a backup, used the number again. Those who had read the first epoch never looked there again. | views | A number that has grants is skipped. |
+| The same for the kit, which remembers nothing. The first recovered admin was known only to the erased commit. | views | The kit keeps its drafts, and puts the commit back. |
+| A copy of an admin paused after its draft, and then overwrote the grants of a rotation that its twin had finished. | delivery | It looks for grants first, and drops the draft. |
+| A copy overwrote those grants and never committed, so the kit and sleepers found no epoch. | progress | An admin that reads such a grant during the drain rotates again. |
+| A clone carried both sides of a fork at a position that readers had passed. If it had read that far, it took its twin's manifests for unsaved ones, and carried nothing. | delivery | It reads its log to the end first, and those count as saved. |
 
 ## Choices
 
@@ -126,8 +132,8 @@ the kit cannot tell which side that is. A stolen admin can cut bystanders off an
 costs only what the thief could already inflict. With timing redrawn after the kit's start, the two
 failing runs went from 0 of 60 passing to 60 of 60.
 
-**Former home stores.** Looking there for every lease was tried first. It stalled a joiner with two
-shares while a retired home was out. The closing needs those stores anyway, so only it looks.
+**Former home stores.** Requiring their answer for every lease was tried first. It stalled a joiner
+with two shares while a retired home was out. The closing needs those stores anyway, so only it waits.
 
 **Reaching a missed device.** Letting only admins that the device knows make up the rotation stalls
 `done` while they are away, and for good after a recovery. Making each issuer wait S and rescan

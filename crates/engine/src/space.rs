@@ -87,8 +87,11 @@ pub(crate) struct Session {
     pub introduction_due: Duration,
     /// Since when this run's slow flag has been up in each epoch.
     pub slow_flags: BTreeMap<EpochId, Duration>,
-    /// Whether the latest look for grants found a rotation of this device's that was never committed.
+    /// Whether the latest look for grants found a rotation that this device must finish or follow:
+    /// its own with no commit, or a clone's that hides a committed one.
     pub own_rotation_unfinished: bool,
+    /// The highest of this device's numbers under which a grant was found, and no commit.
+    pub number_granted: u32,
     /// The rotation that this run began.
     pub draft: Option<Epoch>,
     /// How many callers are in [`Space::run`].

@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::Draft;
 use crate::{
-    Result, Safeguard, Space, VersionRef,
+    Error, Result, Safeguard, Space, VersionRef,
     reach::Need,
     state::{
         State,
@@ -127,8 +127,12 @@ impl Space {
             self.state.lock().chains.reread.remove(&(epoch, device, position));
         }
         self.rescue_strays().await?;
-        let missed = self.missed_manifests()?;
         let cloned = self.with(|state| state.local.cloned);
+        if cloned {
+            // Readers have passed whatever its twin has written, and would not look there again.
+            self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
+        }
+        let missed = self.missed_manifests()?;
         if missed.is_empty() {
             self.with_session(|session| session.noticed.retain(|(work, _), _| *work != "forward"));
             return if cloned { Err(self.stop_as_clone().await) } else { Ok(Next::Idle) };
@@ -160,7 +164,7 @@ impl Space {
             Ok(())
         };
         let published = self.publish_with(|_| Ok(draft), then).await;
-        if cloned {
+        if cloned && !published.as_ref().is_err_and(Error::is_transient) {
             return Err(self.stop_as_clone().await);
         }
         published?;

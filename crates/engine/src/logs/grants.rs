@@ -13,6 +13,7 @@ use cranny_format::{
     envelope::unwrap,
     epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
+    names::EpochKey,
     pickup::WardenKey,
 };
 use futures::FutureExt;
@@ -54,8 +55,8 @@ pub(crate) struct Walk {
     /// Committed epochs.
     pub epochs: Vec<Epoch>,
     pub warden: Option<Secret>,
-    /// This device's own rotations that have grants and no commit.
-    pub uncommitted: Vec<u32>,
+    /// The rotations that have a grant and no commit, by issuer and number.
+    pub uncommitted: Vec<(DeviceId, u32, EpochKey)>,
 }
 
 /// Permission to write in one epoch until a moment.
@@ -90,8 +91,12 @@ pub(crate) async fn walk(
             wardens.extend(offer.warden);
             match commit {
                 Some(commit) => commits.push(commit),
-                None if lead.issuer == keys.identity() => walk.uncommitted.push(lead.number),
-                None => reach.rare("a grant had no commit"),
+                None => {
+                    if lead.issuer != keys.identity() {
+                        reach.rare("a grant had no commit");
+                    }
+                    walk.uncommitted.push((lead.issuer.id(), lead.number, offer.key));
+                }
             }
         }
         next.retain(|lead| seen.insert(lead.clone()));
@@ -173,6 +178,12 @@ impl State {
             *count = epoch.rotations.get(&epoch.issuer).copied().unwrap_or(0).max(*count);
         }
         counts
+    }
+
+    /// Whether `issuer` is known to have used a rotation's number, and not for this key.
+    pub fn is_twin(&self, issuer: DeviceId, number: u32, key: &EpochKey) -> bool {
+        self.rotation_counts().get(&issuer) == Some(&number)
+            && self.epochs.strata.values().all(|stratum| stratum.key != *key)
     }
 
     /// Where the next grant of each admin would be. A revoked admin is heard until the epochs that
@@ -290,15 +301,26 @@ impl Space {
         let space = (self.space, self.top().settings.kit.0);
         let follow = |leads| walk(&self.reach, &self.keys, space, leads);
         let known = self.with(State::leads);
-        let (walk, widened, rivals) = tokio::join!(biased; follow(known.clone()), self.read_introduction(&known), self.read_rivals());
+        // The lease does not rest on former homes, which may be out. Only a closing waits for them.
+        let clock = self.clock();
+        let former = clock.timeout(self.epoch_lease_length() / 4, self.look_on_former_homes());
+        let (introduction, rivals) = (self.read_introduction(&known), self.read_rivals());
+        let (walk, widened, rivals, _) =
+            tokio::join!(biased; follow(known.clone()), introduction, rivals, former);
         let walk = match (widened?, rivals?) {
             (None, false) => walk?,
             (widened, _) => follow(&widened.unwrap_or(known) | &self.with(State::leads)).await?,
         };
         self.adopt_all(walk.epochs, walk.warden)?;
         let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
-        let unfinished = walk.uncommitted.iter().any(|number| *number > made);
+        // Whoever reads a twin's grant with no commit finds no epoch, until another follows.
+        let unfinished = walk.uncommitted.iter().any(|(issuer, number, key)| {
+            *issuer == self.me && *number > made
+                || self.with(|state| state.is_twin(*issuer, *number, key))
+        });
+        let own = walk.uncommitted.iter().filter(|(issuer, ..)| *issuer == self.me);
         let news = self.with_session(|session| {
+            session.number_granted = own.fold(session.number_granted, |most, it| it.1.max(most));
             session.epoch_checked = Some(sent);
             !std::mem::replace(&mut session.own_rotation_unfinished, unfinished) && unfinished
         });
@@ -318,7 +340,10 @@ impl Space {
         let former = open.iter().flat_map(|homes| {
             leads.iter().map(|lead| Lead { homes: homes.clone(), ..lead.clone() })
         });
-        let former = former.filter(|lead| !leads.contains(lead)).collect();
+        let former = BTreeSet::from_iter(former.filter(|lead| !leads.contains(lead)));
+        if former.is_empty() {
+            return Ok(());
+        }
         let space = (self.space, self.top().settings.kit.0);
         let Walk { epochs, warden, .. } = walk(&self.reach, &self.keys, space, former).await?;
         self.adopt_all(epochs, warden)

@@ -120,7 +120,13 @@ impl Space {
             let next =
                 tables::values::<LogEntry>(&self.db, Table::Outbox.key(())).next().transpose()?;
             // Only a clone's manifests can be in this device's chain and not in its outbox.
-            let entry = next.ok_or(Error::Cloned)?;
+            // They were read from the stores, and must not keep it from carrying its own side.
+            let Some(entry) = next else {
+                return self.update(|state, update| {
+                    state.chains.set_saved(&mut update.tx, goal);
+                    Ok(())
+                });
+            };
             let manifest = entry.manifest.unverified()?;
             if manifest.epoch != lease.epoch.id() {
                 if manifest.epoch != self.top().id() {

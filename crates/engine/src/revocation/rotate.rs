@@ -71,13 +71,16 @@ impl Space {
         }
     }
 
-    /// The epoch to issue now. It skips the number of a draft that was overtaken.
+    /// The epoch to issue now. It skips the number of a draft that was overtaken, and any that has
+    /// grants: a restored disk has forgotten that rotation, and a thief can erase its commit.
     pub(crate) fn draft_after(&self, overtaken: Option<Epoch>) -> Result<Epoch> {
         let mut epoch = self.with(|state| state.successor(&mut self.rng()))?;
+        let mut used = self.with_session(|session| session.number_granted);
         if let Some(draft) = overtaken {
             self.reach.rare("an overtaken rotation was abandoned");
-            epoch.rotations.insert(self.me, draft.rotations[&self.me] + 1);
+            used = used.max(draft.rotations[&self.me]);
         }
+        epoch.rotations.entry(self.me).and_modify(|number| *number = (used + 1).max(*number));
         if epoch.stratum.parents.len() > 1 {
             self.reach.rare("concurrent epochs were merged");
         }
@@ -115,8 +118,11 @@ impl Space {
             let open = |bytes| place.open(bytes).ok().filter(|draft| number(draft) == next);
             let mut found =
                 self.reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
-            let Some(draft) = found.values.pop() else { break };
-            last = Some(draft);
+            let draft = found.values.pop();
+            if draft.is_none() && next > self.with_session(|session| session.number_granted) {
+                break;
+            }
+            last = draft;
         }
         Ok(last)
     }
@@ -157,6 +163,13 @@ impl Space {
         let (number, old_homes) = (epoch.rotations[&self.me], self.top().stratum.homes.clone());
         self.reach.introduce(&epoch.stores);
         self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
+        // After a pause, a clone may have issued another epoch under this number.
+        if self.top().id() != epoch.id() {
+            self.hold_epoch_for(Duration::ZERO).await?;
+        }
+        if self.with(|state| state.is_twin(self.me, number, &epoch.stratum.key)) {
+            return Err(Error::Waiting("a copy of this device has changed the keys meanwhile"));
+        }
         let rests = self.at_work(Chore::Rotation(number), self.put_grants(epoch, false)).await?;
         self.hold_epoch().await?;
         if self.me == epoch.settings.kit.0.id() {
@@ -186,8 +199,11 @@ impl Space {
                 local.grants_incomplete.insert(number);
                 local.commits_sent.clear();
             });
-            Litter { name: self.keys.draft(number).name, stores: old_homes, when: When::Saved(0) }
-                .record(update);
+            // The kit remembers nothing. Without its draft it could not put an erased commit back.
+            if self.me != epoch.settings.kit.0.id() {
+                let name = self.keys.draft(number).name;
+                Litter { name, stores: old_homes, when: When::Saved(0) }.record(update);
+            }
             Ok(())
         })?;
         self.with_session(|session| session.draft = None);

@@ -5,7 +5,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Node, Setup, Verb};
+use cranny_sim::{Action, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -151,5 +151,58 @@ fn a_rotation_beside_one_that_added_a_home_store_is_found_on_the_old_one() {
         slow.release();
         ana.reach(&ben, Stage::Done).await;
         assert!(ana.entry("plan").is_some());
+    });
+}
+
+#[test]
+fn a_restored_admin_does_not_reuse_the_number_of_a_commit_that_a_thief_erased() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (backup, first) = (ben.snapshot(), epoch(&ben));
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&ana) != first && epoch(&laptop) != first).await;
+        ana.write("plan", "").await.unwrap();
+        ben.restore(backup);
+        ana.machine().pause();
+        laptop.tamper(epoch_key(&laptop).commit().name, None).await;
+        laptop.crash();
+        cluster.world().sleep(STALENESS).await;
+        ben.start();
+        until(cluster, "Ben rotates", || ben.try_space().is_some() && epoch(&ben) != first).await;
+        // Ana may have closed her epoch, and then looks only for the next number.
+        assert_eq!(ben.space().signpost().unwrap().number, 2);
+        ana.machine().resume();
+        sees(cluster, &ben, "plan").await;
+        revoke(&ana, &laptop).await;
+    });
+}
+
+#[test]
+fn a_reader_finds_a_branch_on_the_former_home_with_no_admin_online() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (ana, [ben, reader]) = team(cluster, [Admin, Writer]).await;
+        let (first, unheard) = (epoch(&ana), grants(&ana, &ben));
+        ben.crash();
+        ana.space().set_store(cluster.world().add_store(cluster.setup().profile).spec()).unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        cluster.world().sleep(secs(1)).await;
+        ana.go_away();
+        reader.sync().await.unwrap();
+        reader.machine().pause();
+        cluster.store(0).poke(unheard[2], None);
+        cluster.world().sleep(STALENESS).await;
+        ben.start();
+        ben.opened().await.unwrap();
+        ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        ben.write("plan", "").await.unwrap();
+        ben.go_away();
+        cluster.world().sleep(STALENESS).await;
+        // Of two homes, a read asks the one that has not failed lately.
+        let bell = named([epoch_key(&reader).bell().name]);
+        let flaky = move |it: &Request| it.store == 0 && bell(it);
+        on(cluster, Action::Fail(Unreachable), (&reader, Verb::Get), flaky);
+        reader.machine().resume();
+        sees(cluster, &reader, "plan").await;
     });
 }

@@ -1,7 +1,7 @@
 //! Chains that a clone has forked. Whatever one device has shown, all must come to show.
 
 use cranny_engine::{Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
-use cranny_format::enrolment::Role::*;
+use cranny_format::{Name, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Verb};
 
 use crate::script::*;
@@ -26,6 +26,19 @@ async fn overwrite(cluster: &Cluster, twins: [&Node; 2]) {
     }
     twins.into_iter().for_each(Node::go_away);
     cluster.world().sleep(STALENESS).await;
+}
+
+/// A clone of an admin that is ready to rotate.
+async fn running_clone(cluster: &Cluster, admin: &Node) -> Node {
+    let clone = cluster.clone_from(admin.snapshot());
+    clone.opened().await.unwrap();
+    clone.call(async |space| space.refresh().await).await.unwrap();
+    clone
+}
+
+/// Where the founder drafts its first rotation after the founding.
+fn second_draft(founder: &Node) -> Name {
+    founder.steal_keys().unwrap().device_keys().unwrap().draft(2).name
 }
 
 #[test]
@@ -214,12 +227,9 @@ fn an_admin_merges_the_epoch_that_its_clone_issued_under_the_same_number() {
     play(setup(), async |cluster| {
         let (admin, [first, second]) = team(cluster, [Writer, Writer]).await;
         [&first, &second].into_iter().for_each(Node::crash);
-        let (old, keys) = (epoch(&admin), admin.steal_keys().unwrap().device_keys().unwrap());
-        let clone = cluster.clone_from(admin.snapshot());
-        clone.opened().await.unwrap();
-        clone.call(async |space| space.refresh().await).await.unwrap();
+        let (old, clone) = (epoch(&admin), running_clone(cluster, &admin).await);
         // The clone has found no draft, and puts its own only after the original has committed.
-        let draft = on(cluster, Action::Hold, (&clone, Verb::Put), named([keys.draft(2).name]));
+        let draft = on(cluster, Action::Hold, (&clone, Verb::Put), named([second_draft(&admin)]));
         all_stale(cluster);
         clone.space().set_role(second.id(), ReadOnly).unwrap();
         caught(cluster, &draft, 3).await;
@@ -258,6 +268,83 @@ fn a_side_is_carried_again_if_its_carrier_is_forked_too() {
         overwrite(cluster, [&carrier, &carriers_clone]).await;
         cluster.world().sleep(secs(30)).await;
         admin.start();
+        sees(cluster, &admin, "original").await;
+    });
+}
+
+#[test]
+fn a_clone_that_paused_in_a_rotation_leaves_its_twins_grants_alone() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (draft, clone) = (second_draft(&admin), running_clone(cluster, &admin).await);
+        let (grant, machine) = (grants(&admin, &writer)[1], clone.machine().clone());
+        let drafting = on(cluster, Action::Watch, (&clone, Verb::Put), move |request| {
+            (request.name == draft).then(|| machine.pause()).is_some()
+        });
+        clone.space().set_role(laptop.id(), ReadOnly).unwrap();
+        caught(cluster, &drafting, 1).await;
+        drafting.release();
+        cluster.world().sleep(secs(1)).await;
+        cluster.world().stores().iter().for_each(|store| store.poke(draft, None));
+        cluster.world().sleep(STALENESS).await;
+        revoke(&admin, &laptop).await;
+
+        let overwrites = on(cluster, Action::Watch, (&clone, Verb::Put), named([grant]));
+        clone.machine().resume();
+        cluster.world().sleep(secs(10)).await;
+        assert_eq!(overwrites.caught().len(), 0);
+    });
+}
+
+#[test]
+fn an_admin_rotates_again_if_its_clone_overwrote_its_grants_and_never_committed() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.write("plan", "").await.unwrap();
+        writer.crash();
+        let (old, clone) = (epoch(&admin), running_clone(cluster, &admin).await);
+        let all = [grants(&admin, &admin), grants(&admin, &writer)].concat();
+        let late = on(cluster, Action::Hold, (&clone, Verb::Put), named(all));
+        clone.space().set_role(laptop.id(), ReadOnly).unwrap();
+        caught(cluster, &late, 6).await;
+        clone.go_away();
+        let draft = second_draft(&admin);
+        cluster.world().stores().iter().for_each(|store| store.poke(draft, None));
+        cluster.world().sleep(STALENESS).await;
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != old).await;
+        late.release();
+        admin.reach(&laptop, Stage::Done).await;
+        admin.write("later", "").await.unwrap();
+        writer.start();
+        sees(cluster, &writer, "later").await;
+    });
+}
+
+#[test]
+fn a_clone_carries_its_side_beyond_all_that_its_twin_has_written() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let clone = twins(cluster, &writer).await;
+        admin.machine().pause();
+        // The original hears no news, and learns of its clone by reading its own entry back.
+        let bell = named([epoch_key(&writer).bell().name]);
+        writer.start();
+        writer.opened().await.unwrap();
+        writer.sync().await.unwrap();
+        clone.call(async |space| space.refresh().await).await.unwrap();
+        writer.write("original", "").await.unwrap();
+        on(cluster, Action::Fail(Unreachable), (&writer, Verb::Get), bell);
+        cluster.world().sleep(secs(1)).await;
+        writer.machine().pause();
+        for path in ["clone 1", "clone 2", "clone 3"] {
+            clone.write(path, "").await.unwrap();
+        }
+        clone.go_away();
+        cluster.world().sleep(STALENESS).await;
+        admin.machine().resume();
+        sees(cluster, &admin, "clone 3").await;
+        writer.machine().resume();
         sees(cluster, &admin, "original").await;
     });
 }

@@ -126,3 +126,22 @@ fn the_kit_reaches_an_admin_that_it_missed_before_the_recovery_ends() {
         assert!(heir.space().devices().iter().any(|it| it.id == recovered.id()));
     });
 }
+
+#[test]
+fn the_kit_puts_back_its_earlier_commit_that_a_thief_erased() {
+    play(setup(), async |cluster| {
+        let (founder, [laptop]) = team(cluster, [Writer]).await;
+        founder.crash();
+        let first = cluster.recover();
+        first.opened().await.unwrap();
+        first.write("plan", "").await.unwrap();
+        let commit = epoch_key(&first).commit().name;
+        first.crash();
+        laptop.tamper(commit, None).await;
+        cluster.world().sleep(STALENESS).await;
+        let second = cluster.recover();
+        second.opened().await.unwrap();
+        assert!(second.entry("plan").is_some());
+        revoke(&second, &laptop).await;
+    });
+}
