@@ -14,7 +14,7 @@ use cranny_format::{
     epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
     names::EpochKey,
-    pickup::WardenKey,
+    pickup::{WardenKey, read_quorum},
 };
 use futures::FutureExt;
 
@@ -90,7 +90,7 @@ pub(crate) async fn walk(
             next.extend(issuers.map(|issuer| Lead::after(*issuer, &offer.rotations, &homes)));
             wardens.extend(offer.warden);
             match commit {
-                Some(commit) => commits.push(commit),
+                Some(commit) => commits.push((commit, reach.now())),
                 None => {
                     if lead.issuer != keys.identity() {
                         reach.rare("a grant had no commit");
@@ -103,14 +103,14 @@ pub(crate) async fn walk(
     }
     let followed: BTreeSet<_> = commits
         .iter()
-        .flat_map(|found| &found.values[0].ancestors)
+        .flat_map(|(found, _)| &found.values[0].ancestors)
         .map(|stratum| stratum.id)
         .collect();
-    for mut found in commits {
+    for (mut found, read_at) in commits {
         let Epoch { stratum, settings, .. } = &found.values[0];
         // A commit that something follows may be half deleted, and must not be put back.
         if !followed.contains(&stratum.id) {
-            reach.write_back(&stratum.homes, stratum.key.commit().name, &found).await?;
+            put_commit_back(reach, &found, read_at).await?;
         }
         let genuine = wardens.iter().find(|secret| WardenKey::of(secret) == settings.warden);
         walk.warden = genuine.cloned().or(walk.warden);
@@ -119,6 +119,20 @@ pub(crate) async fn walk(
     // An epoch adopted after its descendant would leave no record, and its admins no trace.
     walk.epochs.sort_by_key(Epoch::id);
     Ok(walk)
+}
+
+/// Copies a commit that too few stores had to the rest. Nothing followed it by `read_at`, which keeps
+/// its epoch from being emptied for the shortest epoch lease, and no longer.
+async fn put_commit_back(reach: &Reach, found: &Found<Epoch>, read_at: Duration) -> Result<()> {
+    let stratum = &found.values[0].stratum;
+    if found.holders.len() >= read_quorum(stratum.homes.len()) {
+        return Ok(());
+    }
+    reach.hold_lease().await?;
+    if reach.now() >= read_at + 2 * reach.lease_length() {
+        return Err(Error::Waiting("the look for new keys was interrupted"));
+    }
+    reach.write_back(&stratum.homes, stratum.key.commit().name, found).await.map(drop)
 }
 
 type Followed = (Lead, Option<Offer>, Option<Found<Epoch>>);

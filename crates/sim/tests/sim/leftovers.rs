@@ -225,3 +225,34 @@ fn a_sweep_rescues_content_that_no_move_knew_of() {
         assert_eq!(admin.read("plan").await.unwrap(), b"secret");
     });
 }
+
+#[test]
+fn a_reader_that_is_paused_in_its_look_for_grants_puts_no_commit_back_in_an_emptied_epoch() {
+    play(setup(), async |cluster| {
+        let (admin, [reader, laptop, other]) = team(cluster, [Writer; 3]).await;
+        let (old, next_grant) = (epoch(&admin), grants(&admin, &reader)[2]);
+        reader.machine().pause();
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "the keys change", || epoch(&admin) != old).await;
+        cluster.world().sleep(secs(1)).await;
+        let commit = epoch_key(&admin).commit().name;
+        admin.machine().pause();
+        [&laptop, &other].into_iter().for_each(Node::crash);
+        // The reader finds the commit on one store, and no grant after it.
+        cluster.store(1).poke(commit, None);
+        cluster.world().sleep(STALENESS).await;
+        on(cluster, Action::Fail(Unreachable), (&reader, Verb::Get), move |it| it.name == commit && it.store == 2);
+        let last = on(cluster, Action::HoldReply, (&reader, Verb::Get), named([next_grant]));
+        reader.machine().resume();
+        caught(cluster, &last, 2).await;
+        cluster.world().sleep(STALENESS / 10).await;
+        reader.machine().pause();
+        last.release();
+
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+        reader.machine().resume();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        assert!(!is_stored(cluster, commit));
+    });
+}
