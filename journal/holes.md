@@ -83,21 +83,21 @@ requests makes a seed draw another run.
 | A device's first entry in an epoch was carried and deleted before the drain, so no closing listed its log. A backup brought it back, and no sweep knew the name. | revocation | A carried first entry adds its log to the closings. |
 | A blob that the move never knew looked like a restored backup, and the sweep deleted its only copies before a forwarder got to it. | retention | A sweep rescues what it finds unmoved. |
 | A device that was leaving stopped at an old pickup whose store was out, and was then revoked. It could no longer list its pickups, and said that it had left. | travel | It destroys all that it can at once, and says if the rest is left to the revoker. |
-| A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | A disk that finds it was restored writes an empty manifest first. One that cannot tell, because the backup is from just before that put, is like a clone. |
 | The same with both admins alive, for 30 s: each look happened to ask the new home. | delivery | Every look also asks the former homes, and does not wait long for them. |
 | A thief erased a commit, and its issuer, restored from a backup, used the number again. Those who had read the first epoch never looked there again. | views | A number that has grants is skipped. |
 | The same for the kit, which remembers nothing. The first recovered admin was known only to the erased commit. | views | The kit keeps its drafts, and puts the commit back. |
 | A copy of an admin paused after its draft, and then overwrote the grants of a rotation that its twin had finished. | delivery | It looks for grants first, and drops the draft. |
 | A copy overwrote those grants and never committed, so the kit and sleepers found no epoch. | progress | An admin that reads such a grant during the drain rotates again. |
 | A clone carried both sides of a fork at a position that readers had passed. If it had read that far, it took its twin's manifests for unsaved ones, and carried nothing. | delivery | It reads its log to the end first, and those count as saved. |
+| A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | The first manifest after each start is empty. |
+| A reader found a commit on one store, was paused, and copied it to the others after the epoch was emptied. Found by reasoning from the late notes, and then scripted. | revocation | It copies only within two read leases of finding that nothing follows. |
 
 ## Choices
 
-**A put from before a restore.** An empty first manifest after every start would also cover the disk
-that cannot tell it was restored. It costs a put and a round trip in every command that writes,
-`revoke` among them. The case needs a backup from just before a put, a restore and a new write before
-that put lands, and then the loss of the device before anyone has read the write. So only a disk that
-knows pays.
+**A put from before a restore.** The first fix wrote an empty manifest only when the log showed that the
+disk was old. A backup from just before the put shows nothing, and a saved write could still be lost.
+So every start that writes more than a view pays one put. A reservation does not serve as that
+manifest, since an unfinished upload with no record would outlast a move.
 
 **Hints in an old epoch.** Their writers hold no lease there. The last step of a move could have waited
 S + E from the closing and deleted them again. That adds E to each small `done`, and does nothing for a

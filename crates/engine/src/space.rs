@@ -76,6 +76,8 @@ pub(crate) struct Session {
     pub quiet_at: Duration,
     /// Whether this device has read its own log to the end.
     pub settled: bool,
+    /// Whether this run has added to its log, or had no run before it.
+    pub has_written: bool,
     pub caught_up: bool,
     /// When the latest reading of every open log began.
     pub caught_up_from: Option<Duration>,
@@ -180,7 +182,12 @@ impl Space {
             db,
             space,
             state: Mutex::new(state),
-            session: Mutex::new(Session { quiet_at, settled: fresh, ..Session::default() }),
+            session: Mutex::new(Session {
+                quiet_at,
+                settled: fresh,
+                has_written: fresh,
+                ..Session::default()
+            }),
             freight: Freight::default(),
             epoch_check: SingleFlight::default(),
             flushing: tokio::sync::Mutex::default(),

@@ -31,6 +31,15 @@ pub(crate) struct Draft {
     pub carried: Vec<Signed<Manifest>>,
 }
 
+impl Draft {
+    /// Whether it says nothing that a later manifest would not say again.
+    fn is_expendable(&self) -> bool {
+        self.closing.is_none()
+            && self.carried.is_empty()
+            && self.facts.iter().all(|fact| matches!(fact, Fact::View { .. }))
+    }
+}
+
 impl From<Vec<Fact>> for Draft {
     fn from(facts: Vec<Fact>) -> Self {
         Self { facts, ..Self::default() }
@@ -52,11 +61,6 @@ impl Space {
         then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
     ) -> Result<()> {
         self.settle().await?;
-        // A put from before the disk was restored may still land at the next position, so that gets
-        // a manifest whose loss costs nothing.
-        if std::mem::take(&mut self.state.lock().chains.restored) {
-            self.update(|state, update| self.compose(state, update, Draft::default()))?;
-        }
         // In an outage the caller keeps its work, instead of piling manifests up.
         self.flush().await?;
         self.hold_epoch().await?;
@@ -65,9 +69,16 @@ impl Space {
             if state.local.cloned && !draft.facts.is_empty() {
                 return Err(Error::Cloned);
             }
+            // The disk may be a restored backup, and a put that it has forgotten may still land at the
+            // next position. So that gets a manifest whose loss costs nothing.
+            let is_first = !self.with_session(|session| session.has_written);
+            if is_first && !draft.is_expendable() && !state.local.cloned {
+                self.compose(state, update, Draft::default())?;
+            }
             self.compose(state, update, draft)?;
             then(state, update)
         })?;
+        self.with_session(|session| session.has_written = true);
         let flushed = self.flush().await;
         if flushed.is_err() {
             self.reach.announce_change();

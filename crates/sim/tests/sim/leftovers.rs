@@ -241,7 +241,9 @@ fn a_reader_that_is_paused_in_its_look_for_grants_puts_no_commit_back_in_an_empt
         // The reader finds the commit on one store, and no grant after it.
         cluster.store(1).poke(commit, None);
         cluster.world().sleep(STALENESS).await;
-        on(cluster, Action::Fail(Unreachable), (&reader, Verb::Get), move |it| it.name == commit && it.store == 2);
+        on(cluster, Action::Fail(Unreachable), (&reader, Verb::Get), move |it| {
+            it.name == commit && it.store == 2
+        });
         let last = on(cluster, Action::HoldReply, (&reader, Verb::Get), named([next_grant]));
         reader.machine().resume();
         caught(cluster, &last, 2).await;

@@ -41,9 +41,6 @@ pub(crate) struct Chains {
     pub unchecked: bool,
     /// Log positions to read again, to find the other side of a fork.
     pub reread: BTreeSet<(EpochId, DeviceId, u64)>,
-    /// Whether this run has read manifests of this device's that the disk had forgotten, and has
-    /// written none since.
-    pub restored: bool,
     /// When a manifest from each device last arrived in this run.
     pub heard: BTreeMap<DeviceId, Duration>,
 }
