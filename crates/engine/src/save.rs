@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use cranny_format::{
-    DocId, VersionId,
+    DeviceId, DocId, VersionId,
     document::{Body, Chunk, Content, Node, Version},
     enrolment::Role,
     limits::FILE_BYTES_MAX,
@@ -180,10 +180,17 @@ impl Space {
 }
 
 impl State {
-    /// Whether a move may be putting blobs under a later epoch, whose issuer had not heard of this
-    /// device. Every issuer has heard of one that the newest epoch granted to.
+    /// Whether a move may be putting blobs under an epoch that this device lacks. Its issuer had not
+    /// heard of this device, or is being revoked and has a clone that overwrote the grant.
     fn may_be_left_behind(&self) -> bool {
+        let was_admin = |device: &DeviceId| {
+            let mut live = self.live_epochs().map(|id| &self.epochs.strata[&id]);
+            live.any(|it| {
+                !it.excluded.contains(device) && self.roster.role(*device, it) == Some(Role::Admin)
+            })
+        };
         self.owes_move() && !self.standing.top.recipients.contains(&self.me)
+            || self.standing.revoked.iter().any(was_admin)
     }
 }
 

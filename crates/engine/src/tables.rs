@@ -101,6 +101,8 @@ pub enum Table {
     Skipped,
     /// No key: how far the closings went that this device could not read.
     GivenUp,
+    /// Epoch: the id of a shunned one that blobs may have been moved to, until they are rescued.
+    Shunned,
 }
 
 /// A database key.

@@ -24,18 +24,31 @@ use crate::{
 const LOOKS_AT_ONCE: usize = 64;
 
 impl Space {
-    /// Rescues the uploads that only a concurrent closing held. Nobody forwards their manifests,
-    /// since those are archived.
+    /// Rescues the uploads that only a concurrent closing held, and those that were moved into a
+    /// branch that is shunned. Nobody forwards their manifests, since those are archived.
     pub(super) async fn rescue_strays(&self) -> Result<()> {
         if !self.is_caught_up() || !self.with(State::owes_rescue) {
             return Ok(());
         }
-        let strays = self.with(|state| state.archive.strays.clone());
-        self.reach.rare("an upload was known only to a concurrent closing");
-        // A blob that a compactor has just freed may still be served.
-        self.refresh().await?;
+        let (strays, shunned) =
+            self.with(|state| (state.archive.strays.clone(), state.archive.shunned.clone()));
+        if !strays.is_empty() {
+            self.reach.rare("an upload was known only to a concurrent closing");
+            // A blob that a compactor has just freed may still be served.
+            self.refresh().await?;
+        }
         for id in strays {
             self.rescue_and_discard(id).await?;
+        }
+        for stratum in shunned.into_iter().map(|epoch| self.stratum(epoch)) {
+            for store in self.reach.existing(&stratum.stores) {
+                self.rescue_unmoved(&stratum, store, &[]).await?;
+            }
+            self.update(|state, update| {
+                state.archive.shunned.remove(&stratum.id);
+                update.tx.remove(Table::Shunned.key(stratum.id));
+                Ok(())
+            })?;
         }
         Ok(())
     }

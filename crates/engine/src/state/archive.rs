@@ -39,6 +39,8 @@ pub(crate) struct Archive {
     pub unchecked: BTreeSet<Hash>,
     /// The uploads that an archive told of after their epoch was closed, until they are rescued.
     pub strays: BTreeSet<UploadId>,
+    /// The shunned epochs that a move may have put blobs in, until those are rescued.
+    pub shunned: BTreeSet<EpochId>,
 }
 
 /// What closings held whose pages were gone before this device could read them.
@@ -57,6 +59,7 @@ impl Archive {
             current: tables::values(db, Table::Closing.key(())).collect::<Result<_>>()?,
             unchecked: tables::values(db, Table::Unchecked.key(())).collect::<Result<_>>()?,
             strays: tables::values(db, Table::Stray.key(())).collect::<Result<_>>()?,
+            shunned: tables::values(db, Table::Shunned.key(())).collect::<Result<_>>()?,
         })
     }
 

@@ -100,6 +100,7 @@ impl State {
         let standing = Standing::of(&self.epochs, &self.roster, &self.archive, &self.jobs);
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
+        self.note_shunned(update, &standing.shunned - &self.standing.shunned);
         self.standing = standing;
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);

@@ -3,8 +3,12 @@
 //! That shows when an admin reads a second closing of the same epoch: one that was written beside
 //! the first, or one that a thief had erased.
 
+use std::collections::BTreeSet;
+
 use cranny_format::{
     checkpoint::Closing,
+    enrolment::Role,
+    epoch::EpochId,
     manifest::{Fact, Manifest, Vector},
 };
 
@@ -48,9 +52,20 @@ impl State {
         Ok(())
     }
 
+    /// Remembers the newly shunned epochs in which a move may have left the only copy of a blob.
+    pub(super) fn note_shunned(&mut self, update: &mut Update, shunned: BTreeSet<EpochId>) {
+        for epoch in shunned.into_iter().filter(|it| self.epochs.strata[it].receives_moves) {
+            update.tx.put(Table::Shunned.key(epoch), &epoch);
+            self.archive.shunned.insert(epoch);
+        }
+    }
+
     /// Whether this device has stray uploads to rescue, and can.
     pub fn owes_rescue(&self) -> bool {
-        !self.archive.strays.is_empty() && !self.local.cloned && self.check_writable().is_ok()
+        let any_shunned = !self.archive.shunned.is_empty() && self.role(self.me) >= Role::Writer;
+        (any_shunned || !self.archive.strays.is_empty())
+            && !self.local.cloned
+            && self.check_writable().is_ok()
     }
 
     /// Adds a closing's log lengths to those known. Where a log was closed at less than it is known

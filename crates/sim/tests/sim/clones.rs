@@ -67,3 +67,33 @@ fn a_clone_that_stops_hands_over_the_epoch_whose_grants_its_twin_overwrites() {
         sees(cluster, &admin, "plan").await;
     });
 }
+
+#[test]
+fn content_that_was_moved_into_a_branch_that_is_given_up_is_rescued() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+        let plan = ana.write("plan", "secret").await.unwrap();
+        sees(cluster, &writer, "plan").await;
+        cluster.clone_from(ben.snapshot()).go_away();
+        let (first, lost) = (epoch(&ana), grants(&ben, &ana));
+        ana.crash();
+        // Ben moves the plan, and Ana finds none of his grants, as if his twin had replaced them.
+        revoke(&ben, &laptop).await;
+        ben.go_away();
+        writer.machine().pause();
+        for store in cluster.world().stores() {
+            lost.iter().for_each(|name| store.poke(*name, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        assert_eq!(epoch(&ana), first);
+        ana.revoke(&ben).await.unwrap();
+        let read = ana.call(async |space| space.read(plan).await).await;
+        assert!(read.is_err_and(|error| error.is_transient()));
+        ana.reach(&ben, Stage::Done).await;
+        writer.machine().resume();
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(ana.read("plan").await.unwrap(), b"secret");
+    });
+}
