@@ -91,6 +91,7 @@ requests makes a seed draw another run.
 | A clone carried both sides of a fork at a position that readers had passed. If it had read that far, it took its twin's manifests for unsaved ones, and carried nothing. | delivery | It reads its log to the end first, and those count as saved. |
 | A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | The first manifest after each start is empty. |
 | A reader found a commit on one store, was paused, and copied it to the others after the epoch was emptied. Found by reasoning from the late notes, and then scripted. | revocation | It copies only within two read leases of finding that nothing follows. |
+| A sleeping admin's commit landed after a device had been promoted beside it and had finished a revocation. The late epoch did not list that admin, so it contested the branch, and the merge let the revoked device back in. Found by reasoning from the feuds. | revocation | A contested tip's revocations count unless its issuer is revoked. |
 
 ## Choices
 

@@ -168,7 +168,7 @@ fn contests(other: &Epoch, tip: &Epoch) -> bool {
         && !other.stratum.excluded.is_subset(&tip.stratum.excluded)
 }
 
-/// The revocations in trusted epochs, and those asked for by devices that are still in.
+/// The revocations in trusted epochs, and those made or asked for by devices that are still in.
 fn revocations(
     tips: &[Arc<Epoch>],
     trusted: &[Arc<Epoch>],
@@ -179,6 +179,14 @@ fn revocations(
     let mut accused = Revocations::new();
     for tip in if trusted.is_empty() { tips } else { trusted } {
         accumulate(&mut accused, &tip.revocations);
+    }
+    // An admin that was appointed beside a trusted tip is contested by it, and may have reported `done`.
+    if tips.len() > trusted.len() {
+        let out = roster.revoked_by(&accused);
+        let stays = |issuer| roster.devices.contains_key(issuer) && !out.contains(issuer);
+        for tip in tips.iter().filter(|tip| stays(&tip.issuer)) {
+            accumulate(&mut accused, &tip.revocations);
+        }
     }
     let agreed = |device| tips.iter().all(|tip| tip.revocations.contains_key(device));
     accumulate(&mut counted, accused.iter().filter(|(id, _)| !trusted.is_empty() || agreed(*id)));

@@ -74,3 +74,34 @@ fn naming_a_thiefs_device_does_not_bring_back_what_that_one_enrolled() {
         assert_eq!(admin.stage(&third), Some(Stage::Done));
     });
 }
+
+#[test]
+fn a_late_commit_does_not_undo_a_revocation_by_an_admin_promoted_beside_it() {
+    play(setup(), async |cluster| {
+        let (ana, [cleo, ben, laptop, phone]) =
+            team(cluster, [Admin, Writer, Writer, Writer]).await;
+        let loot = laptop.steal_keys().unwrap();
+        let unheard =
+            on(cluster, Action::Fail(Unreachable), (&ana, Verb::Put), named(log_of(&ana)));
+        let begin = || ana.space().revoke(&[phone.id()], NOW);
+        let (grant, rival) = hold_rotation(cluster, &ana, &ben, begin).await;
+        // Asking again tells the checkers.
+        ana.revoke(&phone).await.unwrap();
+        let commit = on(cluster, Action::Hold, (&ana, Verb::Put), named([rival.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        ana.go_away();
+        unheard.release();
+
+        cleo.space().set_role(ben.id(), Admin).unwrap();
+        until(cluster, "Ben is an admin", || ben.space().status().role == Admin).await;
+        revoke(&ben, &laptop).await;
+        commit.release();
+        cluster.world().sleep(STALENESS).await;
+        cleo.sync().await.unwrap();
+        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        cluster.world().sleep(secs(10)).await;
+        cleo.write("plan", "secret").await.unwrap();
+        assert_eq!(haul(cluster, loot).await.documents.len(), 0);
+    });
+}
