@@ -1,6 +1,9 @@
 //! Relaying: reading every log on behalf of the other devices, and publishing digests.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     Hash,
@@ -8,6 +11,7 @@ use cranny_format::{
     manifest::{LogEntry, Vector},
     news::{Bells, Board, DIGEST_SLOTS, Digest},
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 
@@ -18,10 +22,12 @@ use super::{
         RELAY_RING_PAUSE, SWEEP_PAUSE,
     },
 };
-use crate::{Error, Result, Space, reach::Need, state::State, tasks::Signal};
+use crate::{Error, Result, Space, logs::Log, reach::Need, state::State, tasks::Signal};
 
 /// A sweep is spread over this many slices, with a look at recent writers in each.
 const SLICES: u32 = 2;
+/// A slice does without that look if the one before has run this far into it.
+const HOT_LATENESS_MAX: Duration = Duration::from_secs(1);
 /// A relay that has not finished a sweep for this long leaves the lane to another.
 const SWEEP_OVERDUE: Duration = Duration::from_secs(25);
 
@@ -135,26 +141,55 @@ impl Space {
     }
 
     /// Reads every log once. Peeks are spread out. A quorum sweep is not, since others wait for it.
+    ///
+    /// A scan lasts as long as its longest log takes, which for a busy writer is many round trips.
+    /// So recent writers are read apart from the rest, and no scan waits for another.
     async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
-        let began = self.now();
         self.notice_epoch(listener);
-        let all = self.logs_to_sweep(listener);
-        let (slices, mut result) = (if need == Need::Quorum { 1 } else { SLICES }, Ok(()));
-        for slice in 0..slices {
-            self.clock().sleep_until(began + SWEEP_PAUSE * slice / slices).await;
-            let hot = self.hot_logs(listener, HOT_FOR[1]);
-            let due = all
-                .iter()
-                .filter(|log| u32::from(log.1.0[0]) % slices == slice || hot.contains(log));
-            let logs = self.scan(due.copied().collect(), need);
-            // Everyone's news of a new epoch's logs waits for this device to find that epoch.
-            let (bell, epoch, logs) =
-                tokio::join!(biased; self.listen(listener), self.recheck_epoch(), logs);
-            result = result.and(bell).and(epoch).and(logs);
-        }
+        let mut swept = self.logs_to_sweep(listener);
+        let hot = &swept & &self.hot_logs(listener, HOT_FOR[1]);
+        let cold = &swept - &hot;
+        let slices = if need == Need::Quorum { 1 } else { SLICES };
+        let starts = Vec::from_iter((0..slices).map(|it| self.now() + SWEEP_PAUSE * it / slices));
+        let read_cold = (0..).zip(&starts).map(async |(slice, start)| {
+            self.clock().sleep_until(*start).await;
+            let logs = cold.iter().filter(|log| u32::from(log.1.0[0]) % slices == slice);
+            self.scan(logs.copied().collect(), need).await
+        });
+        let read_hot = async {
+            for start in starts.iter().filter(|start| self.now() < **start + HOT_LATENESS_MAX) {
+                self.clock().sleep_until(*start).await;
+                self.scan(hot.clone(), need).await?;
+            }
+            Ok(())
+        };
+        // Everyone's news of a new epoch's logs waits for this device to find that epoch.
+        let look = async {
+            let mut result = Ok(());
+            for start in &starts {
+                self.clock().sleep_until(*start).await;
+                let (bell, epoch) =
+                    tokio::join!(biased; self.listen(listener), self.recheck_epoch());
+                let newcomers = self.read_newcomers(listener, &mut swept).await;
+                result = result.and(bell).and(epoch).and(newcomers);
+            }
+            result
+        };
+        let (cold, hot, looked) = tokio::join!(biased; join_all(read_cold), read_hot, look);
+        let newcomers = self.read_newcomers(listener, &mut swept).await;
+        cold.into_iter().chain([hot, looked, newcomers]).collect()
+    }
+
+    /// Adds to a sweep the logs that a new epoch or a new device has brought.
+    async fn read_newcomers(
+        &self,
+        listener: &mut Listener,
+        swept: &mut BTreeSet<Log>,
+    ) -> Result<()> {
         self.notice_epoch(listener);
-        let newcomers = &self.logs_to_sweep(listener) - &all;
-        result.and(self.scan(newcomers, Need::Quorum).await)
+        let newcomers = &self.logs_to_sweep(listener) - swept;
+        swept.extend(&newcomers);
+        self.scan(newcomers, Need::Quorum).await
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.

@@ -370,3 +370,42 @@ fn a_joiner_that_dead_relays_left_short_reads_the_logs_itself() {
         all_see(&world, &[joiner], &["plan"], PROMISE).await;
     });
 }
+
+#[test]
+fn a_quiet_writers_news_does_not_wait_for_the_busiest_logs() {
+    let waits = [1, 2, 3].map(|seed| {
+        simulate(seed, async |world| {
+            let profile = uneven_stores(Duration::from_millis(500), secs(3));
+            let cluster = Cluster::create(&world, Setup { profile, ..Setup::default() }).await;
+            let founder = cluster.node(0);
+            let nodes = join_all((1..SIZES[1]).map(|_| cluster.join(&founder, Role::Writer))).await;
+            cluster.settle().await;
+            let (busy, quiet) = nodes.split_at(3);
+            let hammers = busy.iter().cycle().zip(0..9).map(async |(writer, lane)| {
+                for round in 0.. {
+                    writer.write(&format!("busy/{lane}/{round}"), "").await.unwrap();
+                }
+            });
+            let waits = quiet[1..].iter().zip(0..).map(async |(writer, turn)| {
+                world.sleep(secs(30) + secs(3) * turn).await;
+                if turn % 7 == 3 {
+                    let role = if turn % 2 == 0 { Role::Writer } else { Role::ReadOnly };
+                    founder.space().set_role(quiet[0].id(), role).unwrap();
+                }
+                let path = format!("quiet/{turn}");
+                writer.write(&path, "").await.unwrap();
+                let saved = world.now();
+                all_see(&world, &nodes, &[&path], PROMISE).await;
+                world.now() - saved
+            });
+            tokio::select! {
+                biased;
+                waits = join_all(waits) => waits,
+                _ = join_all(hammers) => unreachable!("the busy writers go on for ever"),
+            }
+        })
+    });
+    let waits = waits.concat();
+    let mean = waits.iter().sum::<Duration>() / waits.len() as u32;
+    assert!(mean < PROMISE / 2, "{mean:.1?} is the mean of {waits:.0?}");
+}
