@@ -22,7 +22,7 @@ use serde_json::json;
 
 use self::{spaces::Space, summary::Outcome};
 use crate::{
-    record::{self, Entry},
+    record::{self, Entry, Micros},
     replay::{self, Meeting, Options, Share, Store},
     served::{self, Targets},
     trace::{Name, Scale},
@@ -50,6 +50,9 @@ pub struct Args {
     /// The time over which spaces are set up, largest first
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     ramp: Duration,
+    /// How long they then idle, so that the last have joined and the rest have slowed down
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    rest: Duration,
     /// How long all of them then run together
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     together: Duration,
@@ -84,7 +87,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let urls: Vec<_> = stores.iter().map(Store::url).collect();
     let pool = runtime.block_on(meeting.exchange("stores", urls))?.concat();
     let spaces = spaces::draw(&args, &pool)?;
-    let records = replay_all(&spaces, &program, root.path());
+    let records = replay_all(&spaces, args.ramp + args.rest, &program, root.path());
 
     eprintln!("Reading the stores' logs");
     let targets = spaces.iter().map(|space| (space.number, space.trace.targets()));
@@ -135,9 +138,15 @@ async fn start_stores(args: &Args, program: &Path, root: &Path) -> Result<Vec<St
     Ok(stores)
 }
 
-/// Replays each space on a thread of its own, and gives their records.
-fn replay_all(spaces: &[Space], program: &Path, root: &Path) -> Vec<Result<Vec<Entry>>> {
-    let began = Instant::now();
+/// Replays each space on a thread of its own, and gives their records. Their clocks all start once
+/// `lead` has passed.
+fn replay_all(
+    spaces: &[Space],
+    lead: Duration,
+    program: &Path,
+    root: &Path,
+) -> Vec<Result<Vec<Entry>>> {
+    let (began, start) = (Instant::now(), record::now() + lead.as_micros() as Micros);
     let replay = |space: &Space| {
         thread::sleep(space.offset.saturating_sub(began.elapsed()));
         let options = Options {
@@ -147,6 +156,7 @@ fn replay_all(spaces: &[Space], program: &Path, root: &Path) -> Vec<Result<Vec<E
             devices_per_process: Some(TENANTS_MAX),
             no_watch: true,
             quiet: true,
+            start,
             ..Options::default()
         };
         let record = replay::replay(space.trace.clone(), options, program);

@@ -70,7 +70,7 @@ pub(super) fn draw(args: &super::Args, pool: &[String]) -> Result<Vec<Space>> {
             megabytes: Some(0),
             writers: Some(devices),
             rate: Some(f64::from(devices) * SAVES_PER_DEVICE_S),
-            seconds: Some((args.ramp - offset + args.together).as_secs_f64()),
+            seconds: Some(args.together.as_secs_f64()),
             ..Scale::default()
         };
         let revokes = devices >= REVOKING_DEVICES_MIN && rng.random::<f64>() < args.revoking;

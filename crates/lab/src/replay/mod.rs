@@ -40,7 +40,7 @@ use self::{play::Player, rig::Rig};
 use crate::{
     check,
     host::protocol::Request,
-    record::{self, Entry, Fact, SECOND},
+    record::{self, Entry, Fact, Micros, SECOND},
     served,
     trace::{Event, Op, Trace},
 };
@@ -101,6 +101,9 @@ pub struct Options {
     /// An empty plain store at which the shares meet.
     #[arg(long, value_name = "URL")]
     pub meet: Option<String>,
+    /// The devices idle until this moment, if they are ready sooner.
+    #[arg(skip)]
+    pub start: Micros,
 }
 
 /// Replays a trace and prints the report.
@@ -169,7 +172,8 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
         rig.trace.events.split_at(rig.trace.events.partition_point(|event| event.t < 0.0));
     let player = set_up(rig, loaded, say).await?;
 
-    let proposals = rig.meeting.exchange("start", record::now() + SECOND).await?;
+    let earliest = rig.options.start.max(record::now() + SECOND);
+    let proposals = rig.meeting.exchange("start", earliest).await?;
     let t = proposals.into_iter().max().unwrap_or_default();
     let start = Instant::now() + Duration::from_micros((t - record::now()).max(0) as u64);
     sleep_until(start).await;

@@ -96,7 +96,7 @@ fn an_outside_outage_is_recorded_and_copies_are_traced_across_machines() {
 fn a_cooperative_checks_every_space_against_every_machines_stores() {
     let dir = TempDir::new().unwrap();
     let meeting = store(&dir, "meeting", any_port());
-    let line = "cooperative --devices 20 --stores 2 --ramp 1s --together 30s --seed 5 --revoking 1";
+    let line = "cooperative --devices 20 --stores 2 --ramp 1s --rest 0s --together 30s --seed 5 --revoking 1";
     let [first, _] = [0, 1].map(|no| share(&dir, &meeting, [no, 2], line)).map(finish);
     let summary: Value = serde_json::from_str(first.lines().last().unwrap()).unwrap();
     assert_eq!((&summary["devices"], &summary["stores"]), (&20.into(), &4.into()), "{summary}");
