@@ -7,6 +7,9 @@ use crate::{
     plan::Wish, workers::offload,
 };
 
+/// Each path that waits to be evicted takes memory, and each slice ends with idle workers.
+const EVICTED_AT_ONCE_MAX: usize = 50_000;
+
 impl Folder {
     /// What this device follows.
     pub fn selection(&self) -> Selection {
@@ -26,6 +29,31 @@ impl Folder {
             Local::Blocked(_) => true,
             Local::Absent | Local::Folder { .. } => false,
         })
+    }
+
+    /// Reads the news, and saves what changed at or below `scope`. A folder that has been surveyed
+    /// before is looked at nowhere else.
+    pub async fn sync_within(&self, scope: Option<&DocPath>) -> Result<()> {
+        self.0.space.refresh().await?;
+        let _driver = self.0.driver();
+        // Only a full survey takes up new ignore rules.
+        let ignores = self.0.state.lock().ignores.clone();
+        let scope = scope.filter(|_| ignores.are_current(&self.0.root));
+        self.0.state.lock().surveys.insert(scope.cloned());
+        self.settle().await
+    }
+
+    /// [`Self::sync_within`] for one file. If that is surely as it was synced, it surveys nothing.
+    pub async fn sync_file(&self, path: &DocPath) -> Result<()> {
+        let synced = self.0.index.record(path)?.and_then(|record| record.file);
+        let expected = match synced {
+            None => Some(Local::Absent),
+            Some(copy) => copy.trusted.then_some(Local::File(copy.stamp)),
+        };
+        match Some(self.0.open_tree()?.look(path)) == expected {
+            true => Ok(self.0.space.refresh().await?),
+            false => self.sync_within(Some(path)).await,
+        }
     }
 
     /// Fetches a document, or all those in a folder, and counts them. They stay in step until they
@@ -93,11 +121,12 @@ impl Folder {
         self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await?;
         let held = self.recorded(path).await?;
-        let paths: Vec<_> = held.iter().map(|(path, _)| path.clone()).collect();
-        self.wish(&paths, Wish::Evict);
-        let settled = self.settle().await;
-        self.0.state.lock().wishes.retain(|_, wish| *wish != Wish::Evict);
-        settled?;
+        for slice in held.chunks(EVICTED_AT_ONCE_MAX) {
+            self.wish(&Vec::from_iter(slice.iter().map(|(path, _)| path.clone())), Wish::Evict);
+            let settled = self.settle().await;
+            self.0.state.lock().wishes.retain(|_, wish| *wish != Wish::Evict);
+            settled?;
+        }
 
         let files = |all: Vec<(DocPath, bool)>| all.into_iter().filter(|(_, is_file)| *is_file);
         let mut kept: Vec<_> = files(self.recorded(path).await?).map(|(path, _)| path).collect();

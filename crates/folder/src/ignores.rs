@@ -93,6 +93,11 @@ impl Ignores {
         Err(Error::io(&root.join(IGNORE_FILE), "it keeps changing"))
     }
 
+    /// Whether the folder still has these rules.
+    pub fn are_current(&self, root: &Path) -> bool {
+        Self::load(root).is_ok_and(|now| now.text == self.text)
+    }
+
     fn parse(text: String) -> Result<Self, ignore::Error> {
         Ok(Self { own: Some(compile(&text)?), text })
     }

@@ -4,6 +4,7 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use cranny_engine::{Fetch, Sink};
 use cranny_format::DocPath;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
     limits::ROUND_PATHS_MAX,
     workers::{map_all, offload},
 };
+
+/// While one batch is downloaded, the next ones are read from the disk.
+const BATCHES_AT_ONCE: usize = 3;
 
 /// What clearing a folder did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +33,6 @@ impl Folder {
     /// again, and each version is downloaded and verified. Returns how many files that was.
     pub async fn verify_stored(&self) -> Result<u64> {
         let status = self.sync().await?;
-        let unsaved =
-            |path: &str, why: &str| Error::Invalid(format!("{path:?} is not safely stored: {why}"));
         if let Some(path) = status.queued_paths.first() {
             let why = match status.held_deletions {
                 0 => "it keeps changing; close the program that writes to it",
@@ -44,23 +46,9 @@ impl Folder {
         self.0.space.secure_own_log().await?;
         let paths = self.recorded(None).await?.into_iter().filter(|(_, is_file)| *is_file);
         let paths: Vec<_> = paths.map(|(path, _)| path).collect();
-        for batch in paths.chunks(ROUND_PATHS_MAX) {
-            let (folder, paths) = (self.clone(), batch.to_vec());
-            let records = offload(&*self.0.runtime, move || folder.reread(&paths)).await?;
-            let sink = Arc::new(Discard);
-            let fetch =
-                |one: &Record| Fetch { version: one.version, have: None, sink: sink.clone() };
-            let results = self.0.space.fetch(records.iter().map(fetch).collect()).await;
-            for (path, result) in batch.iter().zip(results) {
-                match result {
-                    Err(error) if error.is_transient() || error.is_fatal() => {
-                        return Err(error.into());
-                    }
-                    Err(error) => return Err(unsaved(path.as_str(), &error.to_string())),
-                    Ok(()) => {}
-                }
-            }
-        }
+        let batches: Vec<_> =
+            paths.chunks(ROUND_PATHS_MAX).map(|batch| self.verify(batch)).collect();
+        stream::iter(batches).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
         Ok(paths.len() as u64)
     }
 
@@ -95,6 +83,21 @@ impl Folder {
             Ok(Cleared { removed, left })
         })
         .await
+    }
+
+    async fn verify(&self, batch: &[DocPath]) -> Result<()> {
+        let (folder, paths) = (self.clone(), batch.to_vec());
+        let records = offload(&*self.0.runtime, move || folder.reread(&paths)).await?;
+        let sink = Arc::new(Discard);
+        let fetch = |one: &Record| Fetch { version: one.version, have: None, sink: sink.clone() };
+        let results = self.0.space.fetch(records.iter().map(fetch).collect()).await;
+        for (path, result) in batch.iter().zip(results) {
+            result.map_err(|error| match error.is_transient() || error.is_fatal() {
+                true => error.into(),
+                false => unsaved(path.as_str(), &error.to_string()),
+            })?;
+        }
+        Ok(())
     }
 
     /// The records of files whose bytes are as recorded, whatever their stamps say.
@@ -132,6 +135,10 @@ impl Sink for Discard {
     fn write_at(&self, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn unsaved(path: &str, why: &str) -> Error {
+    Error::Invalid(format!("{path:?} is not safely stored: {why}"))
 }
 
 /// Folder names are titles too. Lists whatever else is there.

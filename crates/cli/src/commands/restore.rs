@@ -5,7 +5,7 @@ use clap::builder::NonEmptyStringValueParser;
 use cranny_folder::{Restored, Rewind};
 use serde_json::json;
 
-use super::sync::progress;
+use super::{exposure::change, sync::progress};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -52,10 +52,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// Says what was brought back, and fails if something could not be.
 pub fn report(done: &Restored, cx: &Context) -> Result<()> {
-    for (change, paths) in [("restored", &done.restored), ("removed", &done.removed)] {
+    for (verb, paths) in [("restored", &done.restored), ("removed", &done.removed)] {
         for path in paths {
-            let text = words::sentence(&format!("{change} {}", words::safe(path)));
-            cx.say(json!({"path": path, "change": change}), text);
+            let text = words::sentence(&format!("{verb} {}", words::safe(path)));
+            cx.say(json!({"path": path, "change": verb}), text);
         }
     }
     for one in &done.failed {
@@ -64,6 +64,9 @@ pub fn report(done: &Restored, cx: &Context) -> Result<()> {
             json!({"path": one.path, "change": "failed", "reason": one.reason.to_string()}),
             format!("Could not restore {path}: {reason}."),
         );
+    }
+    for one in &done.left_alone {
+        cx.warn(format!("Left alone: {}", change(one)));
     }
     if *done == Restored::default() {
         cx.explain("Nothing had to change.");

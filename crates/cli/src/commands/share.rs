@@ -19,7 +19,8 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_file(&args.file).await?;
     // The link should show the file as the user sees it, with edits that are not saved yet.
-    cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
+    cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync_file(&path)))
+        .await?;
     let entry = session.space.entry(&path)?.ok_or_else(|| {
         Failure::error(format!("the space has no file {path}"))
             .hint("`cranny status` says if it is skipped or ignored.")

@@ -1,11 +1,7 @@
 use anyhow::Result;
 use cranny_folder::Fate;
 
-use super::{
-    exposure::{Lost, change},
-    restore::report,
-    sync::progress,
-};
+use super::{exposure::Lost, restore::report, sync::progress};
 use crate::{
     context::Context,
     failure::Failure,
@@ -35,12 +31,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     for (session, device) in found {
         let suspects = args.lost.suspects(&device, Some(args.since));
         let (name, folder) = (words::device(&device), words::path(session.root()));
-        let changed = session.folder.exposure(suspects.clone()).await?.changed;
-        let standing = changed.iter().filter(|one| one.fate == Fate::Standing).count();
         let undone = async {
-            if standing > 0 && !args.yes {
+            // Counting reads the whole catalogue, so it is done only for a question.
+            if cx.is_interactive() && !args.yes {
+                let changed = session.folder.exposure(suspects.clone()).await?.changed;
+                let standing = changed.iter().filter(|one| one.fate == Fate::Standing).count();
                 let changes = words::count(standing, "change");
-                cx.confirm(&format!("Take back {changes} that {name} made in {folder}?")).await?;
+                if standing > 0 {
+                    cx.confirm(&format!("Take back {changes} that {name} made in {folder}?"))
+                        .await?;
+                }
             }
             let undone = cx.retry(|| session.folder.undo(suspects.clone()));
             anyhow::Ok(cx.showing(|| progress(&session), undone).await?)
@@ -53,9 +53,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 cx.warn(format!("NOT UNDONE: {folder}."));
                 outcomes.push(Err(error));
             }
-        }
-        for one in changed.iter().filter(|one| one.fate == Fate::BuiltOn) {
-            cx.warn(format!("Left alone: {}", change(one)));
         }
         if !device.revoked {
             cx.warn(format!("{name} can still write to {folder}. `cranny revoke` stops it."));

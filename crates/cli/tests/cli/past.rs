@@ -50,6 +50,20 @@ fn a_lost_devices_changes_are_reported_and_undone() {
 }
 
 #[test]
+fn undo_names_a_change_that_someone_has_built_on() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    for (device, text) in [(&laptop, "forged"), (&desk, "forged, then edited")] {
+        device.ok("sync");
+        device.write("news/draft.txt", text);
+        device.ok("sync");
+    }
+    assert!(desk.exits(0, "undo laptop --since 1h").err.contains("Left alone"));
+    assert_eq!(desk.read("news/draft.txt").unwrap(), "forged, then edited");
+}
+
+#[test]
 fn exposure_leaves_out_what_was_saved_after_done() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.device("ben/laptop"));

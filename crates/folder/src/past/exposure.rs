@@ -83,6 +83,8 @@ impl Folder {
         let mut done = Restored::default();
         let permanent = exposure.changed.iter().filter(|one| one.fate == Fate::Permanent);
         permanent.flat_map(|one| &one.after).for_each(|path| done.note_expired(path));
+        done.left_alone
+            .extend(exposure.changed.into_iter().filter(|one| one.fate == Fate::BuiltOn));
         self.rewrite(rewrites, done).await
     }
 }

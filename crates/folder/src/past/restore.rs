@@ -38,7 +38,7 @@ impl Folder {
     /// last was. Local changes are saved first, so history keeps them.
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
         let _driver = self.0.driver();
-        self.sync().await?;
+        self.sync_within(Some(path)).await?;
         let (space, target) = (self.0.space.clone(), path.clone());
         let version = version.map(str::to_owned);
         let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
@@ -54,7 +54,7 @@ impl Folder {
     /// Local changes are saved first, so history keeps them.
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
         let _driver = self.0.driver();
-        self.sync().await?;
+        self.sync_within(rewind.scope.as_ref()).await?;
         let space = self.0.space.clone();
         let (rewrites, done) = offload(&*self.0.runtime, move || rewind.plan(&space)).await?;
         self.rewrite(rewrites, done).await

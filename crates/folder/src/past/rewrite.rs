@@ -6,7 +6,9 @@ use cranny_engine::{Batch, Change, Revision, Target, VersionRef};
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
-use crate::{Folder, Result, SkipReason, Skipped, content, job::group, limits::ROUND_PATHS_MAX};
+use crate::{
+    Folder, Result, SkipReason, Skipped, Tampered, content, job::group, limits::ROUND_PATHS_MAX,
+};
 
 /// What going back did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +19,8 @@ pub struct Restored {
     pub removed: Vec<DocPath>,
     /// The paths that could not be brought back.
     pub failed: Vec<Skipped>,
+    /// A lost device's changes that stay, because someone has changed those documents since.
+    pub left_alone: Vec<Tampered>,
 }
 
 /// One new version.

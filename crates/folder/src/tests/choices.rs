@@ -130,3 +130,18 @@ fn held_deletions_end_when_the_files_come_back() {
         assert_eq!(a.versions(), 30);
     });
 }
+
+#[test]
+fn a_sync_of_one_folder_looks_only_there_and_obeys_new_ignore_rules() {
+    with_two(async |a, _| {
+        a.sync().await;
+        a.write("desk/story", "1");
+        a.write("elsewhere", "2");
+        a.sync_within(Some(&path("desk"))).await.unwrap();
+        assert_eq!(a.versions(), 1);
+        a.write("desk/sources", "3");
+        a.write(".crannyignore", "sources");
+        a.sync_within(Some(&path("desk"))).await.unwrap();
+        assert!(a.space().entry(&path("desk/sources")).unwrap().is_none());
+    });
+}

@@ -120,7 +120,9 @@ fn a_lost_device_is_assessed_and_its_changes_undone() {
         a.undo(suspects.clone()).await.unwrap();
         assert_eq!(a.tree(), expected);
         assert_eq!(fates(a.exposure(suspects.clone()).await.unwrap(), Fate::Undone), 5);
-        assert_eq!(a.undo(suspects).await.unwrap(), crate::Restored::default());
+        let mut again = a.undo(suspects).await.unwrap();
+        assert_eq!(std::mem::take(&mut again.left_alone).len(), 1);
+        assert_eq!(again, crate::Restored::default());
     });
 }
 
