@@ -38,6 +38,8 @@ pub(super) struct Lease {
     discounted: BTreeSet<StoreId>,
     /// How long the latest renewals took.
     round_trips: VecDeque<Duration>,
+    /// The quickest of all in this run.
+    quickest: Duration,
     /// Whether the long lease comes from the disk. That may be a backup, and the flag long gone.
     owes_flag: bool,
 }
@@ -56,6 +58,7 @@ impl Lease {
             turn,
             discounted,
             round_trips,
+            quickest: Duration::MAX,
             owes_flag,
         }
     }
@@ -176,6 +179,12 @@ impl Reach {
         self.lease.lock().round_trips.iter().copied().max().unwrap_or_default()
     }
 
+    /// How much longer the latest renewal took than the quickest.
+    pub fn time_queued(&self) -> Duration {
+        let lease = self.lease.lock();
+        lease.round_trips.back().map_or(Duration::ZERO, |trip| trip.saturating_sub(lease.quickest))
+    }
+
     /// Lengthens the lease with no help from the space, which cannot be touched without one.
     ///
     /// The device puts its flag, waits S, and only then renews. A revoker deletes the shares, waits
@@ -269,7 +278,9 @@ impl Reach {
                 if lease.round_trips.len() == RENEWALS_JUDGED {
                     lease.round_trips.pop_front();
                 }
-                lease.round_trips.push_back(self.now() - sent);
+                let trip = self.now() - sent;
+                lease.round_trips.push_back(trip);
+                lease.quickest = lease.quickest.min(trip);
             }
             lease.discounted.len() > before
         };

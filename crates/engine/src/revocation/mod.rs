@@ -4,6 +4,7 @@ mod clear;
 mod cut_off;
 mod drain;
 mod gaps;
+mod leeway;
 mod pieces;
 mod read_back;
 mod request;

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::Recipes,
@@ -33,12 +34,25 @@ use crate::{
 /// The most objects that one device works on at once.
 const OBJECTS_AT_ONCE: usize = 128;
 
+/// About how many stores an object is put on, or deleted from, at once.
+const COPIES: u64 = 3;
+
 const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 
 /// One object to clear.
 enum Task {
     Blob(Arc<UploadRow>, BlobId),
     Control(Name, Arc<Stratum>),
+}
+
+impl Task {
+    /// The bytes that it may have to move.
+    fn size(&self) -> u64 {
+        match self {
+            Self::Blob(row, blob) => row.blob_size(blob.index).unwrap_or(0),
+            Self::Control(..) => 0,
+        }
+    }
 }
 
 type Deleted = Vec<(StoreId, Name)>;
@@ -49,6 +63,7 @@ struct Round {
     job: Job,
     recipes: Recipes,
     window: Window,
+    leeway: Leeway,
     /// The pieces of which some blob was made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
 }
@@ -75,13 +90,15 @@ impl Space {
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
         let (window, rebuilt) = (self.freight.budget.for_blobs(), Mutex::default());
-        let round =
-            &Arc::new(Round { space: self.clone(), job: job.clone(), recipes, window, rebuilt });
+        let leeway = Leeway::new(job.helpers.len(), self.now());
+        let (space, job) = (self.clone(), job.clone());
+        let round = &Arc::new(Round { space, job, recipes, window, leeway, rebuilt });
 
         let slots = &Semaphore::new(OBJECTS_AT_ONCE);
         let cleared = stream::iter(queue).map(|(piece, tasks)| async move {
             let work = stream::iter(tasks).map(|task| async move {
                 let _slot = slots.acquire().await;
+                let _room = round.leeway.admit(&self.reach, COPIES, COPIES * task.size()).await;
                 self.reach.apart(round.clone().clear(piece, task)).await
             });
             let results: Vec<_> = work.buffer_unordered(OBJECTS_AT_ONCE).boxed().collect().await;
@@ -290,7 +307,7 @@ impl Round {
             let deleted = deleted?.concat();
             if !deleted.is_empty() {
                 space.wait_out_staleness(job).await;
-                space.confirm_gone(deleted, Traffic::Move).await?;
+                space.confirm_moved(deleted, &self.leeway).await?;
             }
             Ok(())
         };

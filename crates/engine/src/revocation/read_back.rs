@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use cranny_format::{Name, StoreId, epoch::StoreSpec};
 
+use super::leeway::Leeway;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     tasks::{concurrently, try_concurrently},
@@ -43,8 +44,29 @@ impl Space {
         let repeats = repeats.map(|copy| self.still_served(vec![*copy], traffic));
         let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
         let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
-        let present: BTreeSet<_> =
-            repeats.into_iter().flatten().chain([present?]).flatten().collect();
+        let present = repeats.into_iter().flatten().chain([present?]).flatten();
+        self.delete_again(present.collect(), traffic).await
+    }
+
+    /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
+    pub(super) async fn confirm_moved(&self, deleted: Copies, leeway: &Leeway) -> Result<()> {
+        if !self.keeps(Safeguard::StalenessWait) {
+            return Ok(());
+        }
+        let looks = deleted.into_iter().map(|copy| async move {
+            let _room = leeway.admit(&self.reach, 1, 0).await;
+            self.still_served(vec![copy], Traffic::Move).await
+        });
+        let present = try_concurrently(REQUESTS_AT_ONCE, looks).await?;
+        self.delete_again(present.into_iter().flatten().collect(), Traffic::Move).await
+    }
+
+    /// Finds out, store by store, whether these copies were put back or are only stale.
+    async fn delete_again(
+        &self,
+        present: BTreeSet<(StoreId, Name)>,
+        traffic: Traffic,
+    ) -> Result<()> {
         if present.is_empty() {
             return Ok(());
         }

@@ -3,9 +3,11 @@
 use cranny_engine::StoreErrorKind::Full;
 use cranny_format::enrolment::Role::Writer;
 use cranny_sim::{
-    Action, Verb,
+    Action, Cluster, Node, Verb,
     overload::{Shortage, endure},
+    simulate,
 };
+use futures::future::join_all;
 
 use crate::script::*;
 
@@ -31,5 +33,30 @@ fn a_write_is_seen_although_the_stores_are_too_full_for_any_relay() {
         let all_see = || readers.iter().all(|reader| reader.entry("last to fit").is_some());
         assert!(cluster.world().until(secs(30), all_see).await);
         full.release();
+    });
+}
+
+/// Thirty helpers once sent all that their memory held, and every lease ran out behind them.
+#[test]
+fn a_shared_move_leaves_room_for_news_on_stores_that_it_could_fill() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let (admin, [lost, writers @ ..]) = team(&cluster, [Writer; 32]).await;
+        let fill = async |writer: &Node| {
+            for index in 0..100 {
+                writer.write(&format!("archive/{}/{index}", writer.id()), "old").await.unwrap();
+            }
+        };
+        join_all(writers.iter().map(fill)).await;
+        cluster.settle().await;
+        world.limit_requests(1000);
+        let work = async {
+            for (count, writer) in writers.iter().cycle().enumerate() {
+                writer.write(&format!("busy/{count}"), "news").await.unwrap();
+                world.sleep(secs(1)).await;
+            }
+        };
+        tokio::select! { biased; () = revoke(&admin, &lost) => {}, () = work => {} }
+        cluster.settle().await;
     });
 }

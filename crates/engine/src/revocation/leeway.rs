@@ -1,0 +1,86 @@
+//! How much of a move one helper may have on its way at once.
+//!
+//! A move can wait, and leases and news cannot, yet they share stores and links. A crew that sends
+//! all that its memory holds fills the queues for everyone. So the helpers start with shares of one
+//! small allowance, and each widens or narrows its own by how long its lease renewals queue.
+
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+
+use crate::reach::Reach;
+
+/// The small requests that a whole crew starts with. A lone helper can use no more at all.
+const FIRST_REQUESTS: f64 = 512.0;
+/// The least and the most for one helper. Others may be the cause of the queues, and the move must
+/// still end.
+const REQUESTS: [f64; 2] = [9.0, 1024.0];
+/// So many bytes count as one more request.
+const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
+/// The permits that stand for a helper's whole share, however wide it is.
+const PERMITS: u32 = 1 << 20;
+
+/// One helper's share.
+pub(super) struct Leeway {
+    permits: Semaphore,
+    /// Held by the first in the queue, so that the others are weighed when their turn comes.
+    share: Mutex<Share>,
+}
+
+struct Share {
+    requests: f64,
+    judged_at: Duration,
+}
+
+impl Share {
+    fn new(requests: f64, now: Duration) -> Self {
+        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), judged_at: now }
+    }
+
+    /// Allows for the latest renewal, at most once for each. A lease is renewed when half gone.
+    fn judge(&mut self, now: Duration, queued: Duration, lease: Duration) {
+        if now >= self.judged_at + lease / 2 {
+            let factor = match queued {
+                _ if queued > lease / 4 => 0.5,
+                _ if queued > lease / 8 => 1.0,
+                _ => 2.0,
+            };
+            *self = Self::new(self.requests * factor, now);
+        }
+    }
+}
+
+impl Leeway {
+    pub fn new(helpers: usize, now: Duration) -> Self {
+        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, now);
+        Self { permits: Semaphore::new(PERMITS as usize), share: Mutex::new(share) }
+    }
+
+    /// Waits for room for work that has this many requests and bytes on their way at a time.
+    pub async fn admit(&self, reach: &Reach, requests: u64, bytes: u64) -> SemaphorePermit<'_> {
+        let mut share = self.share.lock().await;
+        share.judge(reach.now(), reach.time_queued(), reach.lease_length());
+        let part = (requests as f64 + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
+        let room = self.permits.acquire_many((part.min(1.0) * f64::from(PERMITS)) as u32).await;
+        room.expect("it is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEASE: Duration = Duration::from_secs(2);
+
+    #[test]
+    fn a_share_narrows_while_renewals_queue_and_comes_back() {
+        let mut share = Share::new(128.0, Duration::ZERO);
+        let mut judge = |half_leases: u32, queued| {
+            share.judge(LEASE / 2 * half_leases, queued, LEASE);
+            share.requests
+        };
+        assert_eq!([1, 1, 2].map(|at| judge(at, LEASE)), [64.0, 64.0, 32.0]);
+        assert_eq!([3, 4, 5].map(|at| judge(at, LEASE))[2], REQUESTS[0]);
+        assert_eq!([6, 7].map(|at| judge(at, Duration::ZERO))[1], 4.0 * REQUESTS[0]);
+    }
+}
