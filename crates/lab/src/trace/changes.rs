@@ -27,7 +27,7 @@ pub(super) fn change_stores(b: &mut Builder) {
     b.at(t + b.part(0.05), Op::StoreDestroyed { by: 0, store: burnt });
 
     // The store stays on for longer than any device is out, as `store remove` asks.
-    let (t, seconds) = (b.rng.random_range(b.part(0.4)..b.part(0.45)), b.part(0.16));
+    let (t, seconds) = (b.rng.random_range(b.part(0.4)..b.part(0.45)), b.part(0.16).ceil());
     b.at(t, Op::StoreRemove { by: 1, store: (burnt + 1) % spare, seconds });
     b.at(t, Op::StoreAdd { by: 0, store: spare + 1 });
     b.at(t + b.part(0.02), Op::Join { by: 0, device: joiner });
