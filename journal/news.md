@@ -130,3 +130,20 @@ record did not say. The simulator showed the same stall for such a device, and c
 
 What is left is flat: no part of a device is above a fifth of its time. It writes about 160 kB a
 second, nearly all to its database, which is why 2,000 of them run on tmpfs.
+
+## Looking for margin in the p99
+
+With stores that are stale half the time, 60 devices on virtual time give a p99 of 11.8 s from save to seen
+in the storm's five revocations. So the design has 3 s to spare, and the full storm's 15.1 s came from
+the moves' share of the machine. These changes were tried with a temporary harness, two seeds each, and
+none was kept.
+
+| change | median | p99 | requests a second |
+|---|---|---|---|
+| none | 6.4 s | 11.8 s | 5.6 |
+| Sweep every 3 s, all logs at once | 6.8 s | 11.9 s | 5.4 |
+| The same, timed to end just before each digest | 5.7 s | 11.3 s | 5.5 |
+| Look for a new epoch as soon as both boards are 4 s old | 6.5 s | 11.6 s | 5.6 |
+
+Half a second was not worth a third more gets from each relay, in bursts, when 10,000 logs already strain
+one. The tail is made of stale answers, which cost 3 s each at the relay and at the reader.

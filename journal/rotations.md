@@ -69,3 +69,23 @@ heard in the same way.
 Jobs still run one at a time, so a revocation can wait for one job and then need its own. Running them
 side by side would save that wait only where jobs are short, and would move a large space's data once for
 each revocation.
+
+A helper that is revoked as it reports added a stall of its own. Its report counts only for those that
+read it before the revocation, so each heir could wait for another. The job's admin now does those pieces.
+
+## The move against the news
+
+On 18 machines the storm was late after most closings, when the home stores took up to 1.7 s to answer.
+Every helper had been sending all that its memory held. I reproduced it with 31 helpers, 3,100 small blobs
+and the simulator's bottleneck (`a_shared_move_leaves_room_for_news`).
+
+| requests a second that the stores can serve | no limit on the move | 8,192 in flight for the crew at first | 512 at first, then by the lease's delay |
+|---|---|---|---|
+| 100,000 | `done` in 27.6 s | | 27.7 s |
+| 3,000 | 42 s; saves took up to 6.0 s, and six devices took the slow lease | | 43 s; saves up to 1.3 s |
+| 1,000 | **late** | **late** | holds; `done` in 138 s |
+| 400 | **late** | **late** | holds |
+
+The middle column also narrowed on delay, but its first burst had already filled the queue, and no renewal
+came back to say so. The limit is on objects and not on single requests, because a put that queues after
+its lease was checked is a late put.
