@@ -30,6 +30,8 @@ pub(crate) struct State {
     space: Option<Space>,
     device: Option<DeviceId>,
     fate: Option<Error>,
+    /// Whether its pickup has been seen to be lost since it stopped. A backup can bring it back.
+    pub was_locked_out: bool,
     /// Whether its background duties run.
     pub tended: bool,
 
@@ -228,7 +230,7 @@ impl Node {
         {
             let mut state = self.state();
             (state.process, state.space, state.fate) = (Some(process.clone()), None, None);
-            state.tended = tended;
+            (state.tended, state.was_locked_out) = (tended, false);
         }
         let mut env = process.env();
         (self.0.setup.adapt)(&mut env);

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Traffic, VersionRef};
+use cranny_engine::{Error, Traffic, VersionRef};
 use cranny_format::{
     Name,
     enrolment::Role,
@@ -19,10 +19,13 @@ use crate::{
     cluster::history::{History, Strike, Write},
 };
 
-/// Notes who is an admin, who is listed as revoked, and whom an admin has never heard of.
+/// Notes who is locked out, who is an admin, who is listed as revoked, and whom an admin has never heard of.
 pub(super) fn take_census(cluster: &Cluster) {
     let mut unlisted = None::<BTreeSet<_>>;
     for node in cluster.nodes() {
+        if node.fate() == Some(Error::PickupLost) && may_have_lost_pickup(&node) {
+            node.state().was_locked_out = true;
+        }
         let Some(space) = node.try_space() else { continue };
         let devices = space.devices();
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);

@@ -270,7 +270,7 @@ fn check_fate(node: &Node) {
         _ if node.device().is_none() => true,
         Error::Revoked => node.history().is_suspect(node.id()),
         Error::Cloned => node.history().copied.contains(&node.id()),
-        Error::PickupLost => may_have_lost_pickup(node) || node.history().is_suspect(node.id()),
+        Error::PickupLost => node.state().was_locked_out || node.history().is_suspect(node.id()),
         _ => false,
     };
     demand!(Progress, justified, "{node} stopped: {fate}");
