@@ -259,7 +259,11 @@ impl Space {
         places.insert(epoch.stratum.homes.clone());
         places.retain(|homes| !self.reach.existing(homes).is_empty());
         let kit = epoch.settings.kit.0.id();
-        let devices = [kit].into_iter().chain(&epoch.recipients - &revoked);
+        let mut devices = &epoch.recipients - &revoked;
+        if !everywhere {
+            devices.extend(self.with(|state| state.joined_since(epoch)));
+        }
+        let devices = [kit].into_iter().chain(devices);
         let grants = devices.map(|device| self.grant(epoch, device, &places, everywhere));
         Ok(try_concurrently(GRANTS_AT_ONCE, grants).await?.into_iter().flatten().collect())
     }

@@ -183,6 +183,15 @@ impl State {
         revocations
     }
 
+    /// The devices that were enrolled after `draft` was made, and that it does not shut out. The
+    /// rotation that lists them may never come, and they must still see what is saved in this one.
+    pub fn joined_since(&self, draft: &Epoch) -> Vec<DeviceId> {
+        let shut_out = self.roster.revoked_by(&draft.revocations);
+        let is_new =
+            |id: &DeviceId| !self.holds(*id, draft) && !draft.stratum.excluded.contains(id);
+        self.active().filter(|id| is_new(id) && !shut_out.contains(id)).collect()
+    }
+
     /// The appointments of the open epochs, lowest first. A device that one of them missed is
     /// still in an open epoch, so it needs no others.
     fn open_appointments(&self) -> Vec<Signed<Appointment>> {

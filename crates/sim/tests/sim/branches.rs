@@ -206,3 +206,25 @@ fn a_reader_finds_a_branch_on_the_former_home_with_no_admin_online() {
         sees(cluster, &reader, "plan").await;
     });
 }
+
+#[test]
+fn a_resumed_rotation_reaches_a_device_that_joined_since_its_draft() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let first = epoch(&admin);
+        let grant = named(grants(&admin, &writer));
+        let outage = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), grant);
+        admin.space().set_role(writer.id(), ReadOnly).unwrap();
+        caught(cluster, &outage, 1).await;
+        writer.go_away();
+        let joiner = cluster.join(&admin, ReadOnly).await;
+        // The admin is gone before the rotation that would make up for this one.
+        let next = admin.steal_keys().unwrap().device_keys().unwrap().draft(3).name;
+        on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named([next]));
+        outage.release();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        admin.write("plan", "").await.unwrap();
+        admin.crash();
+        sees(cluster, &joiner, "plan").await;
+    });
+}
