@@ -92,6 +92,8 @@ requests makes a seed draw another run.
 | A put from before a disk was restored landed 27 s late, over the restored device's first saved manifest. Nobody had read that, and a second restore forgot it. | delivery | The first manifest after each start is empty. |
 | A reader found a commit on one store, was paused, and copied it to the others after the epoch was emptied. Found by reasoning from the late notes, and then scripted. | revocation | It copies only within two read leases of finding that nothing follows. |
 | A sleeping admin's commit landed after a device had been promoted beside it and had finished a revocation. The late epoch did not list that admin, so it contested the branch, and the merge let the revoked device back in. Found by reasoning from the feuds. | revocation | A contested tip's revocations count unless its issuer is revoked. |
+| A member's `check --repair` began to sweep a restored store, and was interrupted. Only admins and revokers resumed a sweep, so it showed every revocation as pending for good. Found once the simulator asked every member for its report. | progress | Any device finishes a sweep that it has begun. |
+| A revoker read its lost device's word that a link had ended only after the request, and ignored it. The admin had read it in time, so nobody said it again. | progress | The reader fetches that page of the archive, and takes the closer's view. |
 
 ## Choices
 

@@ -9,7 +9,11 @@ use cranny_format::{
     pickup::read_quorum,
 };
 
-use crate::{Result, Space, Traffic, state::uploads, tasks::try_concurrently};
+use crate::{
+    Result, Space, Traffic,
+    state::{State, uploads},
+    tasks::try_concurrently,
+};
 
 /// How many emptied epochs are watched for. A backup is seldom older.
 const EMPTIED_WATCHED: usize = 8;
@@ -28,7 +32,32 @@ pub(crate) enum Search {
     Thorough,
 }
 
+impl State {
+    /// The stores whose sweep this device has begun. It shows no revocation that they undermine as
+    /// done until it has finished, whatever its role.
+    pub fn half_swept_stores(&self) -> BTreeSet<StoreId> {
+        self.local.resurfaced.iter().map(|(_, store)| *store).collect()
+    }
+}
+
 impl Space {
+    /// Finishes the sweeps that were interrupted, as far as their stores answer.
+    pub(crate) async fn resume_sweeps(&self) -> Result<()> {
+        let stores = Vec::from_iter(self.with(State::half_swept_stores));
+        self.sweep_reachable(&stores, Search::Markers).await
+    }
+
+    /// [`Self::sweep_if_restored`] for each of `stores`. One that is out is left for later.
+    pub(crate) async fn sweep_reachable(&self, stores: &[StoreId], search: Search) -> Result<()> {
+        for store in self.reach.existing(stores) {
+            match self.sweep_if_restored(store, search).await {
+                Err(error) if !error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes again what a restored backup brought back. Until then, the revocations that it
     /// undermines are not shown as cut off or done.
     pub(crate) async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
@@ -68,7 +97,7 @@ impl Space {
         {
             let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
             let begun = self.with(|state| state.local.resurfaced.contains(&key));
-            if !stratum.stores.contains(&store) {
+            if !begun && !stratum.stores.contains(&store) {
                 continue;
             }
             let mut signs = Vec::from_iter((age < EMPTIED_WATCHED).then_some(marker));

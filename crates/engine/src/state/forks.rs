@@ -17,7 +17,7 @@ use cranny_format::{
 
 use super::{State, Update, chains::ManifestRow, snapshot::is_restated};
 use crate::{
-    Db, Result, VersionRef,
+    Db, LinkStage, Result, VersionRef,
     tables::{self, Key, Table},
 };
 
@@ -98,7 +98,33 @@ impl State {
                 comparison.from.insert(device, 0);
             }
         }
+        for (device, sequence) in self.doubted_link_ends(db)? {
+            comparison
+                .from
+                .entry(device)
+                .and_modify(|from| *from = sequence.min(*from))
+                .or_insert(sequence);
+        }
         Ok(comparison)
+    }
+
+    /// The manifests whose word that a link has ended came after their author's revocation. An admin
+    /// that read them in time does not end that link again, so its archive has the last word.
+    fn doubted_link_ends(&self, db: &Arc<dyn Db>) -> Result<Vec<(DeviceId, u64)>> {
+        let mut doubted = Vec::new();
+        if self.links.all.values().all(|row| self.link_stage(row) != LinkStage::Ending) {
+            return Ok(doubted);
+        }
+        for row in tables::values::<ManifestRow>(db, Table::Manifest.key(())) {
+            let row = row?;
+            let Some(manifest) = row.late.then(|| row.signed.unverified()).transpose()? else {
+                continue;
+            };
+            if manifest.facts.iter().any(|it| matches!(it, Fact::Unshare { finished: true, .. })) {
+                doubted.push((manifest.author, manifest.sequence));
+            }
+        }
+        Ok(doubted)
     }
 
     /// Whether a page may hold anything that this device lacks, or settle a doubt.

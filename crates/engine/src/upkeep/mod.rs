@@ -119,6 +119,7 @@ impl Space {
             self.mend_revocation_trail().await?;
         }
         self.sweep_litter().await?;
+        self.resume_sweeps().await?;
         self.test_credentials().await?;
         if !self.owes_work()? {
             return self.flush().await;

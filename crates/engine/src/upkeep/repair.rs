@@ -33,11 +33,7 @@ impl Space {
         if repair {
             let stores =
                 self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>());
-            for store in self.reach.existing(&stores) {
-                self.sweep_if_restored(store, Search::Thorough)
-                    .await
-                    .or_else(|error| if error.is_transient() { Ok(()) } else { Err(error) })?;
-            }
+            self.sweep_reachable(&stores, Search::Thorough).await?;
             if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
                 self.mend_archive().await?;
             }
@@ -61,13 +57,11 @@ impl Space {
                 );
                 due = self.now() + WATCH_PAUSE;
             }
-            stores.extend(self.with(|state| {
-                state.local.resurfaced.iter().map(|(_, store)| *store).collect::<Vec<_>>()
-            }));
             // Whoever reported a revocation answers for it, admin or not.
             if !is_admin && self.with(|state| state.local.intents.is_empty()) {
-                continue;
+                stores.clear();
             }
+            stores.extend(self.with(State::half_swept_stores));
             let looks =
                 self.reach.existing(&Vec::from_iter(stores)).into_iter().map(|store| async move {
                     let looked = async {

@@ -17,6 +17,7 @@ mod gaps;
 mod hostile;
 mod leftovers;
 mod links;
+mod members;
 mod merge;
 mod news;
 mod outages;

@@ -1,0 +1,74 @@
+//! A member that is no admin comes to report a revocation as the admins do.
+
+use cranny_engine::{LinkStage, Stage};
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Verb};
+
+use crate::script::*;
+
+#[test]
+fn a_member_finishes_a_sweep_that_its_repair_began() {
+    for resident in [true, false] {
+        play(setup(), async |cluster| {
+            let (admin, [member, laptop]) = team(cluster, [ReadOnly, Writer]).await;
+            admin.write("plan", "secret").await.unwrap();
+            let marker = epoch_key(&admin).marker().name;
+            let bytes = cluster.store(0).peek(marker);
+            revoke(&admin, &laptop).await;
+            member.reach(&laptop, Stage::Done).await;
+            admin.machine().pause();
+            cluster.store(0).poke(marker, bytes);
+            cluster.world().sleep(STALENESS).await;
+
+            let sweep = on(cluster, Action::Hold, (&member, Verb::Delete), is_move);
+            let repair = member.call(async |space| space.check(true).await);
+            let crash = async {
+                caught(cluster, &sweep, 1).await;
+                member.crash();
+            };
+            tokio::join!(biased; repair, crash).0.unwrap_err();
+            sweep.release();
+            if resident {
+                member.start()
+            } else {
+                member.start_idle()
+            }
+            member.opened().await.unwrap();
+            assert!(member.stage(&laptop) < Some(Stage::Done));
+            if !resident {
+                member.insist(async |space| space.tend().await).await.unwrap();
+            }
+            member.reach(&laptop, Stage::Done).await;
+        });
+    }
+}
+
+#[test]
+fn a_revoker_takes_the_archives_word_that_its_lost_device_had_ended_a_link() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let phone = cluster.join_mine(&laptop, ReadOnly).await;
+        laptop.write("plan", "").await.unwrap();
+        laptop.share("plan").await.unwrap();
+        phone.sync().await.unwrap();
+        // The phone hears of the revocation before it reads that the link has ended.
+        let unread = on(cluster, Action::Hold, (&phone, Verb::Get), named(log_of(&laptop)));
+        admin.crash();
+        laptop.unshare("plan").await.unwrap();
+        until(cluster, "it ends", || laptop.space().links()[0].stage == LinkStage::Ended).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.start();
+        admin.opened().await.unwrap();
+        admin.sync().await.unwrap();
+        let first = epoch(&admin);
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        admin.machine().pause();
+        phone.start();
+        until(cluster, "the phone follows", || phone.stage(&laptop).is_some()).await;
+        unread.release();
+        phone.sync().await.unwrap();
+        admin.machine().resume();
+        phone.reach(&laptop, Stage::Done).await;
+    });
+}
