@@ -108,10 +108,10 @@ impl Archive {
         }
     }
 
-    /// Has the archive checked if `closing` neither names nor continues each current one.
+    /// Has the archive checked if `closing` neither replaces nor continues each current one.
     fn note_if_concurrent(&mut self, update: &mut Update, hash: Hash, closing: &Closing) {
         let follows = |(old_hash, old): (&Hash, &Arc<Closing>)| {
-            closing.replaces.contains(old_hash)
+            replaces(closing, *old_hash, old)
                 || old.layers.iter().all(|layer| closing.layers.contains(layer))
         };
         if !self.current.iter().all(follows) {

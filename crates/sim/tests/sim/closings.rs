@@ -79,3 +79,38 @@ fn a_drain_that_was_overtaken_does_not_reopen_what_later_closings_closed() {
         assert_eq!(ben.stage(&lost), Some(Stage::Done));
     });
 }
+
+#[test]
+fn a_rewrite_that_a_later_closing_overtook_is_done_again() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        writer.write("plan", "").await.unwrap();
+        let pages =
+            cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_content(it));
+        ana.space().set_role(writer.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        for put in pages.caught() {
+            cluster.store(put.store).poke(put.name, None);
+        }
+        cluster.world().sleep(STALENESS).await;
+
+        let machine = ana.machine().clone();
+        let mending = on(cluster, Action::Watch, (&ana, Verb::Get), move |request| {
+            is_content(request).then(|| machine.pause()).is_some()
+        });
+        let overtake = async {
+            caught(cluster, &mending, 1).await;
+            mending.release();
+            ben.space().set_role(writer.id(), Writer).unwrap();
+            cluster.world().sleep(secs(90)).await;
+            ana.machine().resume();
+            // The rewrite then has no trace of the head that Ben closed, so readers need his pages.
+            ana.write("later", "").await.unwrap();
+        };
+        let _ = tokio::join!(biased; ana.call(async |space| space.check(true).await), overtake);
+        cluster.world().sleep(secs(30)).await;
+        let joiner = cluster.begin_join(&ben, ReadOnly, false).await.unwrap();
+        until(cluster, "it catches up", || joiner.try_space().is_some_and(|it| it.is_caught_up()))
+            .await;
+    });
+}
