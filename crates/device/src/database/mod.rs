@@ -6,6 +6,7 @@
 //! lie together, as those of many new files do, touches few pages and goes straight to the tree.
 
 mod filter;
+mod gaps;
 mod overlay;
 mod tables;
 
@@ -97,10 +98,10 @@ impl Database {
 
 impl Db for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        let open = self.lock()?;
-        match open.overlay.get(key) {
+        let Open { tables, overlay, .. } = &mut *self.lock()?;
+        match overlay.get(key) {
             Some((_, value)) => Ok(value.map(Vec::from)),
-            None => open.tables.get(key),
+            None => tables.get(key),
         }
     }
 

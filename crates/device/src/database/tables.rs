@@ -10,7 +10,11 @@ use data_encoding::HEXLOWER;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use zeroize::Zeroizing;
 
-use super::{filter::Filter, overlay::Change};
+use super::{
+    filter::{self, Filter},
+    gaps::Gaps,
+    overlay::Change,
+};
 
 /// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
 /// its key, so one manifest in the tree would slow every lookup that passes it.
@@ -54,6 +58,7 @@ pub(super) struct Tables {
     filter: Filter,
     /// Whether the file has the filter. If not, the next open makes it again from the keys.
     is_filter_saved: bool,
+    gaps: Gaps,
     /// Whether SQLite is set to sync each commit.
     syncing: bool,
     log_pages: i64,
@@ -84,7 +89,9 @@ impl Tables {
         let filter = filter.map_err(explain)?;
         let is_filter_saved = filter.is_some() || is_new;
         let filter = filter.map_or_else(|| make_filter(&connection, 0), Ok).map_err(explain)?;
-        let tables = Self { connection, filter, is_filter_saved, syncing: false, log_pages: 0 };
+        let gaps = Gaps::default();
+        let tables =
+            Self { connection, filter, is_filter_saved, gaps, syncing: false, log_pages: 0 };
         tables.size_cache().map_err(explain)?;
         Ok(tables)
     }
@@ -105,13 +112,22 @@ impl Tables {
         Ok(())
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        if !self.filter.may_hold(key) {
+    pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        if !self.filter.may_hold(key) || self.gaps.contains(key) {
             return Ok(None);
         }
-        let query = self.connection.prepare_cached("SELECT value FROM rows WHERE key = ?");
-        let value = query.and_then(|mut query| query.query_row([key], |row| row.get(0)).optional());
-        value.and_then(|row| row.map(|value| self.resolve(key, value)).transpose()).map_err(explain)
+        let sql = "SELECT key, value FROM rows WHERE key >= ? ORDER BY key LIMIT 1";
+        let read = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?));
+        let query = self.connection.prepare_cached(sql);
+        match query.and_then(|mut it| it.query_row([key], read).optional()).map_err(explain)? {
+            Some((found, value)) if found == key => {
+                self.resolve(key, value).map(Some).map_err(explain)
+            }
+            next => {
+                self.gaps.add(key, next.map(|(next, _)| next));
+                Ok(None)
+            }
+        }
     }
 
     /// Visits the rows from `start` to before `end`, for as long as `visit` wants more.
@@ -179,6 +195,7 @@ impl Tables {
         durable: bool,
     ) -> Result<(), DiskError> {
         self.set_syncing(durable)?;
+        self.gaps = Gaps::default();
         let transaction = self.connection.unchecked_transaction().map_err(explain)?;
         // Emptying the journal first lets the tree grow into its pages.
         transaction.execute("DELETE FROM journal", []).map_err(explain)?;
@@ -237,6 +254,9 @@ fn extend_filter<'a>(
     filter: &mut Filter,
     changes: impl Iterator<Item = Change<'a>> + Clone,
 ) -> rusqlite::Result<bool> {
+    if filter.passes_all() {
+        return Ok(false);
+    }
     let keys = || changes.clone().filter_map(|(key, value)| value.and(Some(key)));
     let new_keys = keys().filter(|key| !filter.may_hold(key)).count();
     if new_keys == 0 {
@@ -252,8 +272,12 @@ fn extend_filter<'a>(
 /// A filter of the tree's keys, with room for `more`.
 fn make_filter(connection: &Connection, more: usize) -> rusqlite::Result<Filter> {
     // Deleted keys stay in a filter, so only the tree knows how many there are.
-    let keys: u32 = connection.query_row("SELECT count(*) FROM rows", [], |row| row.get(0))?;
+    let sql = "SELECT count(*) FROM (SELECT 1 FROM rows LIMIT ?)";
+    let keys: u32 = connection.query_row(sql, [filter::KEYS_MAX as u32 + 1], |row| row.get(0))?;
     let mut filter = Filter::sized_for(keys as usize + more);
+    if filter.passes_all() {
+        return Ok(filter);
+    }
     let mut query = connection.prepare("SELECT key FROM rows")?;
     let mut rows = query.query([])?;
     while let Some(row) = rows.next()? {

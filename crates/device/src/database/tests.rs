@@ -142,3 +142,25 @@ fn rows_that_lie_together_pass_the_journal_by_and_outlive_a_crash() {
         );
     }
 }
+
+#[test]
+fn a_tree_too_large_for_a_filter_finds_what_is_put_where_a_lookup_missed() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("a.db");
+    let mut database = Database::open(&path, &key(1)).unwrap();
+    let end = 4 * (filter::KEYS_MAX as u32 + 1);
+    database.write(numbered((0..end).step_by(4), Some(b"first")), false).unwrap();
+    let mut present = vec![0, 4, 8];
+    for added in [2, end + 1, 1, 7] {
+        for number in (0..12).chain(end..end + 3) {
+            let found = database.get(&number.to_be_bytes()).unwrap();
+            assert_eq!(found.is_some(), present.contains(&number), "{number}");
+        }
+        database.write(numbered([added].into_iter(), Some(b"later")), false).unwrap();
+        database.lock().unwrap().fold_past(0).unwrap();
+        present.push(added);
+    }
+    database.close();
+    database = Database::open(&path, &key(1)).unwrap();
+    assert_eq!(database.get(&7u32.to_be_bytes()).unwrap().unwrap(), b"later");
+}
