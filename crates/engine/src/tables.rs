@@ -103,6 +103,8 @@ pub enum Table {
     GivenUp,
     /// Epoch: the id of a shunned one that blobs may have been moved to, until they are rescued.
     Shunned,
+    /// Author, sequence: the bytes of the kept versions that this manifest superseded.
+    Replaced,
 }
 
 /// A database key.
@@ -155,8 +157,17 @@ pub fn values<T: DeserializeOwned>(
 
 /// The rows that start with `prefix`, in key order, read a page at a time.
 pub fn rows(db: &Arc<dyn Db>, prefix: Key) -> impl Iterator<Item = Result<Row>> + use<> {
+    rows_from(db, prefix.clone(), &prefix)
+}
+
+/// Those of the [`rows`] whose keys are `start` or later.
+pub(crate) fn rows_from(
+    db: &Arc<dyn Db>,
+    start: Key,
+    prefix: &Key,
+) -> impl Iterator<Item = Result<Row>> + use<> {
     let (db, end) = (db.clone(), prefix.end());
-    let mut next = Some(Bound::Included(prefix.0));
+    let mut next = Some(Bound::Included(start.0));
     let (mut page, mut limit) = (VecDeque::new(), FIRST_PAGE_ROWS);
     std::iter::from_fn(move || {
         if page.is_empty() {

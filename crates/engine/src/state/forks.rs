@@ -15,7 +15,11 @@ use cranny_format::{
     manifest::{Fact, Vector},
 };
 
-use super::{State, Update, chains::ManifestRow, snapshot::is_restated};
+use super::{
+    State, Update,
+    chains::{Chain, ManifestRow},
+    snapshot::is_restated,
+};
 use crate::{
     Db, LinkStage, Result, VersionRef,
     tables::{self, Key, Table},
@@ -85,7 +89,7 @@ impl State {
             if mine.forked.max(forked_in(closing)) > old.fold(0, u64::max) {
                 comparison.from.insert(device, 0);
             } else if theirs.sequence > mine.head.sequence && mine.head.sequence > 0 {
-                let latest = latest_trace(db, device, mine.archived)?;
+                let latest = latest_trace(db, device, &mine)?;
                 comparison
                     .from
                     .insert(device, latest.as_ref().map_or(mine.head.sequence, |it| it.0));
@@ -257,18 +261,30 @@ fn version_trace(doc: DocId, id: VersionId) -> Trace {
     Trace::Version(VersionRef { doc, id })
 }
 
-/// The latest manifest of a device above `archived` that leaves a trace in every later archive.
-fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, archived: u64) -> Result<Option<(u64, Trace)>> {
-    let mut latest = None;
-    for row in tables::values::<ManifestRow>(db, Table::Manifest.key(device)) {
-        let signed = row?.signed;
+/// The latest manifest of a device that no closing holds, and that leaves a trace in every later one.
+fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, chain: &Chain) -> Result<Option<(u64, Trace)>> {
+    // After a large import the manifests before the last write come to gigabytes.
+    let first = chain.archived.saturating_add(1);
+    match latest_trace_from(db, device, chain.wrote.max(first))? {
+        None if chain.wrote > first => latest_trace_from(db, device, first),
+        latest => Ok(latest),
+    }
+}
+
+fn latest_trace_from(
+    db: &Arc<dyn Db>,
+    device: DeviceId,
+    first: u64,
+) -> Result<Option<(u64, Trace)>> {
+    let (start, mut latest) = (Table::Manifest.key((device, first)), None);
+    for row in tables::rows_from(db, start, &Table::Manifest.key(device)) {
+        let signed = tables::parse::<ManifestRow>(&row?.1)?.signed;
         let manifest = signed.unverified()?;
         let trace = manifest.facts.iter().find_map(|fact| match fact {
             Fact::Version(version) => Some(version_trace(version.doc, version.id)),
             other => other.is_membership().then(|| Trace::Proof(signed.hash())),
         });
-        let sequence = Some(manifest.sequence).filter(|sequence| *sequence > archived);
-        latest = sequence.zip(trace).or(latest);
+        latest = trace.map(|trace| (manifest.sequence, trace)).or(latest);
     }
     Ok(latest)
 }
