@@ -2,12 +2,14 @@
 //!
 //! A transfer allocates blobs on one thread and frees them on another. General allocators then keep
 //! two or three times the live bytes in their per-thread pools, long after the transfer is over.
+//! So large blocks are mapped one by one, and all threads share one short list of spare ones.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    ptr::null_mut,
+    ptr::{null_mut, with_exposed_provenance_mut},
+    sync::{Mutex as PlainMutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -28,11 +30,38 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Trimming walks the whole heap, so a process that hosts many devices does it once for all.
 const TRIM_GAP: Duration = Duration::from_secs(2);
 
-/// Takes large buffers straight from the kernel, and gives them straight back.
+/// Blocks up to this size are used again. It is that of the largest blob.
+const REUSED_BYTES_MAX: usize = 8 << 20;
+
+/// A blob that is sealed is a little longer than a power of two, and stays in its class.
+const CLASS_SLACK_BYTES: usize = 64 << 10;
+
+/// The most bytes of spare blocks. A fresh block costs more to fault in than to encrypt.
+const SPARE_BYTES_MAX: usize = 48 << 20;
+
+/// Its lock must not allocate, as `parking_lot`'s may.
+static SPARES: PlainMutex<Spares> = PlainMutex::new(Spares::NONE);
+
+/// Takes large buffers straight from the kernel, and keeps only a few once they are freed.
 pub struct Allocator;
 
-/// Gives freed small blocks back to the system, unless that was done a moment ago.
+/// A mapping that nothing uses.
+#[derive(Clone, Copy)]
+struct Block {
+    address: usize,
+    class: usize,
+}
+
+/// Freed blocks, oldest first.
+struct Spares {
+    blocks: [Block; SPARE_BYTES_MAX / LARGE_BYTES_MIN],
+    count: usize,
+    bytes: usize,
+}
+
+/// Gives freed blocks back to the system. It leaves small ones if it did so a moment ago.
 pub(crate) fn trim() {
+    release_spares(|_| true);
     static NEXT: Mutex<Duration> = Mutex::new(Duration::ZERO);
     let began = time_since_boot();
     let Some(mut next) = NEXT.try_lock().filter(|next| began >= **next) else { return };
@@ -55,15 +84,78 @@ pub(crate) fn share_pools() {
     }
 }
 
-/// The length of a block's own mapping, if it gets one. Pages past the block are never touched.
-fn mapping_length(layout: Layout) -> Option<usize> {
+/// The size class of a block that gets its own mapping. Pages past the block are never touched.
+fn class_of(layout: Layout) -> Option<usize> {
     let is_large = layout.size() >= LARGE_BYTES_MIN && layout.align() <= PAGE_BYTES;
-    is_large.then(|| layout.size().next_multiple_of(HUGE_PAGE_BYTES))
+    is_large.then(|| match layout.size() - CLASS_SLACK_BYTES {
+        size @ ..=REUSED_BYTES_MAX => size.next_power_of_two(),
+        size => size.next_multiple_of(HUGE_PAGE_BYTES),
+    })
+}
+
+fn mapping_length(class: usize) -> usize {
+    (class + CLASS_SLACK_BYTES).next_multiple_of(HUGE_PAGE_BYTES)
+}
+
+impl Spares {
+    const NONE: Self = Self { blocks: [Block { address: 0, class: 0 }; _], count: 0, bytes: 0 };
+
+    fn lock() -> MutexGuard<'static, Self> {
+        SPARES.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn remove(&mut self, at: usize) -> Block {
+        let block = self.blocks[at];
+        self.blocks.copy_within(at + 1..self.count, at);
+        (self.count, self.bytes) = (self.count - 1, self.bytes - block.class);
+        block
+    }
+
+    /// Keeps a block if there is room, and says whether there was.
+    fn keep(&mut self, block: Block) -> bool {
+        let fits = block.class <= REUSED_BYTES_MAX && self.bytes + block.class <= SPARE_BYTES_MAX;
+        if fits {
+            self.blocks[self.count] = block;
+            (self.count, self.bytes) = (self.count + 1, self.bytes + block.class);
+        }
+        fits
+    }
+}
+
+/// A spare block of this class. With none, as many bytes of other spares go back to the kernel, so
+/// that spares never raise the peak.
+fn take_spare(class: usize) -> Option<*mut u8> {
+    let mut spares = Spares::lock();
+    if let Some(at) = spares.blocks[..spares.count].iter().rposition(|it| it.class == class) {
+        return Some(with_exposed_provenance_mut(spares.remove(at).address));
+    }
+    drop(spares);
+    release_spares(|released| released < class);
+    None
+}
+
+/// Unmaps the oldest spares, for as long as `go_on` says of the bytes released so far.
+fn release_spares(go_on: impl Fn(usize) -> bool) {
+    let oldest = || Some(Spares::lock()).filter(|it| it.count > 0).map(|mut it| it.remove(0));
+    let mut released = 0;
+    while go_on(released)
+        && let Some(block) = oldest()
+    {
+        released += block.class;
+        unmap(block);
+    }
+}
+
+fn unmap(block: Block) {
+    // SAFETY: a `Block` is made only of a whole mapping that its user has freed.
+    let _ = unsafe {
+        mm::munmap(with_exposed_provenance_mut(block.address), mapping_length(block.class))
+    };
 }
 
 /// Maps zeroed memory, or returns null.
-fn map(length: usize, used: usize) -> *mut u8 {
-    let access = ProtFlags::READ | ProtFlags::WRITE;
+fn map(class: usize, used: usize) -> *mut u8 {
+    let (length, access) = (mapping_length(class), ProtFlags::READ | ProtFlags::WRITE);
     // SAFETY: the kernel chooses the address, so nothing is overwritten. The advice covers only the
     // new mapping, and does not change its contents.
     unsafe {
@@ -80,31 +172,36 @@ fn map(length: usize, used: usize) -> *mut u8 {
 // A mapping is at least as long and as aligned as its layout asks.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match mapping_length(layout) {
-            Some(length) => map(length, layout.size()),
+        match class_of(layout) {
+            Some(class) => take_spare(class).unwrap_or_else(|| map(class, layout.size())),
             None => unsafe { System.alloc(layout) },
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match mapping_length(layout) {
-            Some(length) => map(length, layout.size()),
+        match class_of(layout) {
+            Some(class) => take_spare(class)
+                .inspect(|block| unsafe { block.write_bytes(0, layout.size()) })
+                .unwrap_or_else(|| map(class, layout.size())),
             None => unsafe { System.alloc_zeroed(layout) },
         }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        match mapping_length(layout) {
-            Some(length) => unsafe { mm::munmap(block.cast(), length).unwrap_or_default() },
-            None => unsafe { System.dealloc(block, layout) },
+        let Some(class) = class_of(layout) else { return unsafe { System.dealloc(block, layout) } };
+        let block = Block { address: block.expose_provenance(), class };
+        let is_kept = Spares::lock().keep(block);
+        if !is_kept {
+            unmap(block);
         }
     }
 
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         unsafe {
             let new = Layout::from_size_align_unchecked(size, old.align());
-            match (mapping_length(old), mapping_length(new)) {
+            match (class_of(old), class_of(new)) {
                 (None, None) => System.realloc(block, old, size),
+                (before, after) if before == after => block,
                 _ => {
                     let moved = self.alloc(new);
                     if !moved.is_null() {
@@ -124,6 +221,20 @@ mod tests {
 
     #[global_allocator]
     static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn a_block_that_is_used_again_is_zeroed_and_has_one_user() {
+        for _ in 0..3 {
+            let sizes = (0..40).map(|step| LARGE_BYTES_MIN + step * 250_000);
+            let mut blocks: Vec<_> = sizes.map(|size| vec![0_u8; size]).collect();
+            for (mark, block) in (1..).zip(&mut blocks) {
+                assert!(block.iter().all(|byte| *byte == 0));
+                block.fill(mark);
+            }
+            assert!((1..).zip(&blocks).all(|(mark, block)| block.iter().all(|it| *it == mark)));
+            assert!(Spares::lock().bytes <= SPARE_BYTES_MAX);
+        }
+    }
 
     #[test]
     fn contents_survive_growing_and_shrinking_across_the_threshold() {
