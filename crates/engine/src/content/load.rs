@@ -1,13 +1,12 @@
 //! The way down: take what local copies hold, then fetch each remaining blob once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cranny_format::{
     FormatError, Hash,
     document::{BlobId, Chunk, Content},
     keys::ContentKey,
-    limits::CHUNK_BYTES_MAX,
 };
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -70,14 +69,17 @@ struct Need {
 /// What one blob is wanted for.
 #[derive(Default)]
 struct Uses {
-    /// Every file with a chunk in it.
-    files: Vec<usize>,
-    /// The chunks that end in it.
-    needs: Vec<Need>,
+    /// The chunks that lie within it.
+    inside: Vec<Need>,
+    straddlers: Vec<Arc<Straddler>>,
 }
 
-/// The latest blobs, as far back as one chunk can reach.
-type Recent = BTreeMap<BlobId, Result<Bytes>>;
+/// A chunk that lies in several blobs. Whichever of them comes last writes it.
+struct Straddler {
+    need: Need,
+    /// The parts that have come, by blob.
+    parts: Mutex<BTreeMap<BlobId, Bytes>>,
+}
 
 impl File {
     /// Counts chunks as written, and finishes the file if they were the last.
@@ -94,8 +96,8 @@ impl File {
         self.record(plain.and_then(write).map(|()| 1));
     }
 
-    fn failure(&self) -> Result<usize> {
-        self.missing.lock().clone()
+    fn has_failed(&self) -> bool {
+        self.missing.lock().is_err()
     }
 }
 
@@ -129,71 +131,97 @@ async fn copy_local(
     copies.buffered(LOCAL_STEPS).filter_map(std::future::ready).collect().await
 }
 
+/// Takes blobs in whatever order they come, so that a slow one holds up no other.
 async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, needs: Vec<Need>) {
     let window = &blobs.budget().for_blobs();
-    let mut recent = Recent::new();
     stream::iter(uses_by_blob(needs))
         .then(|(blob, uses)| async move { (window.admit_blob(blob).await, blob, uses) })
         .boxed()
-        .map(|(room, blob, Uses { files, needs })| async move {
+        .map(|(room, blob, uses): (_, _, Uses)| async move {
             // A blob that only failed files would use is not worth fetching.
-            let alive = files.iter().map(|file| job.files[*file].failure()).reduce(Result::or);
-            let bytes = match alive {
-                Some(Err(error)) => Err(error),
-                _ => blobs.get(blob).await,
-            };
-            (room, blob, needs, bytes)
-        })
-        .buffered(BLOBS_AT_ONCE)
-        .map(move |(room, blob, needs, bytes)| {
-            let reach = CHUNK_BYTES_MAX.div_ceil(blob.upload.blob_size()) as u32;
-            recent.retain(|old, _| old.upload == blob.upload && blob.index - old.index <= reach);
-            recent.insert(blob, bytes);
-            let (job, recent) = (job.clone(), recent.clone());
+            if uses.needs().all(|need| job.files[need.file].has_failed()) {
+                return;
+            }
+            let (bytes, job) = (blobs.get(blob).await, job.clone());
             offload(runtime, move || {
-                let mut decoder = Decoder::default();
-                for Need { file, offset, chunk } in needs {
-                    let stored = extract(&recent, &chunk);
-                    let plain = stored.and_then(|it| decoder.decode(&job.key, &chunk, it));
-                    job.files[file].write(offset, plain);
-                }
+                job.unpack(blob, bytes, uses);
                 drop(room);
             })
+            .await;
         })
         .buffer_unordered(BLOBS_AT_ONCE)
         .collect()
         .await
 }
 
+impl Job {
+    /// Writes the chunks that a blob holds or completes.
+    fn unpack(&self, blob: BlobId, bytes: Result<Bytes>, uses: Uses) {
+        let mut decoder = Decoder::default();
+        let mut write = |need: &Need, stored: Result<Bytes>| {
+            let plain = stored.and_then(|it| decoder.decode(&self.key, &need.chunk, it));
+            self.files[need.file].write(need.offset, plain);
+        };
+        let part = |chunk: &Chunk| {
+            let (bytes, span) = (bytes.clone()?, span_in(blob, chunk));
+            match span.end <= bytes.len() {
+                true => Ok(bytes.slice(span)),
+                false => Err(FormatError::Malformed.into()),
+            }
+        };
+        uses.inside.iter().for_each(|need| write(need, part(&need.chunk)));
+
+        let (heads, tails): (Vec<_>, Vec<_>) =
+            uses.straddlers.iter().partition(|it| span_in(blob, &it.need.chunk).start == 0);
+        for mut edge in [heads, tails] {
+            // A part that waits must not keep the whole blob in memory, so the longest at each edge
+            // is copied, and the others share that copy.
+            edge.sort_by_key(|it| Reverse(span_in(blob, &it.need.chunk).len()));
+            let mut copy = None;
+            for Straddler { need, parts } in edge.into_iter().map(Arc::as_ref) {
+                let span = span_in(blob, &need.chunk);
+                let whole = part(&need.chunk).map(|part| {
+                    let (start, copy) =
+                        copy.get_or_insert_with(|| (span.start, Bytes::copy_from_slice(&part)));
+                    let mut parts = parts.lock();
+                    parts.insert(blob, copy.slice(span.start - *start..span.end - *start));
+                    (parts.len() == need.chunk.blobs().count())
+                        .then(|| Vec::from_iter(std::mem::take(&mut *parts).into_values()))
+                });
+                if let Some(parts) = whole.transpose() {
+                    write(need, parts.map(|parts| parts.concat().into()));
+                }
+            }
+        }
+    }
+}
+
+impl Uses {
+    fn needs(&self) -> impl Iterator<Item = &Need> {
+        self.inside.iter().chain(self.straddlers.iter().map(|straddler| &straddler.need))
+    }
+}
+
 /// The blobs that hold `needs`, in stream order.
 fn uses_by_blob(needs: Vec<Need>) -> BTreeMap<BlobId, Uses> {
     let mut all = BTreeMap::<BlobId, Uses>::new();
     for need in needs {
-        let mut blobs = need.chunk.blobs().peekable();
-        while let Some(blob) = blobs.next() {
-            let uses = all.entry(blob).or_default();
-            uses.files.push(need.file);
-            if blobs.peek().is_none() {
-                uses.needs.push(need);
-            }
+        let mut blobs = need.chunk.blobs();
+        if let (Some(blob), None) = (blobs.next(), blobs.next()) {
+            all.entry(blob).or_default().inside.push(need);
+            continue;
+        }
+        let straddler = Arc::new(Straddler { need, parts: Mutex::default() });
+        for blob in need.chunk.blobs() {
+            all.entry(blob).or_default().straddlers.push(straddler.clone());
         }
     }
     all
 }
 
-/// A chunk's stored bytes. They are copied only if they straddle blobs.
-fn extract(recent: &Recent, chunk: &Chunk) -> Result<Bytes> {
-    let span = chunk.span();
-    let mut parts = Vec::new();
-    for blob in chunk.blobs() {
-        let bytes = recent[&blob].clone()?;
-        let base = u64::from(blob.index) << blob.upload.shift;
-        let start = span.start.saturating_sub(base) as usize;
-        let end = ((span.end - base) as usize).min(blob.upload.blob_size());
-        if end > bytes.len() {
-            return Err(FormatError::Malformed.into());
-        }
-        parts.push(bytes.slice(start..end));
-    }
-    Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+/// Where a chunk, or its part, lies in one of its blobs.
+fn span_in(blob: BlobId, chunk: &Chunk) -> Range<usize> {
+    let (span, base) = (chunk.span(), u64::from(blob.index) << blob.upload.shift);
+    let end = ((span.end - base) as usize).min(blob.upload.blob_size());
+    span.start.saturating_sub(base) as usize..end
 }
