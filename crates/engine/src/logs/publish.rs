@@ -61,8 +61,14 @@ impl Space {
         then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
     ) -> Result<()> {
         self.settle().await?;
-        // In an outage the caller keeps its work, instead of piling manifests up.
-        self.flush().await?;
+        // In an outage the caller keeps its work, instead of piling manifests up. One may be
+        // composed while another is on its way, or a bulk save would idle for every round trip.
+        let unsaved = |state: &State| {
+            state.chains.get(self.me).head.sequence.saturating_sub(state.chains.saved)
+        };
+        if self.flushing.try_lock().is_ok() || self.with(unsaved) > 1 {
+            self.flush().await?;
+        }
         self.hold_epoch().await?;
         self.update(|state, update| {
             let draft = draft(state)?;
