@@ -1,9 +1,15 @@
 //! The raw ceiling: bare parallel requests for as many bytes, with no files, hashing or encryption.
 
-use std::{fs::File, io::Read, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::File,
+    io::Read,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use rand::Rng;
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use rusty_s3::{Bucket, Credentials, S3Action};
 
 use super::{
@@ -16,8 +22,9 @@ use super::{
 const OBJECT_BYTES: usize = 4 << 20;
 const CONNECTIONS: usize = 64;
 
-/// The connections spread what they get over this many files, since a file takes one writer.
-const FILES: usize = 4;
+/// What is fetched goes past the page cache, which is the fastest way to a disk. That takes buffers
+/// aligned to this.
+const BLOCK_BYTES: usize = 4 << 10;
 
 /// Puts, gets and deletes numbered objects.
 pub struct Raw {
@@ -36,7 +43,7 @@ struct Connection {
 
 impl Default for Connection {
     fn default() -> Self {
-        Self { agent: server::agent(), buffer: vec![0; OBJECT_BYTES] }
+        Self { agent: server::agent(), buffer: vec![0; OBJECT_BYTES + BLOCK_BYTES] }
     }
 }
 
@@ -58,13 +65,15 @@ impl Raw {
         Ok(())
     }
 
-    fn get(&self, via: &mut Connection, name: &str) -> Result<()> {
+    fn get<'a>(&self, via: &'a mut Connection, name: &str) -> Result<&'a [u8]> {
         let url = self.bucket.get_object(Some(&self.key), name).sign(SIGNED_FOR);
         let mut body = via.agent.get(url.as_str()).call()?.into_body().into_reader();
-        body.read_exact(&mut via.buffer)?;
+        let skip = via.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let object = &mut via.buffer[skip..skip + OBJECT_BYTES];
+        body.read_exact(object)?;
         // Reading to the end frees the connection for the next request.
         body.read_to_end(&mut Vec::new())?;
-        Ok(())
+        Ok(object)
     }
 }
 
@@ -79,12 +88,14 @@ impl Tool for Raw {
         match step {
             Step::Up => self.each(|via, at| self.put(&via.agent, &format!("a{at}"), &self.object)),
             Step::Down => {
-                let create = |at: usize| File::create(self.copy.with_extension(at.to_string()));
-                let files = (0..FILES).map(create).collect::<Result<Vec<_>, _>>()?;
+                let direct = OFlags::DIRECT.bits() as i32;
+                let mut options = File::options();
+                let file =
+                    options.write(true).create(true).custom_flags(direct).open(&self.copy)?;
+                fallocate(&file, FallocateFlags::empty(), 0, (self.objects * OBJECT_BYTES) as u64)?;
                 self.each(|via, at| {
-                    self.get(via, &format!("a{at}"))?;
-                    let offset = (at / FILES * OBJECT_BYTES) as u64;
-                    Ok(files[at % FILES].write_all_at(&via.buffer, offset)?)
+                    let object = self.get(via, &format!("a{at}"))?;
+                    Ok(file.write_all_at(object, (at * OBJECT_BYTES) as u64)?)
                 })
             }
             // The least that a move needs: a put from local bytes, then a delete.
