@@ -177,6 +177,7 @@ impl Space {
     pub(crate) async fn seal_blob(&self, lease: &EpochLease, blob: BlobId, plain: Bytes) -> Sealed {
         let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
         let ranks = self.ranks_to_try(&layout);
+        let _copy = self.freight.budget.admit_copy(blob).await;
         offload(&self.runtime(), move || {
             let first = &ranks[..ranks.len().min(layout.scheme.kept)];
             let pieces = layout.seal(&plain, first, &mut rng).into();

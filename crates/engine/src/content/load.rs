@@ -133,7 +133,8 @@ async fn copy_local(
 
 /// Takes blobs in whatever order they come, so that a slow one holds up no other.
 async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, needs: Vec<Need>) {
-    let window = &blobs.budget().for_blobs();
+    let bytes = needs.iter().map(|need| u64::from(need.chunk.stored)).sum();
+    let window = &blobs.budget().for_blobs(bytes);
     stream::iter(uses_by_blob(needs))
         .then(|(blob, uses)| async move { (window.admit_blob(blob).await, blob, uses) })
         .boxed()

@@ -40,6 +40,7 @@ pub(crate) async fn store(
 ) -> Result<Stored> {
     items.iter_mut().for_each(|item| item.reusable.sort_by_key(|chunk| chunk.id));
     let sizes: Vec<u64> = items.iter().map(|item| item.source.size()).collect();
+    let bytes = sizes.iter().copied().fold(0, u64::saturating_add);
     let contents: Vec<_> = sizes.iter().map(|size| blank_content(*size)).collect();
     let groups = plan::groups(
         sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()),
@@ -48,8 +49,8 @@ pub(crate) async fn store(
     let job = Arc::new(Job { key: key.clone(), items, cutting: Mutex::default() });
 
     let (sender, receiver) = mpsc::unbounded_channel();
-    let out = Outlet { window: blobs.budget().for_blobs(), sender };
-    let window = blobs.budget().for_steps();
+    let out = Outlet { window: blobs.budget().for_blobs(bytes), sender };
+    let window = blobs.budget().for_steps(bytes);
     let packing = pack(blobs, &groups, job.encoded(runtime, &groups, &window), contents, out);
     let ((contents, reserved), puts) =
         futures::try_join!(packing.boxed(), put_all(runtime, key, blobs, receiver).boxed())?;
@@ -273,12 +274,14 @@ async fn put_all(
 ) -> Result<BTreeMap<BlobId, Put>> {
     stream::poll_fn(|context| packed.poll_recv(context))
         .map(|(room, Packed { id, parts })| async move {
-            let key = key.clone();
+            let (key, copy) = (key.clone(), blobs.budget().admit_copy(id).await);
             let (hash, plain) = offload(runtime, move || {
                 let plain = parts.concat();
+                drop(parts);
                 (key.hash(&plain), plain)
             })
             .await;
+            drop(copy);
             let size = plain.len() as u64;
             let epoch = blobs.put(id, plain.into()).await?;
             drop(room);

@@ -89,7 +89,7 @@ impl Space {
         let recipes = self.recipes_for(job, pieces).await?;
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
-        let (window, rebuilt) = (self.freight.budget.for_blobs(), Mutex::default());
+        let (window, rebuilt) = (self.freight.budget.for_move(), Mutex::default());
         let leeway = Leeway::new(job.helpers.len(), self.now());
         let (space, job) = (self.clone(), job.clone());
         let round = &Arc::new(Round { space, job, recipes, window, leeway, rebuilt });
