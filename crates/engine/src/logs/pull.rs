@@ -77,9 +77,23 @@ impl Space {
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
         self.clock().sleep_until(visible).await;
-        let (caught_up, mended) = tokio::join!(biased; self.catch_up(), self.mend_own_log(own_log));
+        let (caught_up, mended) =
+            tokio::join!(biased; self.catch_up_from(visible), self.mend_own_log(own_log));
         caught_up.and(mended)?;
         self.flush().await
+    }
+
+    /// Catches up with requests sent from `moment` on. Beside a run's first reading, another would
+    /// fetch and check every manifest a second time.
+    async fn catch_up_from(&self, moment: Duration) -> Result<()> {
+        if self.is_caught_up() {
+            return self.catch_up().await;
+        }
+        let _alone = self.catching_up.lock().await;
+        if self.with_session(|session| session.caught_up_from) < Some(moment) {
+            self.catch_up().await?;
+        }
+        Ok(())
     }
 
     /// Reads every open log to its end.
