@@ -118,8 +118,13 @@ impl Session {
     /// One full pass both ways, and whatever else this device owes the space.
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
-        let (status, tended, admitted) =
-            futures::join!(self.folder.sync(), self.space.tend(), self.space.admit_waiting());
+        // If the holdings are not stated now, the view at the end states them or reports why not.
+        let (status, tended, admitted, _) = futures::join!(
+            self.folder.sync(),
+            self.space.tend(),
+            self.space.admit_waiting(),
+            self.space.publish_holdings(),
+        );
         let status = status?;
         tended.and(admitted)?;
         if !self.space.links().is_empty() {

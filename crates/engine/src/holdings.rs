@@ -37,6 +37,11 @@ impl Space {
         tables::values(&self.db, Table::Holding.key(device)).collect()
     }
 
+    /// States what this device has noted, with no wait for its next manifest.
+    pub async fn publish_holdings(&self) -> Result<()> {
+        if self.has_unstated_holdings()? { self.publish_view().await } else { Ok(()) }
+    }
+
     /// Whether this device has noted something that it has not stated yet.
     pub(crate) fn has_unstated_holdings(&self) -> Result<bool> {
         tables::any(&*self.db, &Table::UnstatedHolding.key(()))

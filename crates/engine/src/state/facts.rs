@@ -35,7 +35,7 @@ impl State {
         let Origin { author, sequence, .. } = origin;
         match fact {
             Fact::Version(version) => {
-                if sequence > self.chains.get(author).wrote {
+                if !version.parents.is_empty() && sequence > self.chains.get(author).wrote {
                     self.chains.edit(&mut update.tx, author, |chain| chain.wrote = sequence);
                 }
                 update.standing_changed |= self.links.docs.contains(&version.doc);

@@ -127,9 +127,13 @@ impl Space {
     }
 
     /// The devices that have not seen some garbage superseded, with the bytes that each holds back.
-    /// It reads the whole catalogue.
+    /// If any view is behind, it reads the whole catalogue.
     pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
-        self.holders_of(&self.census(&self.common_view()?)?)
+        let floor = self.common_view()?;
+        match self.with(|state| state.is_all_seen_in(&floor)) {
+            true => Ok(Vec::new()),
+            false => self.holders_of(&self.census(&floor)?),
+        }
     }
 
     /// Publishes this device's view daily, and compacts daily if it is an admin.

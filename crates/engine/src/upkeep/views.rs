@@ -10,23 +10,26 @@ use crate::{
     logs::Draft,
     state::{
         State, Update,
-        chains::Chain,
         facts::{ViewRow, raise},
     },
     tables::{self, Table},
 };
+
+impl State {
+    /// Whether a view covers every manifest that supersedes a version.
+    pub(super) fn is_all_seen_in(&self, view: &Vector) -> bool {
+        self.chains.iter().all(|(device, chain)| view.get(&device).unwrap_or(&0) >= &chain.wrote)
+    }
+}
 
 impl Space {
     /// Tells compactors what this device has seen, if that has grown.
     pub async fn publish_view(&self) -> Result<()> {
         self.catch_up_once().await?;
         let published = self.view_of(self.me)?;
-        let has_seen = |(device, chain): (DeviceId, &Chain)| {
-            published.get(&device).copied().unwrap_or(0) >= chain.wrote
-        };
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.with_session(|session| session.reusing > 0);
-        let is_current = self.with(|state| state.chains.iter().all(has_seen));
+        let is_current = self.with(|state| state.is_all_seen_in(&published));
         if is_current && !self.has_unstated_holdings()? || held_back() {
             return Ok(());
         }

@@ -54,7 +54,7 @@ pub(crate) struct Chain {
     /// The highest sequence at which a clone or a restored disk has forked it. Up to there, a log
     /// may have shown each reader another manifest.
     pub forked: u64,
-    /// The highest sequence that changed a document.
+    /// The highest sequence that superseded a version. A view need go no further.
     pub wrote: u64,
     /// When the head was first seen, in seconds.
     pub seen_at: u64,

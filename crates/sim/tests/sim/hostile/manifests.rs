@@ -73,6 +73,9 @@ fn no_file_or_folder_can_be_planted_even_with_a_members_keys() {
         let file = scene.real_body();
         let facts =
             vec![scene.new_node("evidence.txt", file), scene.new_node("plans", Body::Folder)];
+        // The reader needs a log to continue.
+        scene.reader.space().note_holding([None]).unwrap();
+        scene.reader.sync().await.unwrap();
         let witness = scene.cluster.join(&scene.admin, Role::ReadOnly).await;
         scene.world.sleep(A_WHILE).await;
         scene.admin.crash();
