@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 
 use crate::{address::Address, backend, client::Client, http::Dialer, trouble::unreachable};
 
+/// A device that has just started asks for about this many log entries at once.
+const SPARE_CONNECTIONS: usize = 20;
+
 /// Makes one device's store clients, which share nothing with another connector's.
 ///
 /// Clients open no connection until they are used, and must then run on a tokio runtime.
@@ -28,6 +31,14 @@ impl Connector {
     /// `CRANNY_LAB_LABEL`.
     pub fn new() -> Self {
         Self { label: std::env::var("CRANNY_LAB_LABEL").ok(), ..Self::with(Dialer::from_env()) }
+    }
+
+    /// Like [`Self::new`], for a command that a user waits for. Each store's first request opens
+    /// spare connections, which saves every later step of the start a round trip or two.
+    pub fn hurried() -> Self {
+        let mut dialer = Dialer::from_env();
+        dialer.spares = SPARE_CONNECTIONS;
+        Self { dialer: Arc::new(dialer), ..Self::new() }
     }
 
     /// Ignores the environment, and uses no proxy.

@@ -13,6 +13,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use cranny_device::{Device, Error, Options, SystemRuntime};
 use cranny_platform::{memory, process, socket};
+use cranny_store::Connector;
 use tokio::sync::Notify;
 
 use self::{client::Client, host::Host};
@@ -82,7 +83,8 @@ async fn converse(
     own_host: &mut Option<Host>,
     start: impl Fn(Device) -> Host,
 ) -> Result<(), Failure> {
-    let connector = Arc::new(cranny_store::Connector::new());
+    let connector =
+        Arc::new(if client.is_daemon() { Connector::new() } else { Connector::hurried() });
     let options = Options::new(Arc::new(SystemRuntime::new()), connector);
     loop {
         match Device::open(home, options.clone()) {

@@ -47,6 +47,8 @@ static TLS: LazyLock<Result<Arc<ClientConfig>, StoreError>> = LazyLock::new(|| {
 pub(crate) struct Dialer {
     /// A bad setting fails every request: going around a proxy could expose a Tor user.
     proxies: Result<Matcher, StoreError>,
+    /// How many connections to open beside an origin's first.
+    pub spares: usize,
 }
 
 impl Dialer {
@@ -58,13 +60,19 @@ impl Dialer {
             .http(read("http_proxy"))
             .https(read("https_proxy"))
             .no(read("no_proxy"));
-        Self { proxies: proxies.build_strict().map_err(|error| explain(&error)) }
+        Self { proxies: proxies.build_strict().map_err(|error| explain(&error)), spares: 0 }
     }
 
     /// Sends everything through `proxy`, or directly if it is empty.
     pub fn through(proxy: &str) -> Self {
         let proxies = Matcher::builder().all(proxy).build_strict();
-        Self { proxies: proxies.map_err(|error| explain(&error)) }
+        Self { proxies: proxies.map_err(|error| explain(&error)), spares: 0 }
+    }
+
+    /// How many spare connections an origin gets. Through a proxy, each would cost too much.
+    pub(super) fn spares_for(&self, origin: &Uri) -> usize {
+        let is_direct = self.proxies.as_ref().is_ok_and(|all| all.intercept(origin).is_none());
+        if is_direct { self.spares } else { 0 }
     }
 
     pub(super) async fn dial(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {

@@ -9,7 +9,7 @@ mod dial;
 mod pool;
 mod proxies;
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use cranny_engine::StoreError;
@@ -46,6 +46,7 @@ pub(crate) struct Client {
     host: HeaderValue,
     dialer: Arc<Dialer>,
     pool: Arc<Pool>,
+    first_use: Once,
 }
 
 impl Client {
@@ -56,6 +57,7 @@ impl Client {
             host: url[Position::BeforeHost..Position::AfterPort].parse().map_err(|_| bad())?,
             dialer,
             pool: Arc::default(),
+            first_use: Once::new(),
         })
     }
 
@@ -66,6 +68,9 @@ impl Client {
             let (dialer, origin) = (self.dialer.clone(), self.origin.clone());
             async move { dialer.dial(&origin).await }.boxed()
         };
+        self.first_use.call_once(|| {
+            (0..self.dialer.spares_for(&self.origin)).for_each(|_| self.pool.open_spare(dial()));
+        });
         let connection = self.pool.get(dial).await?;
         // The server may have closed it just now. Only a put is unsafe to send again.
         let spare = (request.method() != Method::PUT).then(|| request.clone());

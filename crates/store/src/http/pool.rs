@@ -79,6 +79,12 @@ impl Pool {
         }
     }
 
+    /// Opens a connection that no request waits for.
+    pub fn open_spare(self: &Arc<Self>, dial: Dial) {
+        let pool = self.clone();
+        tokio::spawn(async move { dial.await.map(|connection| pool.give(connection)) });
+    }
+
     /// The most recently used connection that is still open.
     fn take(&self) -> Option<Box<Connection>> {
         loop {
