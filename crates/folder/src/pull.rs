@@ -69,7 +69,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         let old =
             old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
         let staged = Staged::new(tree.clone(), file.attributes, change.case.facts.stamp().as_ref());
-        let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
+        let staged =
+            Arc::new(staged.of_size(file.size).with(flush_singly, old, shared.meter.clone()));
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
     }

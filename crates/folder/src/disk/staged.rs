@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
+    direct::DirectWriter,
     staging::{Displaced, set_attributes},
     tree::expect,
 };
@@ -24,12 +25,19 @@ use crate::{SkipReason, job::Meter};
 /// A write of this size goes on to the disk at once, while the next ones are being fetched.
 const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
 
+/// A file of this size is written past the page cache. Smaller ones are likelier to be read soon.
+const DIRECT_FILE_BYTES_MIN: u64 = 16 << 20;
+
 /// A download on its way to a path. Dropping it removes what was written.
 pub struct Staged {
     tree: Arc<Tree>,
     /// The name in the staging directory, until the file is placed.
     name: Mutex<Option<String>>,
     file: Mutex<Option<Arc<File>>>,
+    /// The size that it will have, if that is known.
+    size: u64,
+    /// Set while a large file is being written, if its disk allows.
+    direct: Mutex<Option<Arc<DirectWriter>>>,
     /// A file takes one writer at a time, and the kernel makes the others spin.
     writing: Mutex<()>,
     /// Whether it may lie in a bay. One that will trade places with a user's file may not.
@@ -50,6 +58,8 @@ impl Staged {
             name: Mutex::new(Some(tree.staging_name(replaces))),
             tree,
             file: Mutex::default(),
+            size: 0,
+            direct: Mutex::default(),
             writing: Mutex::default(),
             is_new: replaces.is_none(),
             attributes,
@@ -64,6 +74,12 @@ impl Staged {
     /// Sets whether it flushes itself, a local file to take unchanged chunks from, and its meter.
     pub fn with(mut self, flush: bool, old: Option<FileSource>, meter: Meter) -> Self {
         (self.flush, self.old, self.meter) = (flush, old, meter);
+        self
+    }
+
+    /// Says how large it will be, which lets a large file be written faster.
+    pub fn of_size(mut self, size: u64) -> Self {
+        self.size = size;
         self
     }
 
@@ -143,13 +159,20 @@ impl Staged {
         let opened = if self.stamp.get().is_some() {
             self.tree.staging.open_file(name)?
         } else {
-            self.tree.create_staged(name, self.is_new && !self.flush)?
+            let created = self.tree.create_staged(name, self.is_new && !self.flush)?;
+            if self.size >= DIRECT_FILE_BYTES_MIN
+                && let Ok(direct) = self.tree.staging.open_direct(name, self.size)
+            {
+                *self.direct.lock() = Some(DirectWriter::new(created.try_clone()?, direct).into());
+            }
+            created
         };
         Ok(file.insert(opened.into()).clone())
     }
 
     fn close(&self) {
         self.file.lock().take();
+        self.direct.lock().take();
         self.old.as_ref().map(FileSource::close);
     }
 }
@@ -158,6 +181,10 @@ impl Sink for Staged {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.meter.add(bytes.len());
         let write = |file: Arc<File>| {
+            let direct = self.direct.lock().clone();
+            if let Some(direct) = direct {
+                return direct.write_at(offset, bytes);
+            }
             let turn = self.writing.lock();
             files::write_at(&file, offset, bytes)?;
             drop(turn);
@@ -176,6 +203,7 @@ impl Sink for Staged {
 
     fn finish(&self) -> io::Result<()> {
         let finished = self.open().and_then(|file| {
+            self.direct.lock().take().map(|direct| direct.finish()).transpose()?;
             set_attributes(&file, self.attributes);
             if self.flush {
                 file.sync_all()?;

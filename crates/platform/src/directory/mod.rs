@@ -83,6 +83,20 @@ impl Directory {
         Ok(fs::openat(&self.0, name, flags, Mode::empty())?.into())
     }
 
+    /// Opens a file for writes that pass the page cache by, and gives it its blocks: writes that must
+    /// find their own take turns. It fails on systems and disks that cannot do both.
+    pub fn open_direct(&self, _name: &str, _size: u64) -> io::Result<File> {
+        #[cfg(target_os = "linux")]
+        {
+            let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let file = fs::openat(&self.0, _name, flags, Mode::empty())?;
+            fs::fallocate(&file, fs::FallocateFlags::empty(), 0, _size)?;
+            Ok(file.into())
+        }
+        #[cfg(not(target_os = "linux"))]
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Opens a file for adding to its end, creating it if need be.
     pub fn append_to(&self, name: &str) -> io::Result<File> {
         self.create_with(name, OFlags::WRONLY | OFlags::APPEND | OFlags::NOFOLLOW)
