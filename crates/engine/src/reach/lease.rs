@@ -125,9 +125,10 @@ impl Reach {
         }
         let mut request = pin!(request);
         // The keeper runs in this task, so its renewal polls the gate again.
-        let gate = poll_fn(|context| match self.now() < self.lease.lock().until {
-            true => request.as_mut().poll(context),
-            false => Poll::Pending,
+        let gate = poll_fn(|context| {
+            // The lock must be gone before the request copies its bytes, or all gets take turns.
+            let until = self.lease.lock().until;
+            if self.now() < until { request.as_mut().poll(context) } else { Poll::Pending }
         });
         tokio::select! {
             biased;
