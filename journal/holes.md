@@ -83,7 +83,7 @@ requests makes a seed draw another run.
 | A device's first entry in an epoch was carried and deleted before the drain, so no closing listed its log. A backup brought it back, and no sweep knew the name. | revocation | A carried first entry adds its log to the closings. |
 | A blob that the move never knew looked like a restored backup, and the sweep deleted its only copies before a forwarder got to it. | retention | A sweep rescues what it finds unmoved. |
 | A device that was leaving stopped at an old pickup whose store was out, and was then revoked. It could no longer list its pickups, and said that it had left. | travel | It destroys all that it can at once, and says if the rest is left to the revoker. |
-| The same with both admins alive, for 30 s: each look happened to ask the new home. | delivery | Every look also asks the former homes, and does not wait long for them. |
+| A rotation beside a change of home stores went unseen for 30 s: each look happened to ask the new home. | delivery | Every look also asks the former homes, and does not wait long for them. |
 | A thief erased a commit, and its issuer, restored from a backup, used the number again. Those who had read the first epoch never looked there again. | views | A number that has grants is skipped. |
 | The same for the kit, which remembers nothing. The first recovered admin was known only to the erased commit. | views | The kit keeps its drafts, and puts the commit back. |
 | A copy of an admin paused after its draft, and then overwrote the grants of a rotation that its twin had finished. | delivery | It looks for grants first, and drops the draft. |
@@ -94,6 +94,9 @@ requests makes a seed draw another run.
 | A sleeping admin's commit landed after a device had been promoted beside it and had finished a revocation. The late epoch did not list that admin, so it contested the branch, and the merge let the revoked device back in. Found by reasoning from the feuds. | revocation | A contested tip's revocations count unless its issuer is revoked. |
 | A member's `check --repair` began to sweep a restored store, and was interrupted. Only admins and revokers resumed a sweep, so it showed every revocation as pending for good. Found once the simulator asked every member for its report. | progress | Any device finishes a sweep that it has begun. |
 | A revoker read its lost device's word that a link had ended only after the request, and ignored it. The admin had read it in time, so nobody said it again. | progress | The reader fetches that page of the archive, and takes the closer's view. |
+| A frozen device trusted no tip's counts of rotations, and a merge dropped those of a tip that it distrusted. A later joiner then looked for an admin's first grant, which it never had. | delivery, revocation | Frozen devices look by every tip's counts. An admin whose count was dropped puts pointers. |
+| A frozen device published its view in one side's epoch. The other side never heard of that epoch, and reported `done`. | revocation | Only the admin that decides writes while frozen. |
+| An admin was demoted during its rotation, and its commit landed after the others had stopped looking. It handed the branch to its joiners, and nobody deleted it. | revocation | It commits nothing once it knows. Otherwise the branch is given up, and it deletes the commit. |
 
 ## Choices
 

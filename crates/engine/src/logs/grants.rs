@@ -22,7 +22,7 @@ use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::{Found, Need, Reach},
-    state::{State, epochs::rotations},
+    state::{State, epochs::rotations, standing::Standing},
     tasks::try_concurrently,
 };
 
@@ -186,7 +186,14 @@ pub(super) fn open_commit(
 impl State {
     /// How many rotations each issuer has made. A contested epoch speaks only for its own issuer.
     pub fn rotation_counts(&self) -> BTreeMap<DeviceId, u32> {
-        let mut counts = rotations(&self.standing.trusted);
+        let Standing { trusted, tips, frozen, .. } = &self.standing;
+        let mut counts = rotations(if *frozen { tips } else { trusted });
+        // While all are contested, only what they all count is certain.
+        for tip in tips.iter().filter(|_| *frozen) {
+            for (issuer, count) in &mut counts {
+                *count = tip.rotations.get(issuer).copied().unwrap_or(0).min(*count);
+            }
+        }
         for epoch in self.epochs.records.values() {
             let count = counts.entry(epoch.issuer).or_insert(0);
             *count = epoch.rotations.get(&epoch.issuer).copied().unwrap_or(0).max(*count);
@@ -217,8 +224,12 @@ impl State {
             let draining = self.standing.top.issuer == issuer.id() && self.standing.open.len() > 1;
             let looks_again = self.standing.top.recipients.contains(&self.me)
                 && (self.role(self.me) == Role::Admin || self.chains.get(issuer.id()).forked > 0);
-            for number in [count.saturating_add(1)]
-                .into_iter()
+            // One side of a feud may understate the count, to keep the decision from being heard.
+            let sides = self.standing.tips.iter().filter(|_| self.standing.frozen);
+            let claimed = sides.filter_map(|tip| tip.rotations.get(&issuer.id()).copied());
+            for number in claimed
+                .chain([count])
+                .map(|count| count.saturating_add(1))
                 .chain((draining && looks_again).then_some(count))
             {
                 let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());

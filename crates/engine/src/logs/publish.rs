@@ -16,7 +16,7 @@ use super::Sent;
 use crate::{
     Error, Result, Space,
     reach::Need,
-    state::{State, Update, chains::Verified},
+    state::{State, Update, chains::Verified, standing::FROZEN},
     tables::{self, Table},
 };
 
@@ -134,6 +134,11 @@ impl Space {
         let _alone = self.flushing.lock().await;
         while self.with(|state| state.chains.saved) < goal {
             let lease = self.hold_epoch().await?;
+            // The side that stays may never hear of the other's epoch, and so never empty it. Only
+            // whoever decides between them writes there.
+            if self.with(|state| state.standing.frozen && !state.needs_rotation()) {
+                return Err(FROZEN);
+            }
             let next =
                 tables::values::<LogEntry>(&self.db, Table::Outbox.key(())).next().transpose()?;
             // Only a clone's manifests can be in this device's chain and not in its outbox.

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
+    enrolment::Role,
     envelope::wrap,
     epoch::{Epoch, Grant, Offer},
     keys::{Identity, WrapKey},
@@ -19,7 +20,7 @@ use crate::{
     Error, Result, Space, Traffic,
     content::offload,
     reach::{Need, Rest},
-    state::{State, roster::Papers},
+    state::{State, epochs::rotations, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
     upkeep::{
@@ -130,9 +131,15 @@ impl Space {
     /// Whether another admin has since shut out a device that may hold a grant of this draft. To
     /// commit it then would open an epoch to that device, perhaps after its `done`.
     ///
-    /// Or whether the kit has since let in an admin, who might never hear of this draft.
+    /// Or whether the kit has since let in an admin, who might never hear of this draft, or this
+    /// device is an admin no longer, and nobody looks for its grants.
     pub(crate) fn is_overtaken(&self, draft: &Epoch) -> bool {
         let is_kit = self.me == draft.settings.kit.0.id();
+        if !is_kit
+            && self.with(|state| state.role(self.me) != Role::Admin && !state.standing.frozen)
+        {
+            return true;
+        }
         self.with(|State { standing, .. }| {
             // The kit yields only to a revocation that has drained, or a stolen admin could keep it
             // starting over. An earlier one is not done before the kit's epoch is merged.
@@ -308,7 +315,10 @@ impl Space {
         };
         let mut grants = vec![Grant { to, number, offer: Some(offer) }];
         let served = self.with(|state| {
-            state.local.last_rotation.0 + 1 >= number && state.local.last_rotation.1.contains(&to)
+            let (last, recipients) = &state.local.last_rotation;
+            // A merge drops the counts of a tip that it distrusts, and devices then look lower down.
+            let counted = rotations(&state.standing.trusted).get(&self.me).copied().unwrap_or(0);
+            last + 1 >= number && recipients.contains(&to) && counted >= *last
         });
         // A clone of its sponsor may have enrolled it too, and welcomed it to an earlier open epoch.
         let handed = self.with(|state| {

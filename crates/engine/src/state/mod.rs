@@ -101,6 +101,7 @@ impl State {
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);
+        self.discard_own_branches(update, &standing);
         self.standing = standing;
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);

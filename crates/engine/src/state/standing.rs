@@ -11,7 +11,7 @@ use std::{
 use cranny_format::{
     DeviceId, StoreId,
     enrolment::Role,
-    epoch::{Epoch, EpochId, Revocations, StoreSpec, StoreState},
+    epoch::{Epoch, EpochId, Revocations, StoreSpec, StoreState, Stratum},
     keys::Identity,
 };
 
@@ -26,6 +26,11 @@ use crate::{Error, Result};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
+
+/// Why nothing is written while every tip is contested.
+pub(crate) const FROZEN: Error = Error::Waiting(
+    "two admins have revoked each other; a third admin or the recovery kit must decide",
+);
 
 /// The conclusions. They are a pure function of what the device has read.
 pub(crate) struct Standing {
@@ -83,6 +88,7 @@ impl Standing {
         let outlawed = |tip: &Epoch| {
             let mut contesters = all_tips.iter().filter(|other| contests(other, tip));
             contesters.any(|other| drained(other) && !drained(tip) || outlived(tip, other))
+                || is_left_behind(tip, &all_tips, jobs)
         };
         tips.retain(|tip| !outlawed(tip));
         let lineage: BTreeSet<_> = tips
@@ -166,6 +172,23 @@ fn contests(other: &Epoch, tip: &Epoch) -> bool {
         && tip.issuer != other.settings.kit.0.id()
         && !is_admin
         && !other.stratum.excluded.is_subset(&tip.stratum.excluded)
+}
+
+/// Whether an undisputed tip has cleared the epochs in which the issuer of `tip` was an admin. No
+/// admin looks for that issuer's grants any more, so none will merge its branch.
+fn is_left_behind(tip: &Epoch, tips: &[Arc<Epoch>], jobs: &Jobs) -> bool {
+    let outlasts = |other: &Epoch, tip: &Epoch| {
+        let demotes =
+            |it: &&Stratum| it.roles.get(&tip.issuer).is_some_and(|it| *it != Role::Admin);
+        let is_cleared =
+            |it: &Stratum| jobs.cleared(true).chain(jobs.cleared(false)).any(|id| id == it.id);
+        other.id() != tip.id()
+            && other.admins.iter().all(|admin| admin.id() != tip.issuer)
+            && other.strata().filter(demotes).any(is_cleared)
+    };
+    let is_disputed =
+        |other| tips.iter().any(|third| contests(third, other) || outlasts(third, other));
+    tips.iter().any(|other| outlasts(other, tip) && !is_disputed(other))
 }
 
 /// The revocations in trusted epochs, and those made or asked for by devices that are still in.
@@ -296,9 +319,7 @@ impl State {
     /// Whether new content may be stored now.
     pub fn check_writable(&self) -> Result<()> {
         if self.standing.frozen {
-            return Err(Error::Waiting(
-                "two admins have revoked each other; a third admin or the recovery kit must decide",
-            ));
+            return Err(FROZEN);
         }
         if self.standing.revoked.contains(&self.me) {
             return Err(Error::Waiting("this device is being revoked"));

@@ -30,7 +30,9 @@ impl Space {
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.with_session(|session| session.reusing > 0);
         let is_current = self.with(|state| state.is_all_seen_in(&published));
-        if is_current && !self.has_unstated_holdings()? || held_back() {
+        // It could only be queued.
+        let is_frozen = self.with(|state| state.standing.frozen);
+        if is_frozen || is_current && !self.has_unstated_holdings()? || held_back() {
             return Ok(());
         }
         let draft = |state: &State| {

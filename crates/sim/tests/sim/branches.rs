@@ -228,3 +228,56 @@ fn a_resumed_rotation_reaches_a_device_that_joined_since_its_draft() {
         sees(cluster, &joiner, "plan").await;
     });
 }
+
+#[test]
+fn an_admin_that_is_demoted_during_its_rotation_leaves_no_commit() {
+    for is_on_its_way in [false, true] {
+        play(setup(), async |cluster| {
+            let (ana, [ben, other]) = team(cluster, [Admin, Writer]).await;
+            let begin = || ben.space().set_role(other.id(), ReadOnly);
+            let (grant, rival) = hold_rotation(cluster, &ben, &other, begin).await;
+            let commit = on(cluster, Action::Hold, (&ben, Verb::Put), named([rival.commit().name]));
+            if is_on_its_way {
+                grant.release();
+                caught(cluster, &commit, 3).await;
+            }
+            ben.machine().pause();
+            grant.release();
+            ana.space().set_role(ben.id(), Writer).unwrap();
+            cluster.world().sleep(secs(60)).await;
+            commit.disarm();
+            let puts = on(cluster, Action::Watch, (&ben, Verb::Put), named([rival.commit().name]));
+            commit.release();
+            ben.machine().resume();
+            cluster.world().sleep(secs(60)).await;
+            assert!(!is_stored(cluster, rival.commit().name));
+            assert!(is_on_its_way || puts.caught().is_empty());
+            let joiner = cluster.join_mine(&ben, Writer).await;
+            assert_eq!(epoch(&joiner), epoch(&ana));
+        });
+    }
+}
+
+#[test]
+fn a_late_joiner_hears_an_admin_whose_rotations_a_merge_did_not_count() {
+    play(setup(), async |cluster| {
+        let (ana, [sleeper, other]) = team(cluster, [Admin, Writer]).await;
+        let begin = || sleeper.space().set_role(other.id(), ReadOnly);
+        let (grant, _) = hold_rotation(cluster, &sleeper, &other, begin).await;
+        sleeper.machine().pause();
+        grant.release();
+        // The newest epoch's issuer is unknown to the sleeper, which distrusts it until it has merged.
+        let newcomer = cluster.join(&ana, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        let joiner = cluster.join(&ana, Writer).await;
+        ana.space().set_role(joiner.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        newcomer.space().set_role(other.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        sleeper.machine().resume();
+        cluster.world().sleep(secs(120)).await;
+        ana.space().set_role(joiner.id(), Writer).unwrap();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        assert_eq!(epoch(&joiner), epoch(&ana));
+    });
+}

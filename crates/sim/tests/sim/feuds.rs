@@ -105,3 +105,42 @@ fn a_late_commit_does_not_undo_a_revocation_by_an_admin_promoted_beside_it() {
         assert_eq!(haul(cluster, loot).await.documents.len(), 0);
     });
 }
+
+#[test]
+fn a_frozen_device_that_joined_late_hears_the_third_admin() {
+    play(setup(), async |cluster| {
+        // The founder has rotated before the reader joins, and those epochs are closed.
+        let (cleo, [ana, ben, laptop]) = team(cluster, [Admin, Admin, Writer]).await;
+        let reader = cluster.join(&cleo, Writer).await;
+        ana.sync().await.unwrap();
+        ana.space().set_role(reader.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        [&cleo, &reader].into_iter().for_each(Node::crash);
+        feud(cluster, [&ana, &ben], &laptop).await;
+        [&cleo, &reader].into_iter().for_each(Node::start);
+        sees(cluster, &reader, "plan").await;
+        sees(cluster, &cleo, "plan").await;
+        revoke(&cleo, &ben).await;
+        cleo.write("decided", "").await.unwrap();
+        sees(cluster, &reader, "decided").await;
+    });
+}
+
+#[test]
+fn a_frozen_device_puts_nothing_in_either_sides_log() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop, writer]) = team(cluster, [Admin, Writer, Writer]).await;
+        let outage =
+            on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), named(log_of(&writer)));
+        writer.write("queued", "").await.unwrap_err();
+        writer.crash();
+        outage.release();
+        feud(cluster, [&ana, &ben], &laptop).await;
+        writer.start();
+        sees(cluster, &writer, "plan").await;
+        let refusal = writer.sync().await.unwrap_err();
+        assert!(refusal.to_string().contains("revoked each other"), "{refusal}");
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        assert_eq!(log_end(cluster, &writer), 0);
+    });
+}
