@@ -1,4 +1,4 @@
-//! A cache of how much garbage each absent device holds back, since counting reads the catalogue.
+//! A cache of how much garbage each absent device holds back, since counting reads every view.
 
 use std::time::Duration;
 

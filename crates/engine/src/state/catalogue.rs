@@ -45,6 +45,16 @@ pub(crate) struct PathRow {
     pub generation: u32,
 }
 
+/// The bytes of the kept versions that one manifest superseded. A device that has not seen it holds
+/// them back, and saying who holds how much must not read the catalogue.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplacedRow {
+    pub sequence: u64,
+    /// When the manifest was first seen, in seconds.
+    pub seen_at: u64,
+    pub bytes: u64,
+}
+
 impl VersionRow {
     /// The file content, if this is a kept version of a file.
     pub fn content(&self) -> Option<&Content> {
@@ -87,6 +97,7 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         }
         let (parents, node) = (version.parents.clone(), version.node.clone());
         row.body = Some(VersionBody { parents, generation, node, origin });
+        count_replaced(update, &row, u64::saturating_add)?;
         update.tx.put(Table::Version.key(this), &row);
         update.versions.push(this);
     }
@@ -96,6 +107,7 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         if row.is_live() {
             unlist(update, parent, &row);
             row.superseded = Some(origin);
+            count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(parent), &row);
         }
     }
@@ -108,12 +120,31 @@ pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<(
     if row.is_live() {
         unlist(update, version, &row);
     }
+    count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
     Ok(())
 }
 
 fn read(update: &Update, version: VersionRef) -> Result<VersionRow> {
     Ok(update.tx.get(&Table::Version.key(version))?.unwrap_or_default())
+}
+
+/// Adds or subtracts a version's bytes, if it has both arrived and been superseded.
+fn count_replaced(
+    update: &mut Update,
+    version: &VersionRow,
+    apply: fn(u64, u64) -> u64,
+) -> Result<()> {
+    let Some((by, content)) = version.superseded.zip(version.content()) else { return Ok(()) };
+    let key = Table::Replaced.key((by.author, by.sequence));
+    let before = update.tx.get::<ReplacedRow>(&key)?.map_or(0, |row| row.bytes);
+    match apply(before, content.chunks.iter().map(|chunk| u64::from(chunk.stored)).sum()) {
+        0 => update.tx.remove(key),
+        bytes => {
+            update.tx.put(key, &ReplacedRow { sequence: by.sequence, seen_at: by.seen_at, bytes })
+        }
+    }
+    Ok(())
 }
 
 fn unlist(update: &mut Update, version: VersionRef, row: &VersionRow) {

@@ -263,11 +263,15 @@ fn version_trace(doc: DocId, id: VersionId) -> Trace {
 
 /// The latest manifest of a device that no closing holds, and that leaves a trace in every later one.
 fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, chain: &Chain) -> Result<Option<(u64, Trace)>> {
-    // After a large import the manifests before the last write come to gigabytes.
-    let first = chain.archived.saturating_add(1);
-    match latest_trace_from(db, device, chain.wrote.max(first))? {
-        None if chain.wrote > first => latest_trace_from(db, device, first),
-        latest => Ok(latest),
+    // After a large import the manifests come to gigabytes, so the search widens back from the head.
+    let (first, mut span) = (chain.archived.saturating_add(1), 1_u64);
+    loop {
+        let start = chain.head.sequence.saturating_sub(span).max(first);
+        let latest = latest_trace_from(db, device, start)?;
+        if latest.is_some() || start == first {
+            return Ok(latest);
+        }
+        span = span.saturating_mul(4);
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
     logs::Draft,
     state::{
         State,
-        catalogue::VersionRow,
+        catalogue::{ReplacedRow, VersionRow},
         facts::Origin,
         uploads::{self, UploadRow},
     },
@@ -46,9 +46,6 @@ struct Census {
     garbage: Vec<VersionRef>,
     /// The blobs that kept versions need.
     needed: BTreeSet<BlobId>,
-    /// For each author, the manifests that supersede versions past the history period, and the
-    /// bytes of those versions that some view still pins.
-    pinned: BTreeMap<DeviceId, Vec<(u64, u64)>>,
 }
 
 impl Space {
@@ -93,7 +90,7 @@ impl Space {
             return Err(Error::Waiting("another device is compacting"));
         }
 
-        let mut result = Compaction { held: self.holders_of(&census)?, ..Compaction::default() };
+        let mut result = Compaction { held: self.held_garbage()?, ..Compaction::default() };
         for batch in census.garbage.chunks(VERSIONS_PER_MANIFEST) {
             let versions = batch.iter().map(|version| (version.doc, version.id)).collect();
             self.publish(vec![Fact::Drop { versions, seen: seen.clone() }]).await?;
@@ -127,13 +124,25 @@ impl Space {
     }
 
     /// The devices that have not seen some garbage superseded, with the bytes that each holds back.
-    /// If any view is behind, it reads the whole catalogue.
     pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
-        let floor = self.common_view()?;
-        match self.with(|state| state.is_all_seen_in(&floor)) {
-            true => Ok(Vec::new()),
-            false => self.holders_of(&self.census(&floor)?),
+        let (cutoff, mut replaced) = (self.history_cutoff(), BTreeMap::new());
+        for author in self.heads().into_keys() {
+            let rows = tables::values::<ReplacedRow>(&self.db, Table::Replaced.key(author));
+            let mut rows = rows.collect::<Result<Vec<_>>>()?;
+            rows.retain(|row| row.seen_at <= cutoff);
+            replaced.extend((!rows.is_empty()).then_some((author, rows)));
         }
+        let mut held = Vec::new();
+        for device in self.viewers().into_iter().filter(|_| !replaced.is_empty()) {
+            let view = self.view_of(device)?;
+            let unseen = replaced.iter().flat_map(|(author, rows)| {
+                let seen = view.get(author).copied().unwrap_or(0);
+                rows.iter().rev().take_while(move |row| row.sequence > seen)
+            });
+            let bytes: u64 = unseen.map(|row| row.bytes).sum();
+            held.extend((bytes > 0).then_some((device, bytes)));
+        }
+        Ok(held)
     }
 
     /// Publishes this device's view daily, and compacts daily if it is an admin.
@@ -193,8 +202,13 @@ impl Space {
         Ok(floor)
     }
 
+    /// What was superseded by this time is past the history period.
+    fn history_cutoff(&self) -> u64 {
+        self.wall().saturating_sub(self.top().settings.history.as_secs())
+    }
+
     fn census(&self, floor: &Vector) -> Result<Census> {
-        let cutoff = self.wall().saturating_sub(self.top().settings.history.as_secs());
+        let cutoff = self.history_cutoff();
         let mut census = Census::default();
         let mut document: Vec<(VersionRef, VersionRow)> = Vec::new();
         for row in self.version_rows(Table::Version.key(())) {
@@ -206,22 +220,6 @@ impl Space {
         }
         census.count(document, floor, cutoff);
         Ok(census)
-    }
-
-    fn holders_of(&self, census: &Census) -> Result<Vec<(DeviceId, u64)>> {
-        let mut held = Vec::new();
-        for device in self.viewers().into_iter().filter(|_| !census.pinned.is_empty()) {
-            let view = self.view_of(device)?;
-            let unseen = census.pinned.iter().flat_map(|(author, manifests)| {
-                let seen = view.get(author).copied().unwrap_or(0);
-                manifests.iter().filter(move |(sequence, _)| *sequence > seen)
-            });
-            held.extend(
-                Some((device, unseen.map(|(_, bytes)| bytes).sum()))
-                    .filter(|(_, bytes)| *bytes > 0),
-            );
-        }
-        Ok(held)
     }
 }
 
@@ -243,10 +241,6 @@ impl Census {
                 kept.remove(&version.id);
                 self.garbage.push(*version);
                 continue;
-            }
-            if let Some(by) = old {
-                let bytes = chunks.clone().map(|chunk| u64::from(chunk.stored)).sum();
-                self.pinned.entry(by.author).or_default().push((by.sequence, bytes));
             }
             self.needed.extend(chunks.flat_map(Chunk::blobs));
         }

@@ -17,7 +17,7 @@ use crate::{
 
 impl State {
     /// Whether a view covers every manifest that supersedes a version.
-    pub(super) fn is_all_seen_in(&self, view: &Vector) -> bool {
+    fn is_all_seen_in(&self, view: &Vector) -> bool {
         self.chains.iter().all(|(device, chain)| view.get(&device).unwrap_or(&0) >= &chain.wrote)
     }
 }

@@ -105,3 +105,32 @@ fn a_log_of_large_and_small_manifests_is_read_a_few_megabytes_at_a_time() {
         assert_eq!(reader.entries(), writer.entries());
     });
 }
+
+#[test]
+fn an_absent_device_holds_exactly_what_was_replaced_since_it_left() {
+    play(setup(), async |cluster| {
+        let (admin, [away]) = team(cluster, [Writer]).await;
+        // A chunk that does not compress is stored as it is, so sizes tell the versions apart.
+        for size in [1000, 2000] {
+            admin.write("plan", noise(size)).await.unwrap();
+        }
+        away.sync().await.unwrap();
+        away.call(async |space| space.publish_view().await).await.unwrap();
+        away.crash();
+        for size in [4000, 8000] {
+            admin.write("plan", noise(size)).await.unwrap();
+        }
+        let held = [(away.id(), 6000)];
+        assert_eq!(compact(cluster, &admin).await.held, held);
+
+        // A newcomer has no view yet, and still holds nothing that was dropped.
+        let newcomer = cluster.join(&admin, Writer).await;
+        newcomer.sync().await.unwrap();
+        let counted = newcomer.space().held_garbage().unwrap();
+        assert!(counted.contains(&held[0]) && counted.iter().all(|(_, bytes)| *bytes == 6000));
+        newcomer.call(async |space| space.publish_view().await).await.unwrap();
+        away.start();
+        away.opened().await.unwrap();
+        assert_eq!(compact(cluster, &admin).await.held, []);
+    });
+}
