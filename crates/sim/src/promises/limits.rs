@@ -61,9 +61,29 @@ pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
             let state = node.state();
             state.is_admin && state.entered_at < struck_at
         };
-        was_admin && node.fate().is_none() && !node.is_leaving() && !may_have_lost_pickup(node)
+        was_admin
+            && node.fate().is_none()
+            && !node.is_leaving()
+            && !may_have_lost_pickup(node)
+            && !is_demoted_unawares(cluster, node)
     };
     !cluster.nodes().iter().any(is_elder)
+}
+
+/// Whether a vandal struck at an epoch that this admin had not reached, and a member that stays is in
+/// one that has demoted it and has no admin left.
+fn is_demoted_unawares(cluster: &Cluster, admin: &Node) -> bool {
+    let id = admin.id();
+    let was_behind = cluster.history().harmful_strikes().any(|it| !it.abreast.contains(&id));
+    let has_demoted = |member: &Node| {
+        member.try_space().filter(|_| !member.is_leaving()).is_some_and(|space| {
+            let status = space.status();
+            space.devices().iter().any(|it| it.id == id && it.role != Role::Admin)
+                && status.warnings.iter().any(|it| it.contains("no admin's device is left"))
+                && admin.try_space().is_some_and(|it| it.status().epoch != status.epoch)
+        })
+    };
+    was_behind && cluster.nodes().iter().any(has_demoted)
 }
 
 /// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. But if

@@ -328,3 +328,24 @@ fn limit_content_that_an_erased_record_hid_from_the_move_can_be_destroyed_after_
         assert_eq!(writer.read_version(version).await, Err(Error::Missing));
     });
 }
+
+#[test]
+fn limit_a_stolen_last_admin_can_hide_from_a_sleeper_that_it_was_demoted() {
+    play(setup(), async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let phone = cluster.join_mine(&ana, Writer).await;
+        ben.sync().await.unwrap();
+        ben.crash();
+        ana.space().set_role(ben.id(), Writer).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        phone.revoke(&ana).await.unwrap();
+        phone.reach(&ana, Stage::CutOff).await;
+        ana.tamper(epoch_key(&phone).commit().name, None).await;
+        cluster.world().sleep(STALENESS).await;
+        ben.start();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(ben.space().status().role, Admin);
+        let refusal = phone.write("plan", "").await.unwrap_err();
+        assert!(refusal.to_string().contains("no admin's device is left"), "{refusal}");
+    });
+}
