@@ -121,6 +121,13 @@ impl Index {
         (rows.len() <= limit).then(|| rows.iter().map(record).collect()).transpose()
     }
 
+    /// Up to `limit` records in order, from the first or from the one after a path.
+    pub fn page(&self, after: Option<&DocPath>, limit: usize) -> Result<Vec<(DocPath, Record)>> {
+        let start = key(RECORDS, after.map_or("", DocPath::as_str));
+        let rows = self.0.scan(Bound::Excluded(&start), &end_of(&[RECORDS]), limit)?;
+        rows.iter().map(|(key, value)| Ok((path_of(key)?, parse(value)?))).collect()
+    }
+
     /// The writes that make these edits.
     pub fn batch(edits: &[Edit]) -> Batch {
         let write = |edit: &Edit| (key(RECORDS, edit.path.as_str()), edit.new.as_ref().map(encode));

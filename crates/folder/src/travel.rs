@@ -4,20 +4,16 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use cranny_engine::{Fetch, Sink};
 use cranny_format::DocPath;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Folder, Result, SkipReason,
-    disk::{CLIENT_DIRECTORY, FileSource, Tree, Trouble},
+    disk::{CLIENT_DIRECTORY, FileSource, Tree},
     index::Record,
     job::Meter,
     limits::ROUND_PATHS_MAX,
     workers::{map_all, offload},
 };
-
-/// While one batch is downloaded, the next ones are read from the disk.
-const BATCHES_AT_ONCE: usize = 3;
 
 /// What clearing a folder did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,12 +40,18 @@ impl Folder {
             return Err(unsaved(&skipped.path, &skipped.reason.to_string()));
         }
         self.0.space.secure_own_log().await?;
-        let paths = self.recorded(None).await?.into_iter().filter(|(_, is_file)| *is_file);
-        let paths: Vec<_> = paths.map(|(path, _)| path).collect();
-        let batches: Vec<_> =
-            paths.chunks(ROUND_PATHS_MAX).map(|batch| self.verify(batch)).collect();
-        stream::iter(batches).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
-        Ok(paths.len() as u64)
+        let (mut after, mut verified) = (None, 0);
+        loop {
+            let mut page = self.0.index.page(after.as_ref(), ROUND_PATHS_MAX)?;
+            let Some((last, _)) = page.last() else { return Ok(verified) };
+            after = Some(last.clone());
+            page.retain(|(_, record)| record.file.is_some());
+            verified += page.len() as u64;
+            let (folder, page) = (self.clone(), Arc::new(page));
+            let files = page.clone();
+            let reread = offload(&*self.0.runtime, move || folder.reread(&files));
+            futures::try_join!(reread, self.download(&page))?;
+        }
     }
 
     /// Removes every synced file and the client's directory, if [`Self::verify_stored`] passes.
@@ -85,13 +87,13 @@ impl Folder {
         .await
     }
 
-    async fn verify(&self, batch: &[DocPath]) -> Result<()> {
-        let (folder, paths) = (self.clone(), batch.to_vec());
-        let records = offload(&*self.0.runtime, move || folder.reread(&paths)).await?;
+    /// Checks that the stores serve these versions whole.
+    async fn download(&self, files: &[(DocPath, Record)]) -> Result<()> {
         let sink = Arc::new(Discard);
-        let fetch = |one: &Record| Fetch { version: one.version, have: None, sink: sink.clone() };
-        let results = self.0.space.fetch(records.iter().map(fetch).collect()).await;
-        for (path, result) in batch.iter().zip(results) {
+        let fetch =
+            |(_, one): &(_, Record)| Fetch { version: one.version, have: None, sink: sink.clone() };
+        let results = self.0.space.fetch(files.iter().map(fetch).collect()).await;
+        for ((path, _), result) in files.iter().zip(results) {
             result.map_err(|error| match error.is_transient() || error.is_fatal() {
                 true => error.into(),
                 false => unsaved(path.as_str(), &error.to_string()),
@@ -100,24 +102,22 @@ impl Folder {
         Ok(())
     }
 
-    /// The records of files whose bytes are as recorded, whatever their stamps say.
-    fn reread(&self, paths: &[DocPath]) -> Result<Vec<Record>> {
+    /// Checks that these files' bytes are as recorded, whatever their stamps say.
+    fn reread(&self, files: &[(DocPath, Record)]) -> Result<()> {
         let (tree, key) = (Arc::new(self.0.open_tree()?), self.0.space.content_key());
-        let reread = |path: &DocPath| {
-            let record = self.0.index.record(path)?;
-            let copy = record.as_ref().and_then(|record| record.file).ok_or(Trouble::Changed);
-            let same = copy.and_then(|copy| {
+        let reread = |(path, record): &(DocPath, Record)| {
+            let is_same = record.file.is_some_and(|copy| {
                 let source =
                     FileSource::new(tree.clone(), path.clone(), copy.stamp, Meter::default());
-                Ok(source.hash(&key)? == copy.info.hash)
+                source.hash(&key) == Ok(copy.info.hash)
             });
-            record.filter(|_| same == Ok(true)).ok_or_else(|| {
+            is_same.then_some(()).ok_or_else(|| {
                 Error::Invalid(format!(
                     "the file {path} differs from its stored version; save it again, then retry"
                 ))
             })
         };
-        map_all(paths, reread).into_iter().collect()
+        map_all(files, reread).into_iter().collect()
     }
 }
 

@@ -160,3 +160,12 @@ fn travel_removes_nothing_if_anything_is_not_stored() {
         assert_eq!(a.contents(), ["1", "2"]);
     });
 }
+
+#[test]
+fn travel_verifies_every_file_of_more_than_one_batch() {
+    with_two(async |a, _| {
+        let files = crate::limits::ROUND_PATHS_MAX + 2;
+        (0..files).for_each(|index| a.write(&format!("{}/{index}", index % 50), "words"));
+        assert_eq!(a.verify_stored().await.unwrap(), files as u64);
+    });
+}
