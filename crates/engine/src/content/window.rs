@@ -16,12 +16,12 @@ use crate::tasks::Signal;
 /// The most blobs on their way at once, however small.
 pub(super) const BLOBS_AT_ONCE: usize = 128;
 
-/// The most bytes of blobs on their way at once. It fills 12 Gbit/s when each takes 100 ms.
-const BLOB_BYTES: u64 = 144 << 20;
+/// The most bytes of blobs on their way at once. It fills 14 Gbit/s when each takes 100 ms.
+const BLOB_BYTES: u64 = 176 << 20;
 
 /// The least that a new blob counts for. The small files that it is made of lie scattered over the
 /// heap, which keeps about as much again.
-const NEW_BLOB_BYTES_MIN: u64 = 2 << 20;
+const NEW_BLOB_BYTES_MIN: u64 = 5 << 19;
 
 /// The most bytes of files that are read and not yet packed: a segment for each of six cores.
 const STEP_BYTES: u64 = 24 << 20;
@@ -112,9 +112,10 @@ impl Window {
         self.admit(weight(blob)).await
     }
 
-    /// Waits for room for a new blob.
+    /// Waits for room for a new blob. It counts for more, since a save also holds the segments that
+    /// it is packing.
     pub(super) async fn admit_new_blob(&self, blob: BlobId) -> Room {
-        self.admit(weight(blob).max(NEW_BLOB_BYTES_MIN)).await
+        self.admit((weight(blob) * 8 / 5).max(NEW_BLOB_BYTES_MIN)).await
     }
 
     /// Waits for room for `bytes`, which are at most a blob's.
