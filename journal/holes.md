@@ -97,6 +97,7 @@ requests makes a seed draw another run.
 | A frozen device trusted no tip's counts of rotations, and a merge dropped those of a tip that it distrusted. A later joiner then looked for an admin's first grant, which it never had. | delivery, revocation | Frozen devices look by every tip's counts. An admin whose count was dropped puts pointers. |
 | A frozen device published its view in one side's epoch. The other side never heard of that epoch, and reported `done`. | revocation | Only the admin that decides writes while frozen. |
 | An admin was demoted during its rotation, and its commit landed after the others had stopped looking. It handed the branch to its joiners, and nobody deleted it. | revocation | It commits nothing once it knows. Otherwise the branch is given up, and it deletes the commit. |
+| A caller that stopped waiting left its manifest queued, and nothing woke the duty that retries. | progress | Giving up wakes it, as failing does. |
 
 ## Choices
 

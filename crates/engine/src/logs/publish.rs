@@ -46,6 +46,15 @@ impl From<Vec<Fact>> for Draft {
     }
 }
 
+/// Leaves a queued manifest to the duties if its writer fails, or stops waiting.
+struct Handover<'a>(Option<&'a Space>);
+
+impl Drop for Handover<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|space| space.reach.announce_change());
+    }
+}
+
 impl Space {
     /// Writes a manifest, and returns once it is saved.
     pub(crate) async fn publish(&self, draft: impl Into<Draft>) -> Result<()> {
@@ -85,11 +94,10 @@ impl Space {
             then(state, update)
         })?;
         self.with_session(|session| session.has_written = true);
-        let flushed = self.flush().await;
-        if flushed.is_err() {
-            self.reach.announce_change();
-        }
-        flushed
+        let mut handover = Handover(Some(self));
+        self.flush().await?;
+        handover.0 = None;
+        Ok(())
     }
 
     /// Reads this device's own log to its end, once per run, before anything is added to it. The

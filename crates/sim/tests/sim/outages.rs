@@ -115,3 +115,23 @@ fn a_sleeper_finds_the_first_of_two_quick_rotations_after_an_outage_and_a_rollba
         assert_eq!(epoch(&sleeper), epoch(&admin));
     });
 }
+
+#[test]
+fn a_queued_manifest_is_saved_although_its_caller_stopped_waiting() {
+    play(setup(), async |cluster| {
+        let (_, [writer]) = team(cluster, [Writer]).await;
+        writer.write("plan", "").await.unwrap();
+        // The ring of that write still covers the next, so nothing else wakes the duties.
+        cluster.world().sleep(secs(6)).await;
+        let put = on(cluster, Action::Hold, (&writer, Verb::Put), named(log_of(&writer)));
+        tokio::select! {
+            biased;
+            () = caught(cluster, &put, 3) => {}
+            _ = writer.delete("plan") => panic!("the put is held"),
+        }
+        put.disarm();
+        cluster.world().sleep(secs(10)).await;
+        let status = writer.space().status();
+        assert_eq!(status.saved, status.written);
+    });
+}
