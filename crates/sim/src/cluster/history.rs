@@ -57,6 +57,8 @@ pub(crate) struct History {
     /// Every epoch that each admin has been seen in.
     pub admins_epochs: BTreeSet<(EpochId, DeviceId)>,
     pub strikes: Vec<Strike>,
+    /// The machines on which the kit issued an epoch that an erased admin could not hear of.
+    pub blind_recoveries: BTreeSet<MachineId>,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,
     pub rare: BTreeMap<&'static str, u64>,

@@ -125,7 +125,8 @@ pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Exc
         demand!(
             Revocation,
             is_excused(node, served, excuse)
-                || excuse == Excuse::UntilSweep && is_commit_after_done(node, device, served),
+                || excuse == Excuse::UntilSweep && is_commit_after_done(node, device, served)
+                || is_of_a_blind_recovery(node, served, excuse),
             "{node} reports {device:?} done, but its keys open a {:?}: {}",
             served.kind,
             tell_writes(node.world(), store_index(served), served.name)
@@ -229,6 +230,29 @@ pub(super) fn is_excused(node: &Node, served: &Served, excuse: Excuse) -> bool {
     let settled = |write: &&Exchange| write.at + store.profile().staleness < node.world().now();
     let unrecorded = may_be_unrecorded && !writes.iter().filter(settled).any(is_deletion);
     by_vandal(put) || landed_late || unrecorded || (excuse == Excuse::UntilSweep && re_exposed)
+}
+
+/// Whether this is the commit or a hint of an epoch that the kit issued after a vandal had erased the
+/// reporter's enrolment, on a machine that got no further. The kit could give the reporter no grant.
+/// The last check excuses only the recoveries that an earlier one did.
+fn is_of_a_blind_recovery(node: &Node, served: &Served, excuse: Excuse) -> bool {
+    let (world, mut history) = (node.world(), node.history());
+    let writes = writes_to(world, store_index(served), served.name);
+    let Some(kit) = writes.first().map(|write| write.request.from) else { return false };
+    let is_its_own = matches!(served.kind, Kind::Commit | Kind::News | Kind::Marker)
+        && writes.iter().all(|write| write.request.from == kit)
+        && !history.devices.contains_key(&kit)
+        && !history.sponsors.contains_key(&kit)
+        && history.harmful_strikes().any(|strike| strike.at < writes[0].at);
+    let sponsor = history.sponsors.get(&node.machine().id());
+    let mut sponsors = history.devices.iter().filter(|(_, device)| Some(*device) == sponsor);
+    if is_its_own
+        && excuse == Excuse::UntilSweep
+        && sponsors.any(|(machine, _)| was_erased(world, &history, *machine))
+    {
+        history.blind_recoveries.insert(kit);
+    }
+    is_its_own && history.blind_recoveries.contains(&kit)
 }
 
 /// Whether this is a commit that was already on its way when `done` was first reported, and that

@@ -145,3 +145,35 @@ fn the_kit_puts_back_its_earlier_commit_that_a_thief_erased() {
         revoke(&second, &laptop).await;
     });
 }
+
+#[test]
+fn limit_the_kit_cannot_reach_an_admin_whose_enrolment_a_thief_erased() {
+    play(setup(), async |cluster| {
+        let (laptop, [admin]) = team(cluster, [Admin]).await;
+        let (key, mut erased) = (epoch_key(&laptop), log_of(&laptop));
+        erased.truncate(log_end(cluster, &laptop));
+        [&laptop, &admin].into_iter().for_each(Node::crash);
+        for name in erased.into_iter().chain([key.spare_closing().name]) {
+            laptop.tamper(name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+
+        let known: Vec<_> = laptop.steal_keys().unwrap().epoch_keys().cloned().collect();
+        let kits_commit = || {
+            let loot = laptop.steal_keys().unwrap();
+            loot.epoch_keys().find(|key| !known.contains(key)).map(|key| key.commit().name)
+        };
+        let recovering = cluster.recover();
+        until(cluster, "the kit commits", || {
+            kits_commit().is_some_and(|it| is_stored(cluster, it))
+        })
+        .await;
+        let commit = kits_commit().unwrap();
+        recovering.go_away();
+        laptop.go_away();
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke(&admin, &laptop).await;
+        assert!(is_stored(cluster, commit));
+    });
+}
