@@ -40,7 +40,9 @@ pub(crate) struct Standing {
     pub top_is_vouched: bool,
     /// The epochs that the next rotation must follow, lowest first.
     pub tips: Vec<Arc<Epoch>>,
-    /// Those of them whose issuer no other contests.
+    /// Those of them whose issuer no other contests. The rights that they take away stay away.
+    pub uncontested: Vec<Arc<Epoch>>,
+    /// Those of these whose issuer is known to have been enrolled, or else all of them.
     pub trusted: Vec<Arc<Epoch>>,
     /// Whether every tip's issuer is contested by another tip. Nobody writes until a third admin
     /// or the recovery kit decides.
@@ -97,15 +99,16 @@ impl Standing {
             .collect();
         let shunned = epochs.strata.keys().filter(|id| !lineage.contains(id)).copied().collect();
 
-        let uncontested = |tip: &&Arc<Epoch>| !tips.iter().any(|other| contests(other, tip));
-        let mut trusted: Vec<_> = tips.iter().filter(uncontested).cloned().collect();
+        let is_uncontested = |tip: &&Arc<Epoch>| !tips.iter().any(|other| contests(other, tip));
+        let uncontested: Vec<_> = tips.iter().filter(is_uncontested).cloned().collect();
+        let mut trusted = uncontested.clone();
         if trusted.iter().any(|tip| roster.knows_issuer(tip)) {
             trusted.retain(|tip| roster.knows_issuer(tip));
         }
         let frozen = trusted.is_empty();
         let choices = if frozen { &tips } else { &trusted };
         let highest = choices.last().expect("a space has an epoch");
-        let revocations = revocations(&tips, &trusted, highest, roster);
+        let revocations = revocations(&tips, &uncontested, highest, roster);
         let revoked = roster.revoked_by(&revocations);
         let top = choices.iter().rfind(|tip| revoked.is_subset(&tip.stratum.excluded));
         let top = top.unwrap_or(highest).clone();
@@ -140,6 +143,7 @@ impl Standing {
             silenced,
             top,
             tips,
+            uncontested,
             trusted,
             frozen,
             open,
@@ -191,20 +195,20 @@ fn is_left_behind(tip: &Epoch, tips: &[Arc<Epoch>], jobs: &Jobs) -> bool {
     tips.iter().any(|other| outlasts(other, tip) && !is_disputed(other))
 }
 
-/// The revocations in trusted epochs, and those made or asked for by devices that are still in.
+/// The revocations in uncontested epochs, and those made or asked for by devices that are still in.
 fn revocations(
     tips: &[Arc<Epoch>],
-    trusted: &[Arc<Epoch>],
+    uncontested: &[Arc<Epoch>],
     highest: &Epoch,
     roster: &Roster,
 ) -> Revocations {
     let mut counted = Revocations::new();
     let mut accused = Revocations::new();
-    for tip in if trusted.is_empty() { tips } else { trusted } {
+    for tip in if uncontested.is_empty() { tips } else { uncontested } {
         accumulate(&mut accused, &tip.revocations);
     }
     // An admin that was appointed beside a trusted tip is contested by it, and may have reported `done`.
-    if tips.len() > trusted.len() {
+    if tips.len() > uncontested.len() {
         let out = roster.revoked_by(&accused);
         let stays = |issuer| roster.devices.contains_key(issuer) && !out.contains(issuer);
         for tip in tips.iter().filter(|tip| stays(&tip.issuer)) {
@@ -212,7 +216,10 @@ fn revocations(
         }
     }
     let agreed = |device| tips.iter().all(|tip| tip.revocations.contains_key(device));
-    accumulate(&mut counted, accused.iter().filter(|(id, _)| !trusted.is_empty() || agreed(*id)));
+    accumulate(
+        &mut counted,
+        accused.iter().filter(|(id, _)| !uncontested.is_empty() || agreed(*id)),
+    );
     let silenced = roster.revoked_by(&accused);
     for (author, requests) in roster.requests.iter().filter(|(id, _)| !silenced.contains(id)) {
         let allowed = |target: &DeviceId| roster.may_revoke(*author, *target, &highest.stratum);

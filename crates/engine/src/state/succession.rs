@@ -16,6 +16,7 @@ use super::{
     State, Update,
     epochs::{must_move, restate},
     roster::accumulate,
+    standing::Standing,
 };
 use crate::{Error, Result, credentials::carry};
 
@@ -63,15 +64,6 @@ impl State {
         let recipients: BTreeSet<_> =
             self.roster.devices.keys().filter(|id| !excluded.contains(id)).copied().collect();
 
-        // Where concurrent admins disagree about a role, the lesser one stands.
-        let mut roles: BTreeMap<DeviceId, Role> = BTreeMap::new();
-        for (device, role) in
-            standing.trusted.iter().chain([top]).flat_map(|tip| &tip.stratum.roles)
-        {
-            roles.entry(*device).and_modify(|other| *other = (*role).min(*other)).or_insert(*role);
-        }
-        roles.extend(&self.local.role_changes);
-
         let mut stores = standing.stores.clone();
         self.local.store_changes.values().for_each(|spec| restate(&mut stores, spec));
         let vouched = |id: &StoreId| {
@@ -97,7 +89,7 @@ impl State {
             parents,
             homes: homes(&top.stratum.homes, &active),
             stores: active.iter().map(|store| store.id).collect(),
-            roles,
+            roles: self.roles_to_issue(),
             excluded,
             staleness: active.iter().map(|store| store.staleness).max().unwrap_or_default(),
             receives_moves: false,
@@ -141,6 +133,24 @@ impl State {
             appointments: self.open_appointments(),
             stratum,
         })
+    }
+
+    /// The next epoch's roles. Where concurrent admins disagree about one, the lesser stands.
+    fn roles_to_issue(&self) -> BTreeMap<DeviceId, Role> {
+        let Standing { uncontested, trusted, top, .. } = &self.standing;
+        let mut roles: BTreeMap<DeviceId, Role> = BTreeMap::new();
+        for (device, role) in trusted.iter().chain([top]).flat_map(|tip| &tip.stratum.roles) {
+            roles.entry(*device).and_modify(|other| *other = (*role).min(*other)).or_insert(*role);
+        }
+        // An issuer that this admin has not heard of yet can take rights away, and give none.
+        for (device, role) in uncontested.iter().flat_map(|tip| &tip.stratum.roles) {
+            let first = || self.roster.devices.get(device).map_or(Role::Admin, |it| it.first_role);
+            if *role < roles.get(device).copied().unwrap_or_else(first) {
+                roles.insert(*device, *role);
+            }
+        }
+        roles.extend(&self.local.role_changes);
+        roles
     }
 
     /// The epochs whose commits this device sent in vain. Such a put may have landed, or may yet, so

@@ -5,7 +5,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Node, Request, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -258,26 +258,47 @@ fn an_admin_that_is_demoted_during_its_rotation_leaves_no_commit() {
     }
 }
 
+/// An admin is paused with its commit on its way. It wakes, and merges, after an admin that it does
+/// not know has revoked the laptop. Returns the founder, a joiner that is read-only, and the
+/// grants that the laptop has been sent since.
+async fn merge_beside_an_unknown_admin(cluster: &Cluster) -> (Node, Node, Vec<Request>) {
+    let (ana, [sleeper, other, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+    let begin = || sleeper.space().set_role(other.id(), ReadOnly);
+    let (grant, rival) = hold_rotation(cluster, &sleeper, &other, begin).await;
+    let commit = on(cluster, Action::Hold, (&sleeper, Verb::Put), named([rival.commit().name]));
+    grant.release();
+    caught(cluster, &commit, 3).await;
+    sleeper.machine().pause();
+    let granted =
+        on(cluster, Action::Watch, (&sleeper, Verb::Put), named(grants(&sleeper, &laptop)));
+    let newcomer = cluster.join(&ana, Admin).await;
+    cluster.world().sleep(secs(60)).await;
+    let joiner = cluster.join(&ana, Writer).await;
+    ana.space().set_role(joiner.id(), ReadOnly).unwrap();
+    cluster.world().sleep(secs(60)).await;
+    revoke(&newcomer, &laptop).await;
+    commit.release();
+    cluster.world().sleep(2 * STALENESS).await;
+    sleeper.machine().resume();
+    cluster.world().sleep(secs(120)).await;
+    (ana, joiner, granted.caught())
+}
+
+#[test]
+fn a_merge_keeps_the_revocations_and_demotions_of_an_admin_that_it_does_not_know() {
+    play(setup(), async |cluster| {
+        let (_, joiner, granted) = merge_beside_an_unknown_admin(cluster).await;
+        assert_eq!((joiner.space().status().role, granted.len()), (ReadOnly, 0));
+    });
+}
+
 #[test]
 fn a_late_joiner_hears_an_admin_whose_rotations_a_merge_did_not_count() {
     play(setup(), async |cluster| {
-        let (ana, [sleeper, other]) = team(cluster, [Admin, Writer]).await;
-        let begin = || sleeper.space().set_role(other.id(), ReadOnly);
-        let (grant, _) = hold_rotation(cluster, &sleeper, &other, begin).await;
-        sleeper.machine().pause();
-        grant.release();
-        // The newest epoch's issuer is unknown to the sleeper, which distrusts it until it has merged.
-        let newcomer = cluster.join(&ana, Admin).await;
-        cluster.world().sleep(secs(60)).await;
-        let joiner = cluster.join(&ana, Writer).await;
-        ana.space().set_role(joiner.id(), ReadOnly).unwrap();
-        cluster.world().sleep(secs(60)).await;
-        newcomer.space().set_role(other.id(), ReadOnly).unwrap();
-        cluster.world().sleep(secs(60)).await;
-        sleeper.machine().resume();
-        cluster.world().sleep(secs(120)).await;
-        ana.space().set_role(joiner.id(), Writer).unwrap();
+        let (ana, joiner, _) = merge_beside_an_unknown_admin(cluster).await;
+        let before = epoch(&ana);
+        ana.space().set_role(joiner.id(), Admin).unwrap();
         cluster.world().sleep(PAST_THE_PROMISE).await;
-        assert_eq!(epoch(&joiner), epoch(&ana));
+        assert!(epoch(&ana) != before && epoch(&joiner) == epoch(&ana));
     });
 }

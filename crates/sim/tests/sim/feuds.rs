@@ -120,7 +120,10 @@ fn a_frozen_device_that_joined_late_hears_the_third_admin() {
         [&cleo, &reader].into_iter().for_each(Node::start);
         sees(cluster, &reader, "plan").await;
         sees(cluster, &cleo, "plan").await;
-        revoke(&cleo, &ben).await;
+        let (frozen, first_grant) = (epoch(&cleo), grants(&cleo, &reader)[0]);
+        cleo.revoke(&ben).await.unwrap();
+        until(cluster, "a decision", || epoch(&cleo) != frozen).await;
+        assert!(!is_stored(cluster, first_grant), "the founder has used a number twice");
         cleo.write("decided", "").await.unwrap();
         sees(cluster, &reader, "decided").await;
     });
