@@ -29,9 +29,6 @@ const STEP_BYTES: u64 = 24 << 20;
 /// The most bytes of blobs that are in memory twice, while they are joined or sealed.
 const COPY_BYTES: u64 = 24 << 20;
 
-/// A move takes its turn like a transfer of this many bytes.
-const MOVE_RANKS_AS_BYTES: u64 = 100_000_000;
-
 /// The memory that transfers share.
 pub(crate) struct Budget {
     blobs: Arc<Signal<Pool>>,
@@ -85,9 +82,9 @@ impl Budget {
         Window::new(&self.steps, bytes)
     }
 
-    /// A window for a move. `done` waits for it, so it yields only to what will soon be over.
+    /// A window for a move. It can last for days, so it goes after the user's own transfers.
     pub fn for_move(&self) -> Window {
-        Window::new(&self.blobs, MOVE_RANKS_AS_BYTES)
+        Window::new(&self.blobs, u64::MAX)
     }
 
     /// Waits for room for a second copy of a blob. Nothing that waits may happen while it is held.
