@@ -30,25 +30,58 @@ and asks for huge pages, which takes away most of the page faults. In three alte
 benchmark that took the peak of a 2 GiB move from 557–631 MB to 229–254 MB, and a 2 GiB download from
 3.4–5.3 s to 2.4–2.9 s.
 
+A fresh mapping costs more to fault in than to encrypt, so up to 48 MiB of freed blocks are kept for the next
+blob. With an allocator that reused every block, sealing one took 4 ms instead of 11.
+
 A shared budget would let a large upload on a slow link hold up a small save for minutes. So each
 transfer has one place of its own beside the budget.
 
-## What is left
+## Downloads ran on one core
 
-The window is what a limit of 300 MB allows: 100 MiB up and 160 MiB down, where the raw ceiling keeps 256 MiB in flight.
-For small files the time is in work on each file that runs under one lock: applying a manifest to the
-catalogue, and folding the database's journal on exit. Neither was made parallel.
+2 GiB came down in 2.75 s, against rclone's 1.68 s. A wider window, blobs unpacked out of order and direct
+writes each changed nothing, and a profile showed no hot spot. Timing every request did: a get took 120 ms
+where a put of the same size took 70.
 
-Large downloads are slower than both peers, and the cause is not known. Three guesses were wrong:
-
-| guess | test | 2 GiB down at 40 ms, against 2.75 s |
+| guess | test | result |
 |---|---|---|
-| the window holds them back | 112, 160 and 208 MiB; no delay at all | 2.55 to 3.20 s at 208 MiB |
-| one slow blob holds up those behind it | blobs unpacked in the order of arrival | with the next, 2.56 to 2.67 s |
-| the page cache is the limit | blocks allocated first, and written with `O_DIRECT` | the same runs |
+| fresh pages for each blob | an allocator that never gives memory back | 2.63 to 2.80 s, against 2.69 and 2.87 |
+| the server or the relay | curl, 40 at once, through the same relay | 73 ms a get, and 1.06 s in all |
+| the disk | large writes thrown away | gets as slow as before |
+| something serial | samples for each thread in every 20 ms | eight threads took turns, and together used 1.0 core |
 
-The last looked likely: a bare test wrote 2 GiB directly in 0.64 to 0.88 s, and through the cache in
-0.6 to 4.3 s. On a busy machine a download kept about 1.5 cores working with its window full.
+The read lease was checked in the head of a `match`, whose temporary held the lease's lock while the
+request was polled. So every socket read of every get ran under one mutex. Without it a get takes 55 ms.
+
+The earlier guesses had been right, and hidden behind that lock. With it gone, writes became the limit:
+
+| 2 GiB down at 40 ms | three runs | a chunk's write, mean |
+|---|---|---|
+| through the page cache | 4.63, 1.83, 1.83 s | 45, 7, 8 ms |
+| blocks allocated first, and `O_DIRECT` | 1.55, 1.60, 1.96 s | 4, 4, 9 ms |
+
+The 4.63 s was the first run on a fresh virtual machine, where every new page of cache faults in the
+host. Direct writes were taken, for files from 16 MiB. `RWF_DONTCACHE` would have been one flag instead of
+a writer that pairs the odd ends of chunks, but a file still takes one writer at a time, and on a busy
+machine a chunk took 11 ms with it and 5 to 7 ms without.
+
+## The start and the end of a sync
+
+Half a second of every command went to round trips with the link idle.
+
+| finding | change |
+|---|---|
+| Each step of the start asked for more at once than the one before, and so paid a second round trip for new connections. | A command opens 20 spare ones beside its first. A daemon, and anything behind a proxy, does not. |
+| The folder and the duties each caught up, and fetched every manifest twice. | The second waits for the first. |
+| Every sync ended with a view, though new files release nothing. | A view covers only manifests that supersede. A first sync states its holdings while it fetches. |
+| Four transfers took turns and ended together, and their commits then ran one by one. | Those of like size are served oldest first. A manifest is composed while the last is on its way. |
+
+Serving in order has a price: a transfer behind one of like size has only its own one place until that
+ends. A much smaller one goes first, and a move goes last.
+
+Two designs were built and dropped. Reading the logs while looking for grants saves one round trip,
+and reorders the requests on which the epoch lease rests. Walking the folder while waiting for the stores
+saves about 50 ms for 20,000 files, and keeps a survey that any change must invalidate. Together they took a
+sync with nothing to do from 0.45 s to 0.30–0.34 s. The changes above reach 0.30–0.33 s without them.
 
 ## The database was the serial part
 
@@ -61,21 +94,12 @@ user time and from 230 to 121 MB.
 mimalloc for small blocks saved 30% of an upload's user time and raised its peak from 273 to 377 MB,
 so it was not taken.
 
-## Measured and not merged
+## What is left
 
-The branch `bulk-try` has the two download changes above, and four more: spare large blocks in the
-allocator, reading the logs while looking for grants, walking the folder meanwhile, and composing a
-manifest while the one before is on its way. They stay there because the simulator's long sweep was
-still finding faults, and two of them change the order of the engine's requests. At 40 ms, three runs
-each, with the database change:
-
-| work | before | the branch |
-|---|---|---|
-| 20,000 small files, up | 1.88 s | 1.65 to 1.80 s |
-| nothing changed | 0.45 s | 0.30 to 0.34 s, which would meet the target |
-| one file on demand | 0.70 s | 0.54 to 0.58 s |
-| 2 GiB up | 2.64 s | 2.56 to 3.09 s |
-| the move of 2 GiB | 2.10 s | 1.80 to 2.05 s |
-
-A renamed file is still read again. A rename changes the inode's change time, which is the only sign
-of a write that restored the size and the modification time.
+- Uploads and moves wait for the server. A put takes longer the more are in flight, and bare puts need
+  1.5 to 1.8 s for 2 GiB. Cranny adds 0.4 s before its first put, and a deletion's read-back after its last.
+- 20,000 small files make 260 blobs of 1 MiB, which MinIO takes twice as long over as 65 of 4 MiB.
+  Larger blobs would make one file dearer to fetch, and were not tried. The last three manifests then take about 0.4 s,
+  under the database's one lock.
+- A renamed file is still read again. A rename changes the inode's change time, which is the only sign
+  of a write that restored the size and the modification time.

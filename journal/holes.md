@@ -98,8 +98,20 @@ requests makes a seed draw another run.
 | A frozen device published its view in one side's epoch. The other side never heard of that epoch, and reported `done`. | revocation | Only the admin that decides writes while frozen. |
 | An admin was demoted during its rotation, and its commit landed after the others had stopped looking. It handed the branch to its joiners, and nobody deleted it. | revocation | It commits nothing once it knows. Otherwise the branch is given up, and it deletes the commit. |
 | A caller that stopped waiting left its manifest queued, and nothing woke the duty that retries. | progress | Giving up wakes it, as failing does. |
+| A commit's put failed, its draft was abandoned, and the put landed later. Nobody deleted it, and a revoked device's grant opened it. | revocation | The issuer's next epoch follows any whose commit it has sent. |
+| A cloned admin moved content under an epoch whose grants its twin overwrote, and was revoked. The branch was given up with the only copies in it. | retention | Writers that knew the branch copy them out. A read that misses meanwhile waits. |
 
 ## Choices
+
+**A move into an epoch that a twin hides.** The rescue needs one staying writer that saw the epoch. A
+move could instead keep the old copies until a closing follows the epoch that it puts into. One revocation
+would pay nothing, since its epoch has drained. But each rotation during a move would hold its deletions
+for another drain, at least 2S + E, so a run of revocations would delay every earlier `done`. That was
+not built, and what is left is a stated limit of clones.
+
+**A late commit.** Deleting an abandoned epoch's commit is simpler than following it. But the put may land
+after the deletion, and a device that had read it would keep a tip that nobody can merge. Following it
+costs one more move, and only when the commit had been sent.
 
 **A put from before a restore.** The first fix wrote an empty manifest only when the log showed that the
 disk was old. A backup from just before the put shows nothing, and a saved write could still be lost.
