@@ -123,6 +123,9 @@ async fn connect(to: &Uri) -> Result<Box<dyn Stream>, StoreError> {
                 tokio::time::sleep(ADDRESS_HEAD_START * place).await;
             }
             let stream = TcpStream::connect(address).await?;
+            // Otherwise the kernel goes on sending a put that was given up. After a partition it
+            // would land minutes late, when its name has been deleted for the last time.
+            stream.set_zero_linger()?;
             stream.set_nodelay(true).map(|()| stream)
         })
     });

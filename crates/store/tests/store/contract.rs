@@ -1,6 +1,6 @@
 //! What the engine relies on: which answers count, and what is never sent.
 
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use cranny_engine::{
     Connector as _,
@@ -9,6 +9,7 @@ use cranny_engine::{
 };
 use cranny_store::{Connector, server::Faults, spec};
 use futures::{FutureExt, poll};
+use tokio::{io::AsyncReadExt, net::TcpListener};
 
 use crate::support::{NAME, Say, Scripted, StandIn, reply, until};
 
@@ -229,4 +230,21 @@ async fn deletes_are_repeated_where_early_ones_are_ignored() {
     store.client().put(NAME, "x".into(), Control).await.unwrap();
     client.delete(NAME, Control).await.unwrap();
     assert_eq!(client.get(NAME, 1, Control).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_put_that_is_given_up_is_taken_back_from_the_kernel() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let store = Connector::direct().connect(&spec(&url, "").unwrap());
+    let mut stream = tokio::select! {
+        outcome = store.put(NAME, "x".into(), Control) => panic!("nobody answered: {outcome:?}"),
+        stream = async {
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.readable().await.map(|()| stream).unwrap()
+        } => stream,
+    };
+    // An orderly close would first deliver all that was written, however long that took.
+    let ending = stream.read_to_end(&mut Vec::new()).await.unwrap_err();
+    assert_eq!(ending.kind(), ErrorKind::ConnectionReset);
 }
