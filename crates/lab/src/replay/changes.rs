@@ -57,6 +57,7 @@ impl Player {
             sleep(Duration::from_secs_f64(seconds)).await;
             self.rig.begin(Fault::StoreDown(store));
             self.rig.store(store)?.kill().await;
+            self.set_store(by, store, StoreState::Destroyed).await;
         }
         Ok(())
     }

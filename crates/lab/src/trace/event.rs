@@ -67,7 +67,8 @@ pub enum Op {
     Recover { device: DeviceNo },
     /// Has `by` run `store add` for a spare store.
     StoreAdd { by: DeviceNo, store: StoreNo },
-    /// Has `by` run `store remove`. The store is switched off `seconds` after that succeeds.
+    /// Has `by` run `store remove`. The store is switched off `seconds` after that succeeds, and
+    /// then declared destroyed, as that command asks for a home store.
     StoreRemove { by: DeviceNo, store: StoreNo, seconds: f64 },
     /// Has `by` run `store destroyed`.
     StoreDestroyed { by: DeviceNo, store: StoreNo },
