@@ -5,10 +5,11 @@
 //! The issuer cannot open a grant, so it never copies one: that copy may be corrupt. It puts a
 //! pointer to the next number, and only where there is nothing.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
     StoreId,
+    epoch::Epoch,
     keys::Identity,
     pickup::{read_quorum, write_quorum},
 };
@@ -22,6 +23,12 @@ pub(super) struct Gap {
 }
 
 impl State {
+    /// The epoch that this admin issued under a number, while its record is kept.
+    pub(super) fn own_epoch(&self, number: u32) -> Option<Arc<Epoch>> {
+        let mut own = self.epochs.records.values().filter(|epoch| epoch.issuer == self.me);
+        own.find(|epoch| epoch.rotations.get(&self.me) == Some(&number)).cloned()
+    }
+
     /// How many of this admin's rotations every branch knows of.
     pub(super) fn own_rotations_in_every_tip(&self) -> u32 {
         let counts = self.standing.tips.iter().map(|tip| tip.rotations.get(&self.me).copied());

@@ -301,7 +301,7 @@ impl Space {
                 None => return Ok(Vec::new()),
             };
         let is_admin = identity == *kit || epoch.admins.contains(&identity);
-        let offer = Offer {
+        let offer = |epoch: &Epoch| Offer {
             key: epoch.stratum.key.clone(),
             admins: epoch.admins.clone(),
             rotations: epoch.rotations.clone(),
@@ -313,7 +313,7 @@ impl Space {
                 .collect(),
             warden: self.with(|state| state.local.warden.clone()).filter(|_| is_admin),
         };
-        let mut grants = vec![Grant { to, number, offer: Some(offer) }];
+        let mut grants = vec![Grant { to, number, offer: Some(offer(epoch)) }];
         let served = self.with(|state| {
             let (last, recipients) = &state.local.last_rotation;
             // A merge drops the counts of a tip that it distrusts, and devices then look lower down.
@@ -332,7 +332,9 @@ impl Space {
             if !is_owed && (places.len() == 1 || earlier <= known_to_all) {
                 continue;
             }
-            let pointer = Grant { to, number: earlier, offer: None };
+            // The kit's grant may be there and not show yet, and the kit may be the last to hold it.
+            let own = self.with(|state| state.own_epoch(earlier)).filter(|_| identity == *kit);
+            let pointer = Grant { to, number: earlier, offer: own.as_deref().map(offer) };
             match self.gaps_in_grant(&identity, earlier, places).await? {
                 Some(gaps) => patches.extend(gaps.into_iter().map(|gap| (pointer.clone(), gap))),
                 None if is_owed => {

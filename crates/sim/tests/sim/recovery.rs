@@ -3,7 +3,7 @@
 use cranny_crack::Kind;
 use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Node, Verb};
+use cranny_sim::{Action, Node, Rule, Verb};
 
 use crate::script::*;
 
@@ -175,5 +175,25 @@ fn limit_the_kit_cannot_reach_an_admin_whose_enrolment_a_thief_erased() {
         admin.opened().await.unwrap();
         revoke(&admin, &laptop).await;
         assert!(is_stored(cluster, commit));
+    });
+}
+
+#[test]
+fn a_second_rotation_does_not_hide_the_kits_grant_of_the_first() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        [&writer, &other].into_iter().for_each(Node::go_away);
+        let (first, stale) = (epoch(&admin), all_stale(cluster));
+        admin.space().set_role(writer.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        admin.write("plan", "").await.unwrap();
+        let begin = || admin.space().set_role(other.id(), ReadOnly);
+        let (grant, _) = hold_rotation(cluster, &admin, &writer, begin).await;
+        admin.go_away();
+        [grant, stale].iter().for_each(Rule::release);
+        cluster.world().sleep(STALENESS).await;
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        assert!(recovered.entry("plan").is_some());
     });
 }
