@@ -194,3 +194,19 @@ fn one_sync_admits_a_request_that_the_store_still_hides() {
     assert_eq!(desk.state_of("news", "laptop"), ["active"]);
     laptop.ok(&join);
 }
+
+#[test]
+fn a_revocation_that_waits_for_a_removed_home_store_says_how_to_go_on() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let url = &world.urls()[0];
+    let step = format!("cranny store destroyed {}/news {url}", desk.dir.display());
+    assert!(desk.exits(0, &format!("store remove news {url}")).err.contains(&step));
+    laptop.ok("sync");
+    world.set_only_outage(0);
+    let waiting = desk.exits(75, "revoke laptop");
+    assert!(waiting.out.contains("cut off") && waiting.err.contains(&step), "{waiting:?}");
+    desk.ok(&format!("store destroyed news {url}"));
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
+}

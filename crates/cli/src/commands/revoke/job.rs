@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::Result;
 use cranny_device::{Error, Session, Slot};
 use cranny_engine::Stage;
-use cranny_format::DeviceId;
+use cranny_format::{DeviceId, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::plan::Plan;
 use crate::{
-    commands::store::instructions,
+    commands::store::{instructions, last_step},
     context::Context,
     failure::{Failure, Kind},
     words,
@@ -48,7 +48,7 @@ pub struct Standing {
     /// Whether this device can do no more there.
     pub stuck: bool,
     pub undecided: Vec<String>,
-    /// What the user must do about credentials that can list or undelete.
+    /// What the user must do about credentials that can list or undelete, and removed stores.
     pub steps: Vec<String>,
 }
 
@@ -176,7 +176,12 @@ impl Standing {
                 self.steps.push(instructions(&outstanding, session, &device));
             }
         }
-        self.in_outage |= status.stores.iter().any(|store| store.trouble.is_some());
+        let is_awaited = |url: &str| self.waiting_for.as_ref().is_some_and(|it| it.contains(url));
+        let mut removed = session.space.stores();
+        removed.retain(|store| store.state == StoreState::Retired && is_awaited(&store.url));
+        self.steps.extend(removed.iter().map(|store| last_step(session, store)));
+        self.in_outage |=
+            !removed.is_empty() || status.stores.iter().any(|store| store.trouble.is_some());
         for id in revocations.iter().flat_map(|revocation| &revocation.undecided) {
             let device = session.space.devices().into_iter().find(|device| device.id == *id);
             self.undecided.extend(device.map(|device| {

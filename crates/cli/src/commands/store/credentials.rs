@@ -9,7 +9,7 @@ use cranny_format::epoch::StoreSpec;
 use cranny_store::probe::cancellation_step;
 use serde_json::json;
 
-use super::{carry_out, locate, restate, try_store, typed_store};
+use super::{carry_out, locate, place, quoted, restate, try_store, typed_store};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -156,7 +156,7 @@ pub async fn cancelled(args: Cancelled, cx: &Context) -> Result<()> {
 /// Tells the user exactly what to do about a credential that holds back `device`'s revocation.
 pub fn instructions(outstanding: &Outstanding, session: &Session, device: &str) -> String {
     let Outstanding { store, credential, delays } = outstanding;
-    let place = format!("{} {}", quoted(&session.root().to_string_lossy()), quoted(&store.url));
+    let place = place(session, store);
     let cancel = cancellation_step(&store.url, &credential.secret);
     let steps = match outstanding.remedy() {
         Remedy::Replace => format!(
@@ -184,12 +184,4 @@ fn required_credential(url: &str, cx: &Context) -> Result<StoreSpec> {
         return Err(Failure::new(Kind::Usage, "no credential was given").hint(hint).into());
     }
     Ok(spec)
-}
-
-/// A word that a shell takes as it stands.
-fn quoted(word: &str) -> String {
-    match word.chars().all(|c| c.is_alphanumeric() || "/:._-+".contains(c)) {
-        true => word.to_owned(),
-        false => format!("'{}'", word.replace('\'', r"'\''")),
-    }
 }

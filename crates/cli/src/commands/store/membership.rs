@@ -3,10 +3,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
+use cranny_device::Session;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
-use super::{carry_out, locate, restate, try_store, typed_store_for};
+use super::{carry_out, locate, place, restate, try_store, typed_store_for};
 use crate::{context::Context, failure::Failure, when, words};
 
 /// Try a store, and add it to a space
@@ -22,6 +23,8 @@ pub struct Add {
 }
 
 /// Move everything off a store, and stop using it
+///
+/// If it was a home store, run `cranny store destroyed` once it is wiped or gone for good.
 #[derive(clap::Args)]
 pub struct Remove {
     /// The space
@@ -77,12 +80,24 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     }
     announce(&store, "removed", "holds none of the space's documents now.", cx);
     if was_home {
-        cx.explain(
+        cx.warn(format!(
             "It was a home store. Keep it running until every device has synced once: a device \
-             finds its keys only while most of its old home stores answer.",
-        );
+             finds its keys only while most of its old home stores answer. {}",
+            last_step(&session, &store)
+        ));
     }
     Ok(())
+}
+
+/// What is left to do about a home store that was removed. Devices' old keys are still on it, and
+/// only the user knows whether its silence is an outage.
+pub fn last_step(session: &Session, store: &StoreSpec) -> String {
+    words::safe(format!(
+        "Revocations still delete old keys from {}, and wait for it. Once it is wiped or gone for \
+         good, an admin must run `cranny store destroyed {}`.",
+        store.url,
+        place(session, store)
+    ))
 }
 
 pub async fn destroyed(args: Destroyed, cx: &Context) -> Result<()> {

@@ -14,7 +14,7 @@ use cranny_store::probe::{self, Report};
 use futures::future::join_all;
 use serde_json::json;
 
-pub use self::credentials::instructions;
+pub use self::{credentials::instructions, membership::last_step};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -137,6 +137,19 @@ async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
             .hint("The change is remembered. `cranny sync` or `cranny run` will finish it.")
             .into()
     })
+}
+
+/// A space and its store, as a command line names them.
+fn place(session: &Session, store: &StoreSpec) -> String {
+    format!("{} {}", quoted(&session.root().to_string_lossy()), quoted(&store.url))
+}
+
+/// A word that a shell takes as it stands.
+fn quoted(word: &str) -> String {
+    match word.chars().all(|c| c.is_alphanumeric() || "/:._-+".contains(c)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
 }
 
 impl From<probe::ProbeError> for Failure {
