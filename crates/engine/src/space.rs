@@ -29,7 +29,7 @@ use crate::{
     state::{State, Update, epochs::Epochs, local::Local, roster::Roster},
     tables::{Table, Tx},
     tasks::{Signal, SingleFlight},
-    upkeep::Duty,
+    upkeep::{Duty, hung::HungPuts},
 };
 
 /// How long closing a space waits for the last copies of acknowledged puts.
@@ -78,6 +78,7 @@ pub(crate) struct Session {
     pub settled: bool,
     /// Whether this run has added to its log, or had no run before it.
     pub has_written: bool,
+    pub hung_puts: HungPuts,
     pub caught_up: bool,
     /// When the latest reading of every open log began.
     pub caught_up_from: Option<Duration>,

@@ -242,6 +242,9 @@ impl Space {
         }
         // A put that failed may have landed all the same.
         let put = self.reach.put(store, name, bytes, traffic).await;
+        if put.is_err() {
+            self.note_failed_put(&lease, name, vec![store]);
+        }
         self.sweep_if_late(&lease, name, vec![store]).await.and(put)
     }
 }

@@ -109,11 +109,16 @@ impl Space {
         let rest = match put {
             Ok(None) => return Ok(()),
             Ok(Some(rest)) => rest,
-            Err(error) => return self.sweep_if_late(lease, name, homes).await.and(Err(error)),
+            Err(error) => {
+                self.note_failed_put(lease, name, homes.clone());
+                return self.sweep_if_late(lease, name, homes).await.and(Err(error));
+            }
         };
         let (space, lease) = (self.clone(), lease.clone());
         self.reach.trail(1, async move {
-            rest.landed().await;
+            if !rest.landed().await {
+                space.note_failed_put(&lease, name, homes.clone());
+            }
             // A failing disk is reported by the next write that has a caller.
             let _ = space.sweep_if_late(&lease, name, homes).await;
         });
@@ -149,10 +154,12 @@ impl Space {
             }
             Ok(())
         })?;
-        Ok(match (waits_for_save, results.iter().all(Result::is_ok)) {
-            (true, _) => Next::After(self.reach.lease_length()),
-            (false, true) => Next::Idle,
-            (false, false) => Next::After(RETRY_PAUSE),
-        })
+        let retry = match (waits_for_save, results.iter().all(Result::is_ok)) {
+            (true, _) => Some(self.reach.lease_length()),
+            (false, true) => None,
+            (false, false) => Some(RETRY_PAUSE),
+        };
+        let pauses = [retry, self.sweep_hung_puts().await];
+        Ok(pauses.into_iter().flatten().min().map_or(Next::Idle, Next::After))
     }
 }

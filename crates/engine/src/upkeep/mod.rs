@@ -1,6 +1,7 @@
 //! The duties that a device performs unasked, and the loop that runs them.
 
 mod compact;
+pub(crate) mod hung;
 pub(crate) mod litter;
 mod repair;
 mod views;

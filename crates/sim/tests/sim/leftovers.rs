@@ -258,3 +258,24 @@ fn a_reader_that_is_paused_in_its_look_for_grants_puts_no_commit_back_in_an_empt
         assert!(!is_stored(cluster, commit));
     });
 }
+
+#[test]
+fn a_put_that_was_given_up_is_deleted_though_it_lands_minutes_after_the_move() {
+    for is_blob in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+            let is_entry = named(log_of(&writer));
+            let hung = on(cluster, Action::Hold, (&writer, Verb::Put), move |it| {
+                it.store == 2 && if is_blob { is_content(it) } else { is_entry(it) }
+            });
+            writer.write("plan", "secret").await.unwrap();
+            hung.disarm();
+            revoke(&admin, &laptop).await;
+            cluster.world().sleep(secs(180)).await;
+            hung.release();
+            let name = hung.caught()[0].name;
+            until(cluster, "it lands", || is_stored(cluster, name)).await;
+            assert_deleted(cluster, &[name]).await;
+        });
+    }
+}
