@@ -100,6 +100,9 @@ requests makes a seed draw another run.
 | A caller that stopped waiting left its manifest queued, and nothing woke the duty that retries. | progress | Giving up wakes it, as failing does. |
 | A commit's put failed, its draft was abandoned, and the put landed later. Nobody deleted it, and a revoked device's grant opened it. | revocation | The issuer's next epoch follows any whose commit it has sent. |
 | A cloned admin moved content under an epoch whose grants its twin overwrote, and was revoked. The branch was given up with the only copies in it. | retention | Writers that knew the branch copy them out. A read that misses meanwhile waits. |
+| An admin woke with its commit on its way, beside an epoch by an admin that it had not heard of. Its merge dropped that epoch's revocations and demotions, and granted the new key to a device whose revocation was done. Found while scripting the hole in the counts. | revocation | Whatever an uncontested tip takes away stays away. |
+| On real processes, a put that had timed out in a partition landed 83 s after it was sent, and after its writer's one deletion. | revocation | The writer deletes the name again at doubling intervals, for 16 minutes. |
+| An upload was reserved in one tip and put in a concurrent one of less depth, where no move looked for it. | revocation | An unfinished upload may lie in any epoch that its reservation does not follow. |
 
 ## Choices
 

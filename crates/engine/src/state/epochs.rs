@@ -73,6 +73,14 @@ impl Epochs {
         found
     }
 
+    /// Whether `later` follows `earlier`, directly or not.
+    pub fn follows(&self, later: EpochId, earlier: EpochId) -> bool {
+        // Every epoch has an ancestor at each lesser depth, so most answers need no walk.
+        let level = self.strata.range(EpochId { depth: earlier.depth, ..EpochId::default() }..);
+        let is_alone = level.take_while(|(id, _)| id.depth == earlier.depth).count() < 2;
+        earlier.depth < later.depth && (is_alone || self.ancestors(later).contains(&earlier))
+    }
+
     /// Drops the records of closed epochs, and with them the duty to poll their admins. A shunned
     /// branch goes once its issuer is silenced, or it would contest every admin appointed since.
     pub fn forget_records(&mut self, tx: &mut Tx, standing: &Standing) {

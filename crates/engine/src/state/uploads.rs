@@ -137,8 +137,8 @@ impl State {
         let receives_moves = self.epochs.strata.get(&epoch).is_some_and(|s| s.receives_moves);
         match (&row.complete, born.into_iter().chain(row.epochs.first().copied()).min()) {
             (_, None) => true,
-            // Concurrent epochs of one depth have no order that a writer is bound to.
-            (None, Some(lowest)) => epoch.depth >= lowest.depth,
+            // Concurrent epochs have no order that a writer is bound to, whatever their depths.
+            (None, Some(lowest)) => !self.epochs.follows(lowest, epoch),
             (Some(_), Some(lowest)) => {
                 row.epochs.contains(&epoch) || receives_moves && epoch > lowest
             }
