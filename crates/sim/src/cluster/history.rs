@@ -57,6 +57,8 @@ pub(crate) struct History {
     /// Every epoch that each admin has been seen in.
     pub admins_epochs: BTreeSet<(EpochId, DeviceId)>,
     pub strikes: Vec<Strike>,
+    /// The names in epochs that missed a joining admin, which then revoked all their holders.
+    pub unheard: BTreeSet<Name>,
     /// The machines on which the kit issued an epoch that an erased admin could not hear of.
     pub blind_recoveries: BTreeSet<MachineId>,
     /// The furthest that any wall clock has been from true time.

@@ -22,6 +22,9 @@ use crate::{
     },
 };
 
+/// A rotation that ends this near to the entry of a device can have missed it.
+const JOINING_TIME: Duration = Duration::from_secs(10);
+
 /// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
 const EPOCH_LEASE_MAX: Duration = Duration::from_secs(8);
 
@@ -126,7 +129,8 @@ pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, excuse: Exc
             Revocation,
             is_excused(node, served, excuse)
                 || excuse == Excuse::UntilSweep && is_commit_after_done(node, device, served)
-                || is_of_a_blind_recovery(node, served, excuse),
+                || is_of_a_blind_recovery(node, served, excuse)
+                || is_of_an_epoch_that_missed(node, served, excuse),
             "{node} reports {device:?} done, but its keys open a {:?}: {}",
             served.kind,
             tell_writes(node.world(), store_index(served), served.name)
@@ -253,6 +257,30 @@ fn is_of_a_blind_recovery(node: &Node, served: &Served, excuse: Excuse) -> bool 
         history.blind_recoveries.insert(kit);
     }
     is_its_own && history.blind_recoveries.contains(&kit)
+}
+
+/// Whether this is the commit or a hint of an epoch that was issued while the reporter joined, and
+/// that only devices which are being revoked ever knew. The last check excuses only what an earlier
+/// one did.
+fn is_of_an_epoch_that_missed(node: &Node, served: &Served, excuse: Excuse) -> bool {
+    let entered_at = node.state().entered_at;
+    let requests: Vec<Exchange> = node
+        .world()
+        .with_log(|log| log.iter().filter(|it| it.request.name == served.name).copied().collect());
+    let mut history = node.history();
+    let is_leaving = |it: &Exchange| {
+        history.devices.get(&it.request.from).is_some_and(|id| history.is_leaving(*id))
+    };
+    let first_put = requests.iter().find(|it| it.request.verb == Verb::Put);
+    let is_unheard = matches!(served.kind, Kind::Commit | Kind::News | Kind::Marker)
+        && requests.iter().all(is_leaving);
+    if is_unheard
+        && excuse == Excuse::UntilSweep
+        && first_put.is_some_and(|put| put.at.abs_diff(entered_at) < JOINING_TIME)
+    {
+        history.unheard.insert(served.name);
+    }
+    is_unheard && history.unheard.contains(&served.name)
 }
 
 /// Whether this is a commit that was already on its way when `done` was first reported, and that

@@ -5,7 +5,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -300,5 +300,69 @@ fn a_late_joiner_hears_an_admin_whose_rotations_a_merge_did_not_count() {
         ana.space().set_role(joiner.id(), Admin).unwrap();
         cluster.world().sleep(PAST_THE_PROMISE).await;
         assert!(epoch(&ana) != before && epoch(&joiner) == epoch(&ana));
+    });
+}
+
+#[test]
+fn an_unfinished_upload_is_deleted_from_a_tip_of_less_depth_than_its_reservation() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, laptop, other]) =
+            team(cluster, [Admin, Writer, Writer, Writer]).await;
+        on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), named(log_of(&ben)));
+        let begin = || ben.space().revoke(&[laptop.id()], NOW);
+        let (grant, shallow) = hold_rotation(cluster, &ben, &writer, begin).await;
+        let commit = on(cluster, Action::Hold, (&ben, Verb::Put), named([shallow.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
+        [&ben, &laptop].into_iter().for_each(Node::crash);
+        for role in [ReadOnly, Writer] {
+            let before = epoch(&ana);
+            ana.space().set_role(other.id(), role).unwrap();
+            until(cluster, "Ana rotates", || epoch(&ana) != before).await;
+        }
+        let deep = epoch(&ana);
+        ana.crash();
+        writer.sync().await.unwrap();
+        // This reserves the next upload too.
+        writer.write("first", "saved").await.unwrap();
+        commit.release();
+        writer.sync().await.unwrap();
+        assert!(epoch(&writer).depth < deep.depth);
+
+        let blob = on(cluster, Action::Watch, (&writer, Verb::Put), is_content);
+        on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), named(log_of(&writer)));
+        writer.write("second", "never saved").await.unwrap_err();
+        writer.go_away();
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.revoke(&laptop).await.unwrap();
+        revoke(&ana, &writer).await;
+        assert!(!is_stored(cluster, blob.caught()[0].name));
+    });
+}
+
+#[test]
+fn limit_an_epoch_stays_if_it_missed_the_admin_that_revokes_all_its_holders() {
+    play(setup(), async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let add_store = |admin: &Node| {
+            admin.space().set_store(cluster.world().add_store(cluster.setup().profile).spec())
+        };
+        let (grant, missed) = hold_rotation(cluster, &ana, &ben, || add_store(&ana)).await;
+        ana.machine().pause();
+        let unread = log_of(&ben);
+        let (old, joiner) = (epoch(&ben), cluster.join(&ben, Admin).await);
+        add_store(&ben).unwrap();
+        until(cluster, "it is named", || epoch(&ben) != old).await;
+        let commit = on(cluster, Action::Watch, (&ana, Verb::Put), named([missed.commit().name]));
+        on(cluster, Action::Fail(Unreachable), (&ana, Verb::Get), named(unread));
+        ben.go_away();
+        grant.release();
+        ana.machine().resume();
+        caught(cluster, &commit, 3).await;
+        ana.go_away();
+        joiner.revoke_all(&[ana.clone(), ben], NOW).await.unwrap();
+        joiner.reach(&ana, Stage::Done).await;
+        assert!(is_stored(cluster, missed.commit().name));
     });
 }
