@@ -103,6 +103,9 @@ requests makes a seed draw another run.
 | An admin woke with its commit on its way, beside an epoch by an admin that it had not heard of. Its merge dropped that epoch's revocations and demotions, and granted the new key to a device whose revocation was done. Found while scripting the hole in the counts. | revocation | Whatever an uncontested tip takes away stays away. |
 | On real processes, a put that had timed out in a partition landed 83 s after it was sent, and after its writer's one deletion. | revocation | The writer deletes the name again at doubling intervals, for 16 minutes. |
 | An upload was reserved in one tip and put in a concurrent one of less depth, where no move looked for it. | revocation | An unfinished upload may lie in any epoch that its reservation does not follow. |
+| An admin enrolled a device, resumed an older draft that did not list it, saved, and went offline. Nobody else held that epoch. | delivery | Grants also go to the devices that have joined since the draft. |
+| An admin rewrote a damaged archive while a later closing came in. The rewrite named that closing and could not replace it, so the lost pages stayed, unchecked. | delivery | Only a closing that replaces another counts as following it. |
+| After two quick rotations, a pointer overwrote the kit's first grant, which did not show yet. The second never committed, and the kit missed what was saved in the first. | delivery | The kit is given the real grant again, and no pointer. |
 
 ## Choices
 
