@@ -19,6 +19,9 @@ use crate::{Error, Result, Space, Traffic, reach::Need, tasks::concurrently};
 /// How many missed digests are fetched together.
 const DIGESTS_AT_ONCE: usize = 8;
 
+/// How many stores are asked for a missed digest, in each epoch that it may be in.
+const DIGEST_TRIES: usize = 2;
+
 /// Far more than the terms whose boards three stores can serve at one time.
 const TERMS_REMEMBERED: usize = 32;
 
@@ -235,7 +238,8 @@ impl Space {
         Ok(boards)
     }
 
-    /// A slot may still show the digest from one lap before, so each store is tried in turn.
+    /// A slot may still show the digest from one lap before, so a second store is tried too. One that
+    /// is silent is passed over: the reader sees no other news while it waits here.
     async fn read_digest(
         &self,
         venues: &Venues,
@@ -243,18 +247,21 @@ impl Space {
         (term, number): (Hash, u32),
         patience: Duration,
     ) -> Option<Digest> {
-        let sites = venues.down_to(EpochId::default()).flat_map(|stratum| {
-            let stores = self.reach.preferred(&stratum.homes).into_iter().take(2);
-            stores.map(move |store| (store, stratum.key.digest(lane, number % DIGEST_SLOTS)))
-        });
-        for (store, place) in Vec::from_iter(sites) {
-            let get = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control);
-            let Some(Ok(Some(bytes))) = self.clock().timeout(patience, get).await else { continue };
-            match place.open::<Digest>(bytes) {
-                Ok(digest) if digest.term == term && digest.number == number => {
+        for stratum in venues.down_to(EpochId::default()) {
+            let place = stratum.key.digest(lane, number % DIGEST_SLOTS);
+            let ask = async |store| {
+                let bytes = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control);
+                let digest = bytes.await?.and_then(|bytes| place.open::<Digest>(bytes).ok());
+                Ok(digest.filter(|digest| (digest.term, digest.number) == (term, number)))
+            };
+            let mut homes = stratum.homes.clone();
+            for _ in 0..DIGEST_TRIES {
+                let survey = self.reach.survey(&homes, Need::One, &ask);
+                let Some(mut survey) = self.clock().timeout(patience, survey).await else { break };
+                if let Some((_, digest)) = survey.found.pop() {
                     return Some(digest);
                 }
-                _ => {}
+                homes.retain(|home| !survey.lacking.contains(home));
             }
         }
         None

@@ -1,6 +1,6 @@
 //! The bell and the relays: nothing that happens to them makes a saved write late.
 
-use std::time::Duration;
+use std::{slice, time::Duration};
 
 use cranny_engine::{InviteTerms, Stage};
 use cranny_format::{
@@ -11,7 +11,7 @@ use cranny_format::{
     keys::{DeviceKeys, Secret},
     manifest::{Fact, LogEntry},
     names::EpochKey,
-    news::{Board, Digest},
+    news::{Board, DIGEST_SLOTS, Digest, LANES},
 };
 use cranny_sim::{
     Action, Cluster, Node, Setup, StoreProfile, Verb, World,
@@ -21,7 +21,7 @@ use cranny_sim::{
 use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::script::secs;
+use crate::script::{named, secs};
 
 /// Devices in a space that reads its logs directly, and in one that uses relays.
 const SIZES: [usize; 2] = [5, 24];
@@ -408,4 +408,27 @@ fn a_quiet_writers_news_does_not_wait_for_the_busiest_logs() {
     let waits = waits.concat();
     let mean = waits.iter().sum::<Duration>() / waits.len() as u32;
     assert!(mean < PROMISE / 2, "{mean:.1?} is the mean of {waits:.0?}");
+}
+
+#[test]
+fn a_missed_digest_is_not_awaited_from_a_home_store_that_has_gone_silent() {
+    simulate(1, async |world| {
+        let (_cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+        keep_busy(&world, &nodes[..3], 0..20).await;
+        let reader = nodes[3..].iter().find(|node| !node.space().status().relaying).unwrap();
+        let from = reader.machine().id();
+        let slots = (0..LANES).flat_map(|lane| (0..DIGEST_SLOTS).map(move |slot| (lane, slot)));
+        let is_digest = named(slots.map(move |(lane, slot)| key.digest(lane, slot).name));
+        let silent =
+            world.rule(Action::Hold, move |it| (it.from, it.store) == (from, 2) && is_digest(it));
+        // Each pause makes it miss digests, and makes it more patient at the next.
+        for round in 1..10 {
+            reader.machine().pause();
+            keep_busy(&world, &nodes[..3], 20 * round..20 * round + 15).await;
+            reader.machine().resume();
+            let news = format!("busy/0-{}", 20 * round);
+            all_see(&world, slice::from_ref(reader), &[&news], secs(3)).await;
+        }
+        assert!(!silent.caught().is_empty());
+    });
 }
