@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::sync::Notify;
 
-use crate::{Error, Home, Result, Session, Slot, SlotDisk, SlotId, resolve};
+use crate::{Error, Home, Result, Session, Slot, SlotDisk, SlotId, device_file::Leaving, resolve};
 
 /// Sees each space right after it opens, before anything runs on it.
 pub type OnOpen = Arc<dyn Fn(&Session) + Send + Sync>;
@@ -111,7 +111,7 @@ impl Device {
         let _turn = berth.turn.lock().await;
         let slot = self.slot(id)?;
         let anchor = slot.anchor().ok_or(cranny_engine::Error::Revoked)?.clone();
-        if slot.leaving {
+        if slot.leaving != Leaving::No {
             return Err(Error::Leaving);
         }
         if let Some(session) = self.open_session(id) {

@@ -52,8 +52,8 @@ pub struct Slot {
     pub(crate) first_selection: Option<Selection>,
     /// Which invite it came by, so that repeating a join resumes it.
     pub(crate) invite: Option<Hash>,
-    /// Whether the device has begun to destroy its keys.
-    pub(crate) leaving: bool,
+    /// How far the device has come in destroying its keys.
+    pub(crate) leaving: Leaving,
     /// Paths need not be UTF-8, which serializing a `PathBuf` demands.
     folder: OsString,
 }
@@ -98,6 +98,15 @@ impl fmt::Display for SlotId {
     }
 }
 
+/// The steps of leaving a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Leaving {
+    No,
+    Begun,
+    /// Every earlier pickup is destroyed.
+    OnlyLastPickup,
+}
+
 impl Slot {
     /// A slot that has no anchor yet. It reaches the disk with its first anchor.
     pub(crate) fn new(folder: PathBuf, selection: Selection, rng: &mut StdRng) -> Self {
@@ -106,7 +115,7 @@ impl Slot {
             state: SlotState::Revoked,
             first_selection: Some(selection),
             invite: None,
-            leaving: false,
+            leaving: Leaving::No,
             folder: folder.into(),
         }
     }
@@ -128,7 +137,7 @@ impl Slot {
 
     /// Whether the device is in the space, and is neither entering nor leaving it.
     pub fn is_in_use(&self) -> bool {
-        self.anchor().is_some() && !self.is_joining() && !self.leaving
+        self.anchor().is_some() && !self.is_joining() && self.leaving == Leaving::No
     }
 
     /// Has the folder attached afresh when the space next opens.

@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use cranny_engine::{EarlierPickups, Space};
+use cranny_engine::{DiskError, EarlierPickups, Space};
 
-use crate::{Device, Result, Session, SlotId, resolve};
+use crate::{Device, Result, Session, SlotId, device_file::Leaving, resolve};
 
 impl Device {
     /// Destroys this device's pickups, then its anchor and database. Its folder is not touched.
@@ -12,14 +12,20 @@ impl Device {
     /// The device stays in the roster, so a later revocation takes every step as usual. If this
     /// fails, the space stays shut, and another call finishes the job.
     pub async fn leave(&self, id: SlotId) -> Result<EarlierPickups> {
-        self.edit_slot(id, |slot| slot.leaving = true)?;
+        self.edit_slot(id, |slot| slot.leaving = slot.leaving.max(Leaving::Begun))?;
         // A running space would take the deletions for a fault, and mend them.
         self.close_slot(id).await;
         let slot = self.slot(id)?;
         let mut earlier = EarlierPickups::Destroyed;
         if let Some(anchor) = slot.anchor() {
             let (env, disk) = self.env(&slot);
-            let destroyed = self.in_turn(id, Space::destroy_own_pickups(&env, anchor)).await;
+            let only_last = slot.leaving == Leaving::OnlyLastPickup;
+            let record = || {
+                let recorded = self.edit_slot(id, |slot| slot.leaving = Leaving::OnlyLastPickup);
+                Ok(recorded.map_err(|error| DiskError(error.to_string()))?)
+            };
+            let destroying = Space::destroy_own_pickups(&env, anchor, only_last, record);
+            let destroyed = self.in_turn(id, destroying).await;
             disk.close();
             earlier = destroyed?;
             self.withdraw_offers(anchor.space).await?;

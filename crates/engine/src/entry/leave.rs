@@ -53,7 +53,15 @@ impl Space {
 
     /// Destroys every pickup that this device has had, so that no remnant or backup of its disk opens
     /// anything. The space must not be open on this device. If this fails, call it again.
-    pub async fn destroy_own_pickups(env: &Env, anchor: &Anchor) -> Result<EarlierPickups> {
+    ///
+    /// `record` is called once only the present pickup is left. The caller keeps that durably and says
+    /// so in `only_last`, since a pickup that is half destroyed may never open again.
+    pub async fn destroy_own_pickups(
+        env: &Env,
+        anchor: &Anchor,
+        only_last: bool,
+        record: impl FnOnce() -> Result<()>,
+    ) -> Result<EarlierPickups> {
         let mut earlier = EarlierPickups::Destroyed;
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
@@ -65,9 +73,11 @@ impl Space {
                     let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
                     space.close().await;
                     destroyed?;
+                    record()?;
                 }
                 Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
                 Err(Error::PickupLost | Error::Cloned) => {}
+                Err(error) if only_last && error.is_transient() => {}
                 Err(error) => return Err(error),
             }
         }

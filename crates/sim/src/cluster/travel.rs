@@ -41,9 +41,15 @@ impl Node {
         // From here on no fault may bring the space back up.
         let anchor = self.machine().with_disk(|disk| disk.anchor.take()).ok_or(Error::Revoked)?;
         self.state().is_admin = false;
+        let mut only_last = false;
         let earlier = loop {
             let process = self.machine().boot();
-            match process.run(Space::destroy_own_pickups(&process.env(), &anchor)).await {
+            let (env, known) = (process.env(), only_last);
+            let record = || {
+                only_last = true;
+                Ok(())
+            };
+            match process.run(Space::destroy_own_pickups(&env, &anchor, known, record)).await {
                 Some(Ok(earlier)) => break earlier,
                 _ => self.world().sleep(super::node::RETRY_DELAY).await,
             }

@@ -54,7 +54,7 @@ fn travel_leaves_a_disk_that_opens_nothing_and_shortens_no_revocation() {
             traveller.write("notes.txt", "saved before the border").await.unwrap();
             let anchor = traveller.machine().with_disk(|disk| disk.anchor.clone()).unwrap();
             let process = traveller.machine().boot();
-            Space::destroy_own_pickups(&process.env(), &anchor).await.unwrap();
+            Space::destroy_own_pickups(&process.env(), &anchor, false, || Ok(())).await.unwrap();
             assert_eq!(Space::open(process.env(), anchor).await.err(), Some(Error::PickupLost));
 
             let before = admin.space().status().epoch;
@@ -79,7 +79,8 @@ fn a_traveller_that_is_revoked_between_two_tries_has_destroyed_all_that_it_could
             until(cluster, "the pickup moves", || anchor(&traveller).ticket != ticket).await;
         }
         let (anchor, process) = (anchor(&traveller), traveller.machine().boot());
-        let leave = async || Space::destroy_own_pickups(&process.env(), &anchor).await;
+        let leave =
+            async || Space::destroy_own_pickups(&process.env(), &anchor, false, || Ok(())).await;
         let outage = Action::Fail(StoreErrorKind::Unreachable);
         on(cluster, outage, (&traveller, Verb::Delete), named(earlier[0].clone()));
         leave().await.unwrap_err();
