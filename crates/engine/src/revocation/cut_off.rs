@@ -121,7 +121,14 @@ impl Space {
                 )
             };
             self.scan(self.with(logs), Need::Quorum).await?;
-            self.read_closings().await
+            self.read_closings().await?;
+            // A gap shows that a quorum has lost something. The other store may have an announcement.
+            let has_gap = |state: &State| state.chains.waiting.iter().any(|(id, ..)| *id == device);
+            if !everywhere && self.with(has_gap) {
+                self.reach.rare("a cut-off asked every store about a gap");
+                self.scan(self.with(logs), Need::All).await?;
+            }
+            Ok(())
         };
         // The first pass has waited out the leases.
         let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));

@@ -135,3 +135,61 @@ fn a_queued_manifest_is_saved_although_its_caller_stopped_waiting() {
         assert_eq!(status.saved, status.written);
     });
 }
+
+#[test]
+fn a_device_finishes_leaving_with_a_home_store_out_after_one_deletion_failed() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        cluster.store(1).fail_with(Unreachable);
+        let share = named([shares(&laptop)[0]]);
+        let failing = on(cluster, Action::Fail(Unreachable), (&laptop, Verb::Delete), share);
+        let recovers = async {
+            caught(cluster, &failing, 1).await;
+            cluster.world().sleep(2 * STALENESS).await;
+            failing.release();
+        };
+        let leaves = tokio::time::timeout(secs(600), laptop.travel());
+        let (left, ()) = tokio::join!(biased; leaves, recovers);
+        assert_eq!(left, Ok(Ok(())));
+    });
+}
+
+#[test]
+fn a_cut_off_waits_for_the_store_that_may_fill_a_gap_in_its_targets_log() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, other]) = team(cluster, [Writer, Writer]).await;
+        let (first, log) = (anchor(&laptop).ticket, log_of(&laptop));
+        admin.crash();
+        // The announcement of a new pickup misses one store, and another then loses it.
+        let is_entry = named(log.clone());
+        let missed = cluster.world().rule(Action::Fail(Unreachable), move |it| {
+            (it.store, it.verb) == (0, Verb::Put) && is_entry(it)
+        });
+        cluster.store(2).poke(shares(&laptop)[2], None);
+        laptop.write("plan", "").await.unwrap();
+        until(cluster, "the pickup moves", || anchor(&laptop).ticket != first).await;
+        cluster.world().sleep(secs(10)).await;
+        laptop.crash();
+        other.crash();
+        let mut disk = cluster.store(2).backup();
+        disk.retain(|name, _| !log.contains(name));
+        cluster.store(2).restore(disk);
+        missed.release();
+        cluster.store(1).fail_with(Unreachable);
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.start();
+        admin.opened().await.unwrap().set_role(other.id(), ReadOnly).unwrap();
+        let old = epoch(&admin);
+        laptop.start();
+        until(cluster, "a rotation", || epoch(&admin) != old).await;
+        laptop.opened().await.unwrap();
+        until(cluster, "the laptop follows", || epoch(&laptop) != old).await;
+        laptop.write("later", "").await.unwrap();
+
+        admin.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(25)).await;
+        assert_eq!(admin.stage(&laptop), Some(Stage::Pending));
+        cluster.store(1).start();
+        admin.reach(&laptop, Stage::Done).await;
+    });
+}
