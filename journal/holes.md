@@ -106,6 +106,9 @@ requests makes a seed draw another run.
 | An admin enrolled a device, resumed an older draft that did not list it, saved, and went offline. Nobody else held that epoch. | delivery | Grants also go to the devices that have joined since the draft. |
 | An admin rewrote a damaged archive while a later closing came in. The rewrite named that closing and could not replace it, so the lost pages stayed, unchecked. | delivery | Only a closing that replaces another counts as following it. |
 | After two quick rotations, a pointer overwrote the kit's first grant, which did not show yet. The second never committed, and the kit missed what was saved in the first. | delivery | The kit is given the real grant again, and no pointer. |
+| A device that was leaving deleted one share, and another home store went for good. Each retry waited to open the pickup that it had half destroyed. | progress | The device file records that only the last pickup is left. |
+| One home store had lost an entry, and the other that held it was out. A revoker that never saw the loss missed the pickup announced after it. | revocation | A cut-off that sees a gap in its target's chain asks every store. With no sign of a gap this stays a limit: asking always would let one outage hold every cut-off up. |
+| A copy woke in a later epoch and overwrote its twin's first entry there, which lay beyond the fork. Nobody carried it, and all that followed was lost. | delivery | The copy extends the fork over what it overwrites. |
 
 ## Choices
 

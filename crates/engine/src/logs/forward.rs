@@ -104,8 +104,17 @@ impl Space {
             return Err(self.stop_as_clone().await);
         }
         // Once they are read, the entries are carried like any side of a fork.
+        let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
+        let queued = tables::rows(&self.db, Table::Outbox.key(())).count() as u64;
         self.accept(found).await?;
-        self.scan([log].into(), Need::Quorum).await
+        self.look_for_closings().await?;
+        self.scan([log].into(), Need::Quorum).await?;
+        // Those that the outbox is about to overwrite may lie beyond the fork.
+        self.update(|state, update| {
+            let head = state.chains.get(self.me).head.sequence;
+            state.chains.note_fork(update, self.me, head.min(theirs.saturating_add(queued)));
+            Ok(())
+        })
     }
 
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
@@ -131,6 +140,10 @@ impl Space {
         if cloned {
             // Readers have passed whatever its twin has written, and would not look there again.
             self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
+        }
+        if cloned {
+            // A clone carries only once, and a put under way may be overwriting more.
+            drop(self.flushing.lock().await);
         }
         let missed = self.missed_manifests()?;
         if missed.is_empty() {

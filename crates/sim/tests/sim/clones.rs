@@ -97,3 +97,33 @@ fn content_that_was_moved_into_a_branch_that_is_given_up_is_rescued() {
         assert_eq!(ana.read("plan").await.unwrap(), b"secret");
     });
 }
+
+#[test]
+fn a_copy_that_wakes_in_a_later_epoch_carries_the_entry_that_it_overwrites() {
+    play(setup(), async |cluster| {
+        let (twin, [reader]) = team(cluster, [Writer]).await;
+        reader.crash();
+        twin.write("plan", "").await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        let copy = cluster.clone_from(twin.snapshot());
+        copy.opened().await.unwrap();
+        copy.sync().await.unwrap();
+        let outage = on(cluster, Action::Fail(Unreachable), (&copy, Verb::Put), |_| true);
+        copy.delete("plan").await.unwrap_err();
+        copy.machine().set_online(false);
+        for number in 0..4 {
+            twin.write(&format!("old {number}"), "").await.unwrap();
+        }
+        twin.space().set_role(reader.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(120)).await;
+        twin.write("new", "").await.unwrap();
+        twin.crash();
+        cluster.world().sleep(2 * STALENESS).await;
+        outage.release();
+        copy.machine().set_online(true);
+        until(cluster, "the copy stops", || copy.fate().is_some()).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        reader.start();
+        sees(cluster, &reader, "new").await;
+    });
+}
