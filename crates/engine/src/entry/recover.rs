@@ -43,7 +43,8 @@ impl Space {
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
-    /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when trying again.
+    /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when
+    /// trying again.
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
         let Signpost { space, issuer, number, homes } = kit.signpost;
         let reach = Reach::new(env.clone(), &homes, None);
