@@ -19,7 +19,8 @@ use crate::{
     cluster::history::{History, Strike, Write},
 };
 
-/// Notes who is locked out, who is an admin, who is listed as revoked, and whom an admin has never heard of.
+/// Notes who is locked out, who is an admin, who is listed as revoked, and whom an admin has never
+/// heard of.
 pub(super) fn take_census(cluster: &Cluster) {
     let mut unlisted = None::<BTreeSet<_>>;
     for node in cluster.nodes() {
