@@ -16,7 +16,7 @@ requests makes a seed draw another run.
 | An admin began to delete logs while its closing was still only on its own disk. | delivery | A move first saves what is queued. |
 | A revoked device whose cut-off was slow went on saving after the closing. | delivery | The drain also waits for the cut-off, and S more. |
 | With two stores, an abandoned rotation left a grant on one. A sleeper that asked the other kept a lease on an emptied epoch. | revocation | The next rotation completes it. |
-| Concurrent epochs had no home store in common, and one side never found the grant that merged them. | views | The merging admin copies its earlier grants across. |
+| Concurrent epochs had no home store in common, and one side never found the grant that merged them. | views | The merging admin puts pointers on the stores that lack its earlier grants. |
 | A paused recovery committed an epoch for a device whose revocation was done. | revocation | The kit abandons a draft once a revocation has drained. |
 | A joiner that a rotation missed saw nothing until an admin came online. | delivery | Any device that holds the key hands it over. |
 | One store was out and another served a corrupt copy, so a restored device took that for the end of its log. | views | After a corrupt copy, every other store must answer. |
@@ -109,6 +109,7 @@ requests makes a seed draw another run.
 | A device that was leaving deleted one share, and another home store went for good. Each retry waited to open the pickup that it had half destroyed. | progress | The device file records that only the last pickup is left. |
 | One home store had lost an entry, and the other that held it was out. A revoker that never saw the loss missed the pickup announced after it. | revocation | A cut-off that sees a gap in its target's chain asks every store. With no sign of a gap this stays a limit: asking always would let one outage hold every cut-off up. |
 | A copy woke in a later epoch and overwrote its twin's first entry there, which lay beyond the fork. Nobody carried it, and all that followed was lost. | delivery | The copy extends the fork over what it overwrites. |
+| Each new epoch restarted a follower's wait for its relay, and its wait before a takeover. Seven rotations in 20 s kept one from ever running out. | delivery | Lanes and waits carry over, and readers also look in the former epochs. |
 
 ## Choices
 
@@ -196,16 +197,26 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-`docs/testing.md` lists every failure of the last sweeps by seed. One has a known cause and no fix.
+`docs/testing.md` lists every failure of the last sweeps by seed. These two were found by reasoning, and
+have no script and no fix.
 
-- A follower's patience with its relay, and its wait before a takeover, start again in each epoch.
-  Seven rotations in 20 s kept one from ever running out. The waits should carry over between epochs.
+- A forwarder that is lost after it has carried an upload, and before it deletes the old copies, leaves
+  them under the old key. No move knows their names, so `done` would not cover them.
+- A forwarder's copy still waits for a clean epoch if the blob's branch excluded a revoked device that
+  the newest epoch does not. The admins may learn of that device only from what waits for the copy.
 
 ## Left as limits
 
-These need compare-and-swap or listing. `docs/testing.md` lists what each checker excuses.
+Most need compare-and-swap or listing. `docs/security.md` has them all, and `docs/testing.md` lists what
+each checker excuses.
 
 - Two running copies of a device overwrite each other's log entries. Whatever only such an entry
   recorded can be lost: a write, an upload, an enrolment or a pickup's names.
 - A thief who erases a record that nobody has read also hides what it named from the move.
 - If a thief vandalises the stores and no admin from before remains, the kit recovers only what is left.
+- A put can land after the move has deleted its name, since no store can refuse an old writer.
+- An admin cannot name an epoch that missed it. If it revokes all the holders, the commit and hints stay.
+- The kit cannot reach an admin whose enrolment a thief erased, and may grant to a device that it revokes.
+- A stolen last admin can hide from a sleeping admin that it was demoted.
+- A removed home store holds `done` up until it is declared destroyed. Old shares and grants stay on it,
+  and a store that is off for good looks like one that is out.
