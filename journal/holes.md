@@ -110,6 +110,8 @@ requests makes a seed draw another run.
 | One home store had lost an entry, and the other that held it was out. A revoker that never saw the loss missed the pickup announced after it. | revocation | A cut-off that sees a gap in its target's chain asks every store. With no sign of a gap this stays a limit: asking always would let one outage hold every cut-off up. |
 | A copy woke in a later epoch and overwrote its twin's first entry there, which lay beyond the fork. Nobody carried it, and all that followed was lost. | delivery | The copy extends the fork over what it overwrites. |
 | Each new epoch restarted a follower's wait for its relay, and its wait before a takeover. Seven rotations in 20 s kept one from ever running out. | delivery | Lanes and waits carry over, and readers also look in the former epochs. |
+| A relay's sweep was three scans in a row, each as long as the busiest log's chase. Between sites, with loaded stores, it took 25 s. Found on 18 machines. | delivery | No scan waits for another. |
+| A reader waited up to 18 s for a missed digest from a home store behind a partition. Found on 18 machines. | delivery | It asks the others after half a second. |
 
 ## Choices
 

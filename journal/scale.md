@@ -1,7 +1,6 @@
 # Beyond the storm
 
-All runs here shared a 32-core machine with compilers and simulator sweeps. No other machines could
-be had.
+Unless a section says otherwise, runs here shared a 32-core machine with compilers and simulator sweeps.
 
 ## A space of 10,000 on one machine
 
@@ -63,3 +62,51 @@ answers however busy the store is, and prints the spans for comparison.
 Preparing this found two ways in which runs on several machines were checked less strictly. A store
 machine followed only the blobs that a revoked device had touched on its own stores, and the
 cooperative read no store's log at all.
+
+## What 18 machines showed that one did not
+
+[The figures](../docs/performance.md#many-machines) are two runs of the same trace and faults.
+
+**A sweep took as long as its longest log.** The first run had late writes half a minute after the
+last fault, so the faults were a wrong guess. The stores' logs showed a relay sending a burst, and then 20 to
+50 requests a second for five seconds, three times in each sweep. It was chasing the busiest writers' logs,
+at up to three round trips for each doubling of its window. On one machine that tail hides in the 4 s pause.
+
+| option | outcome |
+|---|---|
+| a wider read-ahead | Not built. By estimate it costs each relay 600 gets a second, and saves three rounds in seven. |
+| **busy logs apart, and no scan waits for another** | In the simulator at a 500 ms round trip, the mean wait fell from 16.5 to 13.5 s and the worst from 29 to 20 s. At 700 ms devices sweep for themselves, and nothing changed. |
+
+**A partition is not an outage.** Every earlier test killed a store, which refuses at once. Behind a partition
+it is silent. A reader's patience with a missed digest grew with its own lateness, which is right under
+overload, and here fed itself, from 2 s up to 18. And a closed socket goes on sending, so a put landed 86 s after
+it was sent, when its name had been deleted twice. The first run had the same faults and no such object.
+
+## 150,000 devices
+
+The first design started each space's trace when that space was ready. At 2,500 devices on 8 cores the largest
+took eight minutes to set up, and there was no moment at which all ran. Tunnels took about half of the
+processor time. Spaces now idle until one moment, and the full run had 1,700 devices on a machine.
+
+## Millions of documents
+
+A join of 7.5 million had taken 14 times as long as one of 750,000, and a `sync` after 1,000 changes 14 to
+18 s. The first was the busy machine: on a quiet one the same code took ten times as long. The second was real.
+A profile of each command at 2.5 million showed three passes over everything.
+
+| cause | change |
+|---|---|
+| `sync` recounted held garbage from every version, now and then. | Each manifest's superseded bytes are summed as they arrive. |
+| Comparing a closing decoded every manifest to find the latest version. | The search widens back from the head. |
+| The Bloom filter was read whole at each start, and rebuilt when it filled. Probing and rebuilding were about a sixth of a join. | Past 500,000 keys there is none, and a lookup that misses remembers the gap. |
+
+A filter in pages would have kept scattered misses cheap too, but not removed the rebuild. It was not built.
+These are one run each, on two 8-core machines of one kind. The later commit also has others' changes.
+
+| 7.5 million documents | fb9efe2 | 4a6d34f |
+|---|---|---|
+| join; at 750,000 | 164 s; 16.4 s | 124 s; 13.0 s |
+| 1,000 changes: from the logs, from the first archive | 12.0, 13.2 s | 0.5, 6.6 s |
+| restart; memory in `run` | 0.53 s; 76 MB | 0.34 s; 32 MB |
+
+One pass remains. Once any epoch has closed, each start reads every manifest that no closing holds yet.
