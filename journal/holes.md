@@ -200,10 +200,11 @@ ranked the third store last on purpose, for lacking its share.
 ## Open
 
 `docs/testing.md` lists every failure of the last sweeps by seed. These two were found by reasoning, and
-have no script and no fix.
+have no fix. Only the first has a script.
 
 - A forwarder that is lost after it has carried an upload, and before it deletes the old copies, leaves
-  them under the old key. No move knows their names, so `done` would not cover them.
+  them under the old key. Only its own disk lists them. An admin that reads the carried manifest could
+  delete them too, as it does for an upload that only a second closing held.
 - A forwarder's copy still waits for a clean epoch if the blob's branch excluded a revoked device that
   the newest epoch does not. The admins may learn of that device only from what waits for the copy.
 

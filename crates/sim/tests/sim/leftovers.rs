@@ -279,3 +279,30 @@ fn a_put_that_was_given_up_is_deleted_though_it_lands_minutes_after_the_move() {
         });
     }
 }
+
+#[test]
+fn limit_only_the_forwarder_deletes_the_old_copies_of_what_an_erased_record_hid() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        admin.machine().pause();
+        let puts = on(cluster, Action::Watch, (&writer, Verb::Put), is_content);
+        writer.write("plan", "secret").await.unwrap();
+        let blobs = Vec::from_iter(puts.caught().iter().map(|put| put.name));
+        behead_log(cluster, &laptop, &writer).await;
+        admin.machine().resume();
+        revoke(&admin, &laptop).await;
+
+        let deletions = named(blobs.clone());
+        let stalled = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Delete), deletions);
+        writer.start();
+        caught(cluster, &stalled, 1).await;
+        writer.crash();
+        stalled.release();
+        sees(cluster, &admin, "plan").await;
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(admin.stage(&laptop), Some(Stage::Done));
+        assert!(blobs.iter().any(|name| is_stored(cluster, *name)));
+        writer.start();
+        assert_deleted(cluster, &blobs).await;
+    });
+}
