@@ -12,16 +12,23 @@ to put for each. So traces gained `absent`, devices that join and never run. Tha
 the stores, and what a crowd does when a relay dies.
 
 The simulator put a roster of 10,000 at 21 to 23 s from saved to seen. Real processes broke the
-promise in three runs out of three, because the simulator has no limit on CPU or connections.
+promise in the first five runs, because the simulator has no limit on CPU or connections.
 
 | run | load | longest from saved to seen | `done`, worst | what the stores' logs showed |
 |---|---|---|---|---|
 | first | 50 to 156 | 51 s | 172 s | Several epochs were open, and each rotation made the relays sweep all of them again, at 5,000 gets a second. |
 | relays remember drained epochs; admins enrol first | up to 138 | 208 s | one never | A rotation took 15 to 30 s, and the next admin stepped in after 7. All three rotated, and then all three merged. |
 | admins wait 3 ms more for each device past 2,000 | 80 to 250 | 93 s | 490 s | One admin rotated at a time for three revocations. Then grants took about a minute, and the admins raced again. |
+| admins show that they are at work (96183ef) | about 70 to over 200 | 72 s | 137 s | Five revocations made five epochs. News was on time until the load passed 100. |
+| the same (ad6d250) | 55 to 380 | 46 s | 146 s | Not examined. |
+| sweeps that do not wait for busy logs, gets off the lease's lock, and the move's leeway (62b2026) | 25 to 125, nearly all its own | 17 s | 70 s | Two relays throughout, and leases took 40 ms. |
 
-The load differed too much for these runs to measure either fix. The second was still a fixed wait, so an
+The load differed too much for these runs to measure any one fix. The 3 ms were still a fixed wait, so an
 admin that was slow enough was raced. [Signs of progress](rotations.md#admins) have replaced it.
+
+I had put the load down to other work on the machine. The last run showed that much of it was the trace's
+own: with 17 saves a second in each folder, conflict copies pile up, and a dozen devices took over a core
+each to place them.
 
 ## Slow links and stale stores
 
