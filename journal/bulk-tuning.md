@@ -96,9 +96,12 @@ so it was not taken.
 
 ## What is left
 
-- Uploads and moves wait for the server. A put takes longer the more are in flight, and bare puts need
+- Uploads and moves gained nothing that shows through the noise. 2 GiB went up in 2.64 s before these changes, in 2.21 to 2.78 s with 144 MiB
+  in flight (and a peak of 305 to 317 MB), and in 2.38 to 2.79 s with the 110 MiB that was kept. The move
+  took 2.10 s before, and 2.04 to 2.60 s after.
+- Both wait for the server. A put takes longer the more are in flight, and bare puts need
   1.5 to 1.8 s for 2 GiB. Cranny adds 0.4 s before its first put, and a deletion's read-back after its last.
-- 20,000 small files make 260 blobs of 1 MiB, which MinIO takes twice as long over as 65 of 4 MiB.
+- 20,000 small files make 260 blobs of 1 MiB, which go up in 0.65 s, where 65 bare puts of 4 MiB take 0.33 s.
   Larger blobs would make one file dearer to fetch, and were not tried. The last three manifests then take about 0.4 s,
   under the database's one lock.
 - A renamed file is still read again. A rename changes the inode's change time, which is the only sign
