@@ -199,9 +199,12 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-`docs/testing.md` lists every failure of the last sweeps by seed. These two were found by reasoning, and
-have no fix. Only the first has a script.
+`docs/testing.md` lists every failure of the last sweeps by seed. The first of these was found by a replay,
+and the others by reasoning. None has a fix, and only the second has a script.
 
+- A device that enters while a home is out has two shares, and moves its pickup only in a settled space.
+  If another home loses its disk first, it is locked out (`trace recovery --seed 76757`). The kit could
+  make the pickup whole before it returns, and a device could move one that lacks a share sooner.
 - A forwarder that is lost after it has carried an upload, and before it deletes the old copies, leaves
   them under the old key. Only its own disk lists them. An admin that reads the carried manifest could
   delete them too, as it does for an upload that only a second closing held.

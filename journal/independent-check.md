@@ -57,8 +57,16 @@ Both of these were inside an excuse of the simulator's, so no seed could have fo
 
 ## Changes of stores, and the kit
 
-`change-stores` and `recovery` were the first to run these on real processes. They found no fault in
-the product, and three in the replay:
+`change-stores` and `recovery` were the first to run these on real processes. They found two faults
+in the product, both of which the simulator could not see:
+
+| fault | why the simulator missed it | outcome |
+|---|---|---|
+| After a home store was removed and switched off, no revocation reached `done` (`change-stores --seed 12 --devices 12 --stores 4 --stale 1`). Old shares and grants stay on it. | It never switches a retired store off. | The engine still waits. `store remove` now says that `store destroyed` must follow, and the trace does that. It then held. |
+| A recovered admin was locked out, when one home was down as it entered and another lost its disk 30 s later (`recovery --seed 76757`). | It excuses a two-share pickup on a store that lost data. The third reading below kept that excuse, although no document stated the limit. | Not fixed. The trace is unchanged, and fails with that seed. |
+
+The second came in the final check, after seven other seeds of `recovery` had run without it. Three
+earlier flags were faults of the replay:
 
 | flag | cause | change |
 |---|---|---|
