@@ -199,8 +199,8 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-`docs/testing.md` lists every failure of the last sweeps by seed. The first of these was found by a replay,
-and the others by reasoning. None has a fix, and only the second has a script.
+The first of these was found by a replay, and the others by reasoning. None has a fix, and only the
+second has a script.
 
 - A device that enters while a home is out has two shares, and moves its pickup only in a settled space.
   If another home loses its disk first, it is locked out (`trace recovery --seed 76757`). The kit could
@@ -210,11 +210,13 @@ and the others by reasoning. None has a fix, and only the second has a script.
   delete them too, as it does for an upload that only a second closing held.
 - A forwarder's copy still waits for a clean epoch if the blob's branch excluded a revoked device that
   the newest epoch does not. The admins may learn of that device only from what waits for the copy.
+- A clone that vanishes before it notices its twin leaves no note of its epoch.
+- A device's own entry in a branch that is given up may never be deleted, if it was also carried elsewhere.
 
 ## Left as limits
 
-Most need compare-and-swap or listing. `docs/security.md` has them all, and `docs/testing.md` lists what
-each checker excuses.
+Most need compare-and-swap or listing. `docs/security.md` has them all, and `crates/sim/src/promises` has
+the checkers' excuses.
 
 - Two running copies of a device overwrite each other's log entries. Whatever only such an entry
   recorded can be lost: a write, an upload, an enrolment or a pickup's names.
