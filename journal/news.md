@@ -122,6 +122,8 @@ These are all the full runs that reached the start, on a quiet machine and tmpfs
 | the first four changes | none | 18.0, 28.2 s | 59.7 s | 4.3 | 44 MB, 0.93% | 159 core-s |
 | all six | **298 late** | 14.7, 40.0 s | 50.2 s | 4.4 | 46 MB, 0.86% | 144 core-s |
 | 3f5f527 | none | 15.1, 23.5 s | 57.6 s | 4.3 | 40 MB, 1.0% | 521 core-s |
+| 6502639 | not judged: my limit of 550 s ended it | | | | | 2,823 core-s |
+| 62b2026, beside other work | none | 16.8, 28.6 s | 68.2 s | 4.5 | 42 MB, 0.92% | |
 
 The late sightings that the report listed were one device's, and all ended 35 s after the first rotation.
 That is exactly how long a device with the 16 s lease of a slow link waited for silent relays, and it
@@ -134,8 +136,8 @@ second, nearly all to its database, which is why 2,000 of them run on tmpfs.
 ## Looking for margin in the p99
 
 With stores that are stale half the time, 60 devices on virtual time give a p99 of 11.8 s from save to seen
-in the storm's five revocations. So the design has 3 s to spare, and the full storm's 15.1 s came from
-the moves' share of the machine. These changes were tried with a temporary harness, two seeds each, and
+in the storm's five revocations. So the design has 3 s to spare, and the full storm's peaks come
+when its moves fill the machine. These changes were tried with a temporary harness, two seeds each, and
 none was kept.
 
 | change | median | p99 | requests a second |

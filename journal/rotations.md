@@ -89,3 +89,6 @@ and the simulator's bottleneck (`a_shared_move_leaves_room_for_news`).
 The middle column also narrowed on delay, but its first burst had already filled the queue, and no renewal
 came back to say so. The limit is on objects and not on single requests, because a put that queues after
 its lease was checked is a late put.
+
+On one saturated machine this did not shorten the storm's p99, and its last two moves took about 20 s longer
+than the first three. Giving way may be why, since leases queue there for want of CPU. No run separates the two.

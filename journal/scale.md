@@ -19,7 +19,7 @@ promise in the first five runs, because the simulator has no limit on CPU or con
 | first | 50 to 156 | 51 s | 172 s | Several epochs were open, and each rotation made the relays sweep all of them again, at 5,000 gets a second. |
 | relays remember drained epochs; admins enrol first | up to 138 | 208 s | one never | A rotation took 15 to 30 s, and the next admin stepped in after 7. All three rotated, and then all three merged. |
 | admins wait 3 ms more for each device past 2,000 | 80 to 250 | 93 s | 490 s | One admin rotated at a time for three revocations. Then grants took about a minute, and the admins raced again. |
-| admins show that they are at work (96183ef) | about 70 to over 200 | 72 s | 137 s | Five revocations made five epochs. News was on time until the load passed 100. |
+| admins show that they are at work (96183ef) | about 70 to over 200 | 72 s | 137 s | Five revocations made five epochs. News was on time for the first 165 s. |
 | the same (ad6d250) | 55 to 380 | 46 s | 146 s | Not examined. |
 | sweeps that do not wait for busy logs, gets off the lease's lock, and the move's leeway (62b2026) | 25 to 125, nearly all its own | 17 s | 70 s | Two relays throughout, and leases took 40 ms. |
 
