@@ -199,18 +199,21 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-The first of these was found by a replay, and the others by reasoning. None has a fix, and only the
-second has a script.
+The first of these was found by a replay, and the others by reasoning. None has a fix on main, where
+only the second has a script.
 
 - A device that enters while a home is out has two shares, and moves its pickup only in a settled space.
-  If another home loses its disk first, it is locked out (`trace recovery --seed 76757`). The kit could
-  make the pickup whole before it returns, and a device could move one that lacks a share sooner.
+  If another home loses its disk first, it is locked out (`trace recovery --seed 76757`). Commit 03c0ed4,
+  on the branch `whole-pickup`, moves such a pickup at once to a spare ticket that every cut-off destroys.
+  It has not been swept or reviewed. Under other random draws (54decf1) four scripts fail there, untraced.
 - A forwarder that is lost after it has carried an upload, and before it deletes the old copies, leaves
   them under the old key. Only its own disk lists them. An admin that reads the carried manifest could
   delete them too, as it does for an upload that only a second closing held.
 - A forwarder's copy still waits for a clean epoch if the blob's branch excluded a revoked device that
   the newest epoch does not. The admins may learn of that device only from what waits for the copy.
-- A clone that vanishes before it notices its twin leaves no note of its epoch.
+- A clone that vanishes before it notices its twin leaves no note of its epoch. One that crashes between
+  noticing and carrying its side never carries it.
+- A resumed rotation skips a device whose revocation later becomes void, which may leave it with no grant.
 - A device's own entry in a branch that is given up may never be deleted, if it was also carried elsewhere.
 
 ## Left as limits
