@@ -140,8 +140,6 @@ impl Space {
         if cloned {
             // Readers have passed whatever its twin has written, and would not look there again.
             self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
-        }
-        if cloned {
             // A clone carries only once, and a put under way may be overwriting more.
             drop(self.flushing.lock().await);
         }

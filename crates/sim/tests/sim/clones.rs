@@ -14,17 +14,7 @@ fn a_running_device_finds_a_closing_that_a_clone_overwrote() {
         writer.write("plan", "secret").await.unwrap();
         sees(cluster, &admin, "plan").await;
         writer.crash();
-        let first = epoch(&admin);
-        admin.revoke(&laptop).await.unwrap();
-        until(cluster, "a rotation", || epoch(&admin) != first).await;
-
-        let clone = cluster.clone_from(admin.snapshot());
-        clone.start_idle();
-        clone.opened().await.unwrap();
-        admin.machine().pause();
-        clone.call(async |space| space.refresh().await).await.unwrap();
-        admin.machine().resume();
-        admin.reach(&laptop, Stage::Done).await;
+        let clone = clone_before_closing(cluster, &admin, &laptop).await;
         admin.go_away();
         clone.write("over the closing", "").await.unwrap();
         clone.go_away();

@@ -141,17 +141,7 @@ fn the_kit_finds_a_closing_that_a_clone_overwrote() {
     play(setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         admin.write("plan", "secret").await.unwrap();
-        let first = epoch(&admin);
-        admin.revoke(&laptop).await.unwrap();
-        until(cluster, "a rotation", || epoch(&admin) != first).await;
-
-        let clone = cluster.clone_from(admin.snapshot());
-        clone.start_idle();
-        clone.opened().await.unwrap();
-        admin.machine().pause();
-        clone.call(async |space| space.refresh().await).await.unwrap();
-        admin.machine().resume();
-        admin.reach(&laptop, Stage::Done).await;
+        let clone = clone_before_closing(cluster, &admin, &laptop).await;
         overwrite(cluster, [&admin, &clone]).await;
         let recovered = cluster.recover();
         recovered.opened().await.unwrap();

@@ -245,3 +245,20 @@ pub fn noise(size: usize) -> Vec<u8> {
     cranny_sim::SimRng::seed_from_u64(size as u64).fill(&mut bytes[..]);
     bytes
 }
+
+/// Revokes `target` through to `done`, and returns an idle clone of the admin that has read the new
+/// epoch but not its closing.
+pub async fn clone_before_closing(cluster: &Cluster, admin: &Node, target: &Node) -> Node {
+    let first = epoch(admin);
+    admin.revoke(target).await.unwrap();
+    until(cluster, "a rotation", || epoch(admin) != first).await;
+
+    let clone = cluster.clone_from(admin.snapshot());
+    clone.start_idle();
+    clone.opened().await.unwrap();
+    admin.machine().pause();
+    clone.call(async |space| space.refresh().await).await.unwrap();
+    admin.machine().resume();
+    admin.reach(target, Stage::Done).await;
+    clone
+}
