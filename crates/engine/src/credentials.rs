@@ -13,11 +13,12 @@ use cranny_format::{
     DeviceId, Name, StoreId,
     epoch::{StoreSpec, StoreState, StrongCredential},
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Result, Space, Stage, StoreErrorKind, Traffic, state::State, tasks::concurrently,
-    upkeep::Next,
+    upkeep::Next, waits::Wait,
 };
 
 /// The shortest and longest pause between tests of a replaced credential. Some servers punish
@@ -25,6 +26,13 @@ use crate::{
 const TEST_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
 
 const TESTS_AT_ONCE: usize = 16;
+
+/// What one run keeps about testing replaced credentials.
+#[derive(Default)]
+pub(crate) struct CredentialTests {
+    /// When they may be tested again.
+    due: Mutex<Duration>,
+}
 
 /// What this device knows to be cancelled, ahead of any epoch that says so.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -233,7 +241,7 @@ impl Space {
             return Ok(Next::Idle);
         }
         let epoch = self.top().id();
-        let due = self.with_session(|session| session.credentials_due);
+        let due = *self.credential_tests.due.lock();
         if let Some(wait) = due.checked_sub(self.now()).filter(|wait| !wait.is_zero()) {
             return Ok(Next::After(wait));
         }
@@ -249,9 +257,10 @@ impl Space {
             Ok(())
         });
         concurrently(TESTS_AT_ONCE, tests).await.into_iter().collect::<Result<()>>()?;
-        let pause = (self.waited("credentials", epoch) / 20).clamp(TEST_PAUSES[0], TEST_PAUSES[1]);
+        let pause =
+            (self.waited(Wait::Credentials, epoch) / 20).clamp(TEST_PAUSES[0], TEST_PAUSES[1]);
         let due = self.now() + pause;
-        self.with_session(|session| session.credentials_due = due);
+        *self.credential_tests.due.lock() = due;
         Ok(Next::After(pause))
     }
 

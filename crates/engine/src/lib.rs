@@ -38,6 +38,7 @@ mod status;
 pub mod tables;
 mod tasks;
 mod upkeep;
+mod waits;
 
 pub use api::*;
 pub use credentials::{Outstanding, Remedy};

@@ -44,7 +44,7 @@ impl Space {
         let epoch = self.hold_clean_epoch().await?.epoch.id();
 
         // Until the manifest is in the chain, no view may release the chunks that it reuses.
-        let _pin = Pin::new(self);
+        let _reuse = self.claims.begin_reuse();
         let mut rng = self.rng();
         let mut fresh = DocId::random(&mut rng);
         let (mut plans, mut items) = (Vec::new(), Vec::new());
@@ -82,7 +82,7 @@ impl Space {
             self.db.write(remember(&outcomes), true)?;
             return Ok(outcomes);
         }
-        let wants_spare = uploaded && self.with_session(|s| s.residents > 0 && s.spares.is_empty());
+        let wants_spare = uploaded && self.is_resident() && !self.claims.has_spare();
         let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
         facts.extend(reservation);
         self.hold_clean_epoch().await?;
@@ -174,7 +174,7 @@ impl Space {
                 row.content().filter(|_| row.is_live()).into_iter().flat_map(|c| &c.chunks),
             );
         }
-        self.with_session(|s| chunks.retain(|chunk: &Chunk| !s.damaged.contains(&chunk.upload)));
+        chunks.retain(|chunk: &Chunk| !self.claims.is_damaged(chunk.upload));
         Ok(chunks)
     }
 }
@@ -234,22 +234,6 @@ impl Plan {
             }));
         }
         written
-    }
-}
-
-/// Holds back this device's view while a save is in progress.
-struct Pin<'a>(&'a Space);
-
-impl<'a> Pin<'a> {
-    fn new(space: &'a Space) -> Self {
-        space.with_session(|session| session.reusing += 1);
-        Self(space)
-    }
-}
-
-impl Drop for Pin<'_> {
-    fn drop(&mut self) {
-        self.0.with_session(|session| session.reusing -= 1);
     }
 }
 

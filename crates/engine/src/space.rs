@@ -9,10 +9,8 @@ use std::{
 
 use cranny_format::{
     DeviceId, SpaceId,
-    document::UploadId,
     epoch::{Epoch, EpochId, StoreSpec, Stratum},
     keys::{ContentKey, DeviceKeys},
-    link::LinkId,
     manifest::Vector,
 };
 use parking_lot::Mutex;
@@ -21,15 +19,18 @@ use tokio::sync::mpsc;
 
 use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
-    blobs::Freight,
-    links::Audit,
-    logs::{Log, Sent},
-    news::{Listener, Tidings},
+    blobs::{Claims, Freight},
+    credentials::CredentialTests,
+    entry::Sponsor,
+    links::Keeper,
+    logs::{Lookout, Reader, Writer},
+    news::News,
     reach::Reach,
+    revocation::Revoker,
     state::{State, Update, epochs::Epochs, local::Local, roster::Roster},
     tables::{Table, Tx},
-    tasks::{Signal, SingleFlight},
-    upkeep::{Duty, hung::HungPuts},
+    upkeep::{Duties, hung::HungPuts},
+    waits::Waits,
 };
 
 /// How long closing a space waits for the last copies of acknowledged puts.
@@ -50,88 +51,22 @@ pub struct Inner {
     pub(crate) db: Arc<dyn Db>,
     pub(crate) space: SpaceId,
     pub(crate) me: DeviceId,
-    /// Taken before `session` where both are held.
+    /// What outlasts this run. It is taken before any part's lock where both are held.
     pub(crate) state: Mutex<State>,
-    pub(crate) session: Mutex<Session>,
+    // Each part keeps what lasts only for this run, and only its own module changes it.
+    pub(crate) writer: Writer,
+    pub(crate) reader: Reader,
+    pub(crate) lookout: Lookout,
+    pub(crate) news: News,
     pub(crate) freight: Freight,
-    pub(crate) epoch_check: SingleFlight,
-    /// Log entries are put one at a time, so that a log has no gaps.
-    pub(crate) flushing: tokio::sync::Mutex<()>,
-    /// Reading a closing deletes the manifests that writing one reads.
-    pub(crate) archiving: tokio::sync::Mutex<()>,
-    pub(crate) catching_up: tokio::sync::Mutex<()>,
-    pub(crate) listener: tokio::sync::Mutex<Listener>,
-    pub(crate) admitting: tokio::sync::Mutex<()>,
-    pub(crate) linking: tokio::sync::Mutex<()>,
-    /// How many callers want the duties to run, and which generation of tasks serves them.
-    pub(crate) background: Signal<(usize, u64)>,
-}
-
-/// What lasts only as long as this run.
-#[derive(Default)]
-pub(crate) struct Session {
-    /// For each log that is being read in several goes, the size of its largest entry so far.
-    pub largest_entries: BTreeMap<Log, usize>,
-    /// When a put from before this run must have become visible.
-    pub quiet_at: Duration,
-    /// Whether this device has read its own log to the end.
-    pub settled: bool,
-    /// Whether this run has added to its log, or had no run before it.
-    pub has_written: bool,
-    pub hung_puts: HungPuts,
-    pub caught_up: bool,
-    /// When the latest reading of every open log began.
-    pub caught_up_from: Option<Duration>,
-    /// Everything saved before this moment has been read.
-    pub covered: Option<Duration>,
-    /// When the latest successful look for new grants was sent.
-    pub epoch_checked: Option<Duration>,
-    /// When a look for grants must next include the introduction.
-    pub introduction_due: Duration,
-    /// Since when this run's slow flag has been up in each epoch.
-    pub slow_flags: BTreeMap<EpochId, Duration>,
-    /// Whether the latest look for grants found a rotation that this device must finish or follow:
-    /// its own with no commit, or a clone's that hides a committed one.
-    pub own_rotation_unfinished: bool,
-    /// The highest of this device's numbers under which a grant was found, and no commit.
-    pub number_granted: u32,
-    /// The rotation that this run began.
-    pub draft: Option<Epoch>,
-    /// How many callers are in [`Space::run`].
-    pub residents: usize,
-    /// Reservations that this run is using or keeping for its next save.
-    pub reserved: BTreeSet<UploadId>,
-    pub spares: Vec<UploadId>,
-    /// How many saves in progress rely on chunks that are already stored.
-    pub reusing: usize,
-    /// Uploads found to be damaged. Their chunks are not reused.
-    pub damaged: BTreeSet<UploadId>,
-    /// Own log entries that have not been read back yet.
-    pub sent: Vec<Sent>,
-    /// Devices whose cut-off is under way, with why it last failed.
-    pub cutting: BTreeMap<DeviceId, Option<Error>>,
-    /// For each draining epoch, the revoked devices that may have got no grant of it.
-    pub stragglers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
-    /// When each duty first noticed some work in an epoch.
-    pub noticed: BTreeMap<(&'static str, EpochId), Duration>,
-    /// When replaced credentials may be tested again.
-    pub credentials_due: Duration,
-    /// When this device last reported on a job.
-    pub reported_at: Duration,
-    /// When each link was first seen to need renewing or ending.
-    pub links_noticed: BTreeMap<LinkId, Duration>,
-    /// When the latest head of a link that this device put must have become visible.
-    pub link_visible_at: Duration,
-    pub link_audits: BTreeMap<LinkId, Audit>,
-    /// When the admins of an epoch are next to be told of a rival one.
-    pub rivals_due: BTreeMap<(EpochId, EpochId), Duration>,
-    pub tidings: Tidings,
-    /// When the stores last had this device's log with no gap at its end.
-    pub log_whole_at: Option<Duration>,
-    /// Whether they were found to have lost some of it.
-    pub stores_went_back: bool,
-    /// Why each duty last failed.
-    pub troubles: BTreeMap<Duty, Error>,
+    pub(crate) claims: Claims,
+    pub(crate) sponsor: Sponsor,
+    pub(crate) revoker: Revoker,
+    pub(crate) credential_tests: CredentialTests,
+    pub(crate) keeper: Keeper,
+    pub(crate) hung_puts: HungPuts,
+    pub(crate) duties: Duties,
+    pub(crate) waits: Waits,
 }
 
 impl Deref for Space {
@@ -183,21 +118,19 @@ impl Space {
             db,
             space,
             state: Mutex::new(state),
-            session: Mutex::new(Session {
-                quiet_at,
-                settled: fresh,
-                has_written: fresh,
-                ..Session::default()
-            }),
+            writer: Writer::new(quiet_at, fresh),
+            reader: Reader::default(),
+            lookout: Lookout::default(),
+            news: News::default(),
             freight: Freight::default(),
-            epoch_check: SingleFlight::default(),
-            flushing: tokio::sync::Mutex::default(),
-            archiving: tokio::sync::Mutex::default(),
-            catching_up: tokio::sync::Mutex::default(),
-            listener: tokio::sync::Mutex::default(),
-            admitting: tokio::sync::Mutex::default(),
-            linking: tokio::sync::Mutex::default(),
-            background: Signal::new((0, 0)),
+            claims: Claims::default(),
+            sponsor: Sponsor::default(),
+            revoker: Revoker::default(),
+            credential_tests: CredentialTests::default(),
+            keeper: Keeper::default(),
+            hung_puts: HungPuts::default(),
+            duties: Duties::default(),
+            waits: Waits::default(),
         })))
     }
 
@@ -243,7 +176,7 @@ impl Space {
 
     /// Whether the catalogue has been complete once in this run. A joiner's starts empty.
     pub fn is_caught_up(&self) -> bool {
-        self.session.lock().caught_up
+        self.reader.is_caught_up()
     }
 
     /// Lets the last copies of acknowledged puts finish, then stops everything.
@@ -266,7 +199,7 @@ impl Space {
             tx: Tx::new(self.db.clone()),
             now: self.now(),
             wall: self.wall(),
-            settled: self.session.lock().settled,
+            settled: self.writer.knows_own_log(),
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
             heads: BTreeMap::new(),
             versions: Vec::new(),
@@ -321,16 +254,6 @@ impl Space {
         read(&self.state.lock())
     }
 
-    pub(crate) fn with_session<T>(&self, edit: impl FnOnce(&mut Session) -> T) -> T {
-        edit(&mut self.session.lock())
-    }
-
-    /// How long ago this run first asked about `work` in `epoch`.
-    pub(crate) fn waited(&self, work: &'static str, epoch: EpochId) -> Duration {
-        let now = self.now();
-        now.saturating_sub(*self.session.lock().noticed.entry((work, epoch)).or_insert(now))
-    }
-
     pub(crate) fn top(&self) -> Arc<Epoch> {
         self.state.lock().standing.top.clone()
     }
@@ -345,7 +268,7 @@ impl Space {
 
     /// Whether this device stays online, and so should take on optional work.
     pub(crate) fn is_resident(&self) -> bool {
-        self.session.lock().residents > 0
+        self.duties.has_resident()
     }
 
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {

@@ -6,7 +6,6 @@ use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::J
 
 use crate::{
     DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
-    space::Session,
     state::{
         State,
         archive::GivenUp,
@@ -28,19 +27,19 @@ impl Space {
     /// The space at a glance.
     pub fn status(&self) -> Status {
         let state = self.state.lock();
-        let session = self.session.lock();
+
         let top = &state.standing.top;
-        let news_age = session.covered.map(|covered| self.now().saturating_sub(covered));
+        let news_age = self.reader.covered().map(|covered| self.now().saturating_sub(covered));
         let mut warnings: Vec<_> =
             self.reach.check_running().and(state.check_writable()).err().into_iter().collect();
-        warnings.extend(session.troubles.values().cloned());
+        warnings.extend(self.duties.troubles().into_values());
         let mut warnings: Vec<_> = warnings.iter().map(ToString::to_string).collect();
-        if session.residents > 0 && news_age.is_some_and(|age| age > PROMISE) {
+        if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
             warnings.push(
                 "others' changes may arrive late: the stores are slow, stale or unreachable".into(),
             );
         }
-        if session.stores_went_back {
+        if self.writer.stores_went_back() {
             warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
         }
         if self.has_lost_history(&state) {
@@ -79,10 +78,10 @@ impl Space {
                 .collect(),
             revocations: revoked
                 .into_iter()
-                .map(|device| revocation(&state, &session, *device))
+                .map(|device| revocation(self, &state, *device))
                 .collect(),
-            relaying: session.tidings.relaying,
-            rotating: session.draft.is_some(),
+            relaying: self.news.is_relaying(),
+            rotating: self.revoker.is_rotating(),
             moving: self.move_progress(&state),
         }
     }
@@ -114,7 +113,7 @@ impl Space {
         let state = self.state.lock();
         let known =
             state.standing.revoked.contains(&device) || state.local.intents.contains_key(&device);
-        known.then(|| revocation(&state, &self.session.lock(), device))
+        known.then(|| revocation(self, &state, device))
     }
 
     /// Whether some manifests have long been missing. A thief can destroy the archive before
@@ -163,7 +162,7 @@ fn owner_name(state: &State, device: &Device) -> String {
     first.unwrap_or(device).profile.member.clone()
 }
 
-fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation {
+fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
     let devices = state.revoked_with(device);
     let undecided = state.undecided(device);
     let intent = state.local.intents.get(&device);
@@ -188,10 +187,11 @@ fn revocation(state: &State, session: &Session, device: DeviceId) -> Revocation 
         Stage::Pending
     };
 
-    let cut_trouble = devices.iter().find_map(|id| session.cutting.get(id)?.as_ref());
+    let (cut_offs, duties) = (space.revoker.cut_off_troubles(), space.duties.troubles());
+    let cut_trouble = devices.iter().find_map(|id| cut_offs.get(id));
     let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear, Duty::Links];
-    let trouble = cut_trouble
-        .or_else(|| steps.iter().find_map(|duty| session.troubles.get(duty)).filter(|_| cut_off));
+    let trouble =
+        cut_trouble.or_else(|| steps.iter().find_map(|duty| duties.get(duty)).filter(|_| cut_off));
     let step = if !cut_off {
         "the device's keys to be gone from the home stores"
     } else if state.standing.frozen {

@@ -60,6 +60,7 @@ pub(crate) fn try_concurrently<T, F: Future<Output = Result<T>>>(
 }
 
 /// A value whose changes can be waited for. Unlike tokio's `watch`, it wakes waiters in order.
+#[derive(Default)]
 pub(crate) struct Signal<T> {
     value: Mutex<T>,
     notify: Notify,

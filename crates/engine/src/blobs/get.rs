@@ -41,7 +41,7 @@ impl Space {
                 }
             }
             if last {
-                self.with_session(|session| session.damaged.insert(blob.upload));
+                self.claims.note_damaged([blob.upload]);
                 return Err(Error::Missing);
             }
             self.reach.rare("a blob was not where it was expected");

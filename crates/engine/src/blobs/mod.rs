@@ -1,6 +1,7 @@
 //! Placing blobs on stores, and finding them again in whichever epoch holds them.
 
 mod check;
+mod claims;
 mod get;
 mod local;
 mod put;
@@ -18,7 +19,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::{local::Recipes, transfer::Transfer};
+pub(crate) use self::{claims::Claims, local::Recipes, transfer::Transfer};
 use crate::{
     LocalFiles, Space,
     content::Budget,

@@ -63,7 +63,7 @@ impl Transfer {
 
     /// Draws an upload id that this run answers for.
     fn claim(&self, upload: UploadId) -> UploadId {
-        self.space.with_session(|session| session.reserved.insert(upload));
+        self.space.claims.reserved.lock().insert(upload);
         self.reserved.lock().push(upload);
         upload
     }
@@ -77,7 +77,7 @@ impl Transfer {
     /// Keeps a spare whose reservation is saved.
     pub fn keep_spare(&self, upload: UploadId) {
         self.reserved.lock().retain(|held| *held != upload);
-        self.space.with_session(|session| session.spares.push(upload));
+        self.space.claims.spares.lock().push(upload);
     }
 }
 
@@ -86,7 +86,7 @@ impl Blobs for Transfer {
     async fn reserve(&self, wanted: Vec<(u8, u32)>) -> Result<Vec<UploadId>> {
         let space = &self.space;
         if wanted == [(SMALL_SHIFT, 1)]
-            && let Some(spare) = space.with_session(|session| session.spares.pop())
+            && let Some(spare) = space.claims.spares.lock().pop()
         {
             return Ok(vec![self.claim(spare)]);
         }
@@ -148,6 +148,6 @@ impl Blobs for Transfer {
 impl Drop for Transfer {
     fn drop(&mut self) {
         let held = self.reserved.get_mut();
-        self.space.with_session(|session| session.reserved.retain(|upload| !held.contains(upload)));
+        self.space.claims.reserved.lock().retain(|upload| !held.contains(upload));
     }
 }

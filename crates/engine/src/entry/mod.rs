@@ -9,3 +9,4 @@ mod recover;
 mod sponsor;
 
 pub use leave::{EarlierPickups, Hindrance};
+pub(crate) use sponsor::Sponsor;

@@ -24,6 +24,7 @@ use crate::{
         Next,
         litter::{Litter, When},
     },
+    waits::Wait,
 };
 
 /// A lease lasts this many round trips, so that renewing it leaves time to use it.
@@ -152,13 +153,13 @@ impl Space {
             return Ok(Next::Idle);
         }
         let turn = self.staleness() + (spread * devices).mul_f64(self.draw("pickup", top.id()));
-        if let Some(wait) = self.wait_left(turn, "pickup", top.id()) {
+        if let Some(wait) = self.wait_left(turn, Wait::Pickup, top.id()) {
             return Ok(Next::After(wait));
         }
         if is_due || exposed || self.lacks_a_share(&anchor).await? {
             self.move_pickup(anchor, confidants).await?;
         }
-        self.with_session(|session| session.noticed.remove(&("pickup", top.id())));
+        self.waits.reset(Wait::Pickup, top.id());
         Ok(Next::Idle)
     }
 

@@ -24,6 +24,7 @@ use crate::{
         Next,
         litter::{Litter, When},
     },
+    waits::Wait,
 };
 
 /// Someone is probably waiting at a screen for an invite this young, so it is polled often.
@@ -39,6 +40,13 @@ const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
 const INVITES_AT_ONCE: usize = 128;
 /// The most bytes in a device's or a member's name.
 const NAME_BYTES_MAX: usize = 256;
+
+/// What one run keeps about admitting devices.
+#[derive(Default)]
+pub(crate) struct Sponsor {
+    /// An invite must not be withdrawn, or used twice, while it is being answered.
+    admitting: tokio::sync::Mutex<()>,
+}
 
 /// An invite that this device made.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,7 +111,7 @@ impl Space {
 
     /// Ends the invites made for the device with this tag, unless they have been answered.
     pub async fn withdraw_invites(&self, tag: DeviceTag) -> Result<()> {
-        let _alone = self.admitting.lock().await;
+        let _alone = self.sponsor.admitting.lock().await;
         let (invites, wall) = (self.offered()?, self.wall());
         self.update(|_, update| {
             for offered in invites.into_iter().filter(|offered| offered.awaits(tag, wall)) {
@@ -178,7 +186,7 @@ impl Space {
 
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
     pub(crate) async fn admit_joiners(&self) -> Result<Next> {
-        let _alone = self.admitting.lock().await;
+        let _alone = self.sponsor.admitting.lock().await;
         let wall = self.wall();
         let mut open = self.offered()?;
         self.forget_expired(&open, wall)?;
@@ -280,7 +288,7 @@ impl Space {
             let missing = rotations.filter(|epoch| state.misses_a_device(epoch)).last();
             (missing.map(|epoch| epoch.id()), state.drain_time())
         });
-        self.wait_left(drain_time, "admit", missing.filter(|_| self.is_resident())?)
+        self.wait_left(drain_time, Wait::Admit, missing.filter(|_| self.is_resident())?)
     }
 
     /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.

@@ -19,7 +19,7 @@ const PAUSES: [Duration; 4] = [
 
 /// How far the readings of one link have come in this run.
 #[derive(Clone, Copy)]
-pub(crate) struct Audit {
+pub(super) struct Audit {
     since: Duration,
     readings: usize,
 }
@@ -35,7 +35,7 @@ impl Sink for Discard {
 impl Space {
     /// Notes that a put of a link failed or was cut short, which starts its readings afresh.
     pub(super) fn doubt_link(&self, id: LinkId) -> Result<()> {
-        self.with_session(|session| session.link_audits.remove(&id));
+        self.keeper.audits.lock().remove(&id);
         self.edit_link(id, |row| row.doubted = true)?;
         self.reach.wake_duties();
         Ok(())
@@ -46,20 +46,20 @@ impl Space {
         let mut waits = Vec::new();
         for kept in self.kept_where(|row| row.doubted && row.stage == LinkStage::Open) {
             let first = Audit { since: self.now(), readings: 0 };
-            let audit = self.with_session(|it| *it.link_audits.entry(kept.id).or_insert(first));
+            let audit = *self.keeper.audits.lock().entry(kept.id).or_insert(first);
             let wait = (audit.since + PAUSES[audit.readings]).saturating_sub(self.now());
             if !wait.is_zero() {
                 waits.push(wait);
                 continue;
             }
-            let _alone = self.linking.lock().await;
+            let _alone = self.keeper.putting.lock().await;
             let is_spoiled = self.is_spoiled(&kept).await?;
             let next = Audit { since: self.now(), readings: audit.readings + 1 };
             let goes_on = next.readings < PAUSES.len();
-            self.with_session(|session| match goes_on {
-                true => session.link_audits.insert(kept.id, next),
-                false => session.link_audits.remove(&kept.id),
-            });
+            match goes_on {
+                true => self.keeper.audits.lock().insert(kept.id, next),
+                false => self.keeper.audits.lock().remove(&kept.id),
+            };
             self.edit_link(kept.id, |row| {
                 (row.doubted, row.unswept) = (goes_on, row.unswept || is_spoiled);
             })?;

@@ -37,7 +37,7 @@ impl Space {
         };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
         // A head that this device has just overwritten can still be served.
-        let visible = self.with_session(|session| session.quiet_at.max(session.link_visible_at));
+        let visible = self.writer.quiet_at().max(*self.keeper.visible_at.lock());
         let may_be_stale = self.now() < visible;
         // An edition that is no later than this device's may have had its parts overwritten by it.
         let head =
@@ -98,7 +98,7 @@ impl Space {
         let head = key.head().seal(&edition.sign(ticket), &mut self.rng());
         self.put_for_link(id, ticket, key.head().name, head).await?;
         let visible = self.now() + self.staleness();
-        self.with_session(|session| session.link_visible_at = visible);
+        *self.keeper.visible_at.lock() = visible;
         // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
         self.check_link_open(id, ticket).await?;
         self.edit_link(id, |row| (row.shown, row.unswept) = (Some((version.id, number)), false))

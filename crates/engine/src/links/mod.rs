@@ -9,7 +9,7 @@ mod edition;
 mod end;
 mod open;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
     DeviceId, DocId,
@@ -21,8 +21,9 @@ use cranny_format::{
     manifest::Fact,
     pickup::{SealedTicket, Ticket},
 };
+use parking_lot::Mutex;
 
-pub(crate) use self::audit::Audit;
+use self::audit::Audit;
 pub use self::open::open_link;
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,
@@ -35,6 +36,18 @@ use crate::{
 const TAKEOVER_STEP: Duration = Duration::from_secs(5);
 /// Each holds a part of its file in memory.
 const LINKS_AT_ONCE: usize = 4;
+
+/// What one run keeps about the links that it renews and ends.
+#[derive(Default)]
+pub(crate) struct Keeper {
+    /// Editions reuse names, so they are put, read back and ended one pass at a time.
+    putting: tokio::sync::Mutex<()>,
+    /// When each link was first seen to need renewing or ending.
+    noticed: Mutex<BTreeMap<LinkId, Duration>>,
+    /// When the latest head that this device put must have become visible.
+    visible_at: Mutex<Duration>,
+    audits: Mutex<BTreeMap<LinkId, Audit>>,
+}
 
 /// A link whose ticket this device could open, if it were sound.
 struct Kept {
@@ -59,7 +72,7 @@ impl Space {
             }
             Some(_) => {}
         }
-        let _alone = self.linking.lock().await;
+        let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
         let usable = |kept: &Kept| kept.doc == doc && kept.stage == LinkStage::Open;
         let mut tickets =
@@ -98,7 +111,7 @@ impl Space {
                 .any(is_ending)
                 .then_some("a device of the sharer's or of an admin's")?
         };
-        let trouble = self.with_session(|session| session.troubles.get(&Duty::Links).cloned());
+        let trouble = self.duties.troubles().remove(&Duty::Links);
         Some(trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}")))
     }
 
@@ -123,13 +136,13 @@ impl Space {
         if !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let _alone = self.linking.lock().await;
+        let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
         let (now, mut due, mut waits) = (self.now(), Vec::new(), Vec::new());
-        let mut noticed = self.with_session(|session| std::mem::take(&mut session.links_noticed));
+        let mut noticed = std::mem::take(&mut *self.keeper.noticed.lock());
         for kept in self.links_owed()? {
             let since = noticed.remove(&kept.id).unwrap_or(now);
-            self.with_session(|session| session.links_noticed.insert(kept.id, since));
+            self.keeper.noticed.lock().insert(kept.id, since);
             match (since + self.turn_to_keep(&kept)).saturating_sub(now) {
                 Duration::ZERO => due.push(kept),
                 wait => waits.push(wait),

@@ -45,7 +45,7 @@ impl Space {
         if self.with(|state| state.archive.unread.is_empty()) {
             return Ok(());
         }
-        let _alone = self.archiving.lock().await;
+        let _alone = self.reader.archiving.lock().await;
         // One whose pages are gone waits while the others are read, since one may stand in for it.
         let mut unreadable = BTreeSet::new();
         while let Some((hash, closing)) = self.with(|state| state.archive.next_unread(&unreadable))
@@ -143,7 +143,7 @@ impl Space {
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle().await?;
-        let alone = self.archiving.lock().await;
+        let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {
             return Err(Error::Waiting("some changes are being published again"));

@@ -24,6 +24,7 @@ use crate::{
     },
     tables::{self, Table},
     upkeep::{Next, litter::OldCopies},
+    waits::Wait,
 };
 
 /// The most bytes of manifests that one entry carries.
@@ -47,11 +48,9 @@ pub(crate) struct Sent {
 impl Space {
     pub(super) fn remember_sent(&self, sent: Sent) {
         self.note_news([&sent.verified]);
-        let first = self.with_session(|session| {
-            session.sent.extend(Some(sent).filter(|_| session.residents > 0));
-            session.sent.len() == 1
-        });
-        if first {
+        let mut unaudited = self.writer.unaudited.lock();
+        unaudited.extend(Some(sent).filter(|_| self.is_resident()));
+        if unaudited.len() == 1 {
             self.reach.wake_duties();
         }
     }
@@ -62,23 +61,20 @@ impl Space {
         let wait = self.staleness() + AUDIT_SLACK;
         loop {
             let oldest =
-                self.with_session(|s| s.sent.first().map(|sent| (sent.at, sent.verified.clone())));
+                self.writer.unaudited.lock().first().map(|sent| (sent.at, sent.verified.clone()));
             let Some((at, mine)) = oldest else { return Ok(Next::Idle) };
             self.clock().sleep_until(at + wait).await;
             let Manifest { epoch, position, .. } = mine.manifest;
-            if self
-                .with_session(|session| session.log_whole_at)
-                .is_none_or(|whole| whole + WHOLE_FOR < at)
-            {
+            if self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < at) {
                 self.mend_own_log((epoch, position)).await?;
-                self.with_session(|session| session.log_whole_at = Some(at));
+                *self.writer.whole_at.lock() = Some(at);
             }
             let found = self.read_entry((epoch, self.me), position, Need::Quorum).await?;
             if found.is_empty() {
                 self.put_entry_again(&mine).await?;
             }
             self.accept(found.into_iter().filter(|entry| *entry != mine).collect()).await?;
-            self.with_session(|session| session.sent.remove(0));
+            self.writer.unaudited.lock().remove(0);
         }
     }
 
@@ -86,8 +82,7 @@ impl Space {
     /// saved there meanwhile.
     pub(super) async fn look_for_twin(&self, entry: &LogEntry, manifest: &Manifest) -> Result<()> {
         let queued_for = self.runtime().wall().saturating_sub(Duration::from_secs(manifest.time));
-        let heard =
-            self.with_session(|session| session.quiet_at.max(session.covered.unwrap_or_default()));
+        let heard = self.writer.quiet_at().max(self.reader.covered().unwrap_or_default());
         if queued_for < QUEUED_LONG && self.now() < heard + self.staleness() + NEWS_OLD {
             return Ok(());
         }
@@ -141,17 +136,17 @@ impl Space {
             // Readers have passed whatever its twin has written, and would not look there again.
             self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
             // A clone carries only once, and a put under way may be overwriting more.
-            drop(self.flushing.lock().await);
+            drop(self.writer.putting.lock().await);
         }
         let missed = self.missed_manifests()?;
         if missed.is_empty() {
-            self.with_session(|session| session.noticed.retain(|(work, _), _| *work != "forward"));
+            self.waits.reset_all(Wait::Forward);
             return if cloned { Err(self.stop_as_clone().await) } else { Ok(Next::Idle) };
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
         let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
         let turn = if mine { Duration::ZERO } else { self.turn_in_crowd(self.top().id()) };
-        if let Some(wait) = self.wait_left(turn, "forward", self.top().id()) {
+        if let Some(wait) = self.wait_left(turn, Wait::Forward, self.top().id()) {
             return Ok(Next::After(wait));
         }
         if !cloned

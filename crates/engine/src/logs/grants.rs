@@ -268,7 +268,7 @@ impl Space {
         let asked = self.now();
         // The look in progress may have been sent before this call.
         self.look_for_grants().await?;
-        while self.with_session(|session| session.epoch_checked) < Some(asked) {
+        while self.lookout.latest().sent < Some(asked) {
             self.look_for_grants().await?;
         }
         self.hold_epoch().await
@@ -301,7 +301,7 @@ impl Space {
     /// The lease from the latest look, which may have run out.
     pub(crate) fn epoch_lease(&self) -> Option<EpochLease> {
         // Read in this order, the epoch is at least as new as the look.
-        let checked = self.with_session(|session| session.epoch_checked)?;
+        let checked = self.lookout.latest().sent?;
         let (epoch, mut length) = (self.top(), self.epoch_lease_length());
         if self.had_slow_flag(epoch.id(), checked) {
             length = length.max(SLOW_EPOCH_LEASE);
@@ -315,7 +315,8 @@ impl Space {
 
     async fn look_for_grants(&self) -> Result<()> {
         let space = self.clone();
-        self.epoch_check
+        self.lookout
+            .flight
             .join(&self.reach, || async move { space.walk_grants().await }.boxed())
             .await
     }
@@ -344,12 +345,10 @@ impl Space {
                 || self.with(|state| state.is_twin(*issuer, *number, key))
         });
         let own = walk.uncommitted.iter().filter(|(issuer, ..)| *issuer == self.me);
-        let news = self.with_session(|session| {
-            session.number_granted = own.fold(session.number_granted, |most, it| it.1.max(most));
-            session.epoch_checked = Some(sent);
-            !std::mem::replace(&mut session.own_rotation_unfinished, unfinished) && unfinished
-        });
-        if news {
+        let mut look = self.lookout.latest.lock();
+        look.number_granted = own.fold(look.number_granted, |most, it| it.1.max(most));
+        look.sent = Some(sent);
+        if !std::mem::replace(&mut look.own_rotation_unfinished, unfinished) && unfinished {
             self.reach.wake_duties();
         }
         Ok(())

@@ -84,7 +84,7 @@ impl Space {
         if leads.len() > known.len() {
             return Ok(Some(leads));
         }
-        self.with_session(|session| session.introduction_due = sent + SETTLED_PAUSE);
+        *self.lookout.introduction_due.lock() = sent + SETTLED_PAUSE;
         Ok(None)
     }
 
@@ -92,11 +92,11 @@ impl Space {
     /// may not, and whoever merges the two rings the bell.
     fn may_be_introduced(&self) -> bool {
         let (top, is_settled) = self.with(|it| (it.standing.top.clone(), it.standing.is_settled()));
-        let (rung, due) = self.with_session(|it| (it.tidings.superseded, it.introduction_due));
+
         !is_settled
             || !top.recipients.contains(&self.me)
-            || rung == Some(top.id())
-            || self.now() >= due
+            || self.news.is_superseded(top.id())
+            || self.now() >= *self.lookout.introduction_due.lock()
     }
 
     /// The name derives from the device's first ticket, so that no move of its pickup changes it.

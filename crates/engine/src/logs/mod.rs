@@ -5,6 +5,7 @@ mod forward;
 mod grants;
 mod introduction;
 mod mend;
+mod parts;
 mod publish;
 mod pull;
 mod rivals;
@@ -15,8 +16,8 @@ mod spare;
 mod strays;
 
 pub(crate) use self::{
-    forward::Sent,
     grants::{EpochLease, Lead, walk},
+    parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,
 };

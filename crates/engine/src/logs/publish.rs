@@ -12,7 +12,7 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
 };
 
-use super::Sent;
+use super::forward::Sent;
 use crate::{
     Error, Result, Space,
     reach::Need,
@@ -75,7 +75,7 @@ impl Space {
         let unsaved = |state: &State| {
             state.chains.get(self.me).head.sequence.saturating_sub(state.chains.saved)
         };
-        if self.flushing.try_lock().is_ok() || self.with(unsaved) > 1 {
+        if self.writer.putting.try_lock().is_ok() || self.with(unsaved) > 1 {
             self.flush().await?;
         }
         self.hold_epoch().await?;
@@ -86,14 +86,14 @@ impl Space {
             }
             // The disk may be a restored backup, and a put that it has forgotten may still land at the
             // next position. So that gets a manifest whose loss costs nothing.
-            let is_first = !self.with_session(|session| session.has_written);
+            let is_first = !*self.writer.has_written.lock();
             if is_first && !draft.is_expendable() && !state.local.cloned {
                 self.compose(state, update, Draft::default())?;
             }
             self.compose(state, update, draft)?;
             then(state, update)
         })?;
-        self.with_session(|session| session.has_written = true);
+        *self.writer.has_written.lock() = true;
         let mut handover = Handover(Some(self));
         self.flush().await?;
         handover.0 = None;
@@ -103,13 +103,13 @@ impl Space {
     /// Reads this device's own log to its end, once per run, before anything is added to it. The
     /// disk may be a restored backup that has forgotten manifests, the last of them still stale.
     pub(crate) async fn settle(&self) -> Result<()> {
-        if self.with_session(|session| session.settled) {
+        if self.writer.knows_own_log() {
             return Ok(());
         }
         // Catching up reads this device's log too, so one that began late enough will do.
-        if !self.with_session(|session| session.caught_up_from >= Some(session.quiet_at)) {
+        if !self.reader.has_read_all_from(self.writer.quiet_at()) {
             self.reach.hold_lease().await?;
-            self.clock().sleep_until(self.with_session(|session| session.quiet_at)).await;
+            self.clock().sleep_until(self.writer.quiet_at()).await;
             self.recheck_epoch().await?;
             self.look_for_closings().await?;
             self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
@@ -123,7 +123,7 @@ impl Space {
                 false => Ok(()),
             }
         })?;
-        self.with_session(|session| session.settled = true);
+        *self.writer.knows_own_log.lock() = true;
         Ok(())
     }
 
@@ -139,7 +139,7 @@ impl Space {
         }
         self.settle().await?;
         let goal = self.with(|state| state.chains.get(self.me).head.sequence);
-        let _alone = self.flushing.lock().await;
+        let _alone = self.writer.putting.lock().await;
         while self.with(|state| state.chains.saved) < goal {
             let lease = self.hold_epoch().await?;
             // The side that stays may never hear of the other's epoch, and so never empty it. Only
@@ -243,7 +243,7 @@ impl Space {
     pub(crate) fn abandoned_reservations(&self) -> Result<Vec<UploadId>> {
         let mut open =
             tables::values(&self.db, Table::Reservation.key(())).collect::<Result<Vec<_>>>()?;
-        self.with_session(|session| open.retain(|upload| !session.reserved.contains(upload)));
+        open.retain(|upload| !self.claims.holds(*upload));
         Ok(open)
     }
 }

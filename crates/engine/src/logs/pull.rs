@@ -89,8 +89,8 @@ impl Space {
         if self.is_caught_up() {
             return self.catch_up().await;
         }
-        let _alone = self.catching_up.lock().await;
-        if self.with_session(|session| session.caught_up_from) < Some(moment) {
+        let _alone = self.reader.catching_up.lock().await;
+        if !self.reader.has_read_all_from(moment) {
             self.catch_up().await?;
         }
         Ok(())
@@ -112,13 +112,13 @@ impl Space {
         self.scan_all(State::open_logs, Need::Quorum).await?;
         self.read_spare_closings().await?;
         self.mark_covered(began.saturating_sub(self.staleness()))?;
-        self.with_session(|session| session.caught_up_from = Some(began));
+        *self.reader.read_all_from.lock() = Some(began);
         Ok(())
     }
 
     /// Catches up unless that has happened in this run.
     pub(crate) async fn catch_up_once(&self) -> Result<()> {
-        let _alone = self.catching_up.lock().await;
+        let _alone = self.reader.catching_up.lock().await;
         if !self.is_caught_up() {
             self.catch_up().await?;
         }
@@ -138,10 +138,11 @@ impl Space {
             if self.with(|state| !state.local.floor.is_empty()) {
                 self.edit_local(|local| local.floor.clear())?;
             }
-            self.with_session(|session| session.caught_up = true);
+            *self.reader.caught_up.lock() = true;
             self.reach.announce_change();
         }
-        self.with_session(|session| session.covered = session.covered.max(Some(moment)));
+        let mut covered = self.reader.covered.lock();
+        *covered = covered.max(Some(moment));
         Ok(())
     }
 
@@ -289,7 +290,7 @@ impl Space {
         let is_read = start > 0 && self.with(|state| state.chains.heard.contains_key(&log.1));
         let growth = if few && !is_read && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
         // Large manifests alternate with small reservations, so the latest entry is no guide.
-        let earlier = self.with_session(|session| session.largest_entries.remove(&log));
+        let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
         let is_urgent = self.with(|state| state.holds_up_request(log.1, self.now()));
         while bytes < BYTES_AT_ONCE {
@@ -311,7 +312,7 @@ impl Space {
                 next += 1;
             }
         }
-        self.with_session(|session| session.largest_entries.insert(log, largest));
+        self.reader.largest_entries.lock().insert(log, largest);
         Ok((entries, true))
     }
 
@@ -353,7 +354,7 @@ impl Space {
         };
         // A restored disk would write over the entry. Nobody else may wait for a store on account of
         // a corrupt copy: a thief can plant one, and that store may never come back.
-        let is_settling = device == self.me && !self.with_session(|session| session.settled);
+        let is_settling = device == self.me && !self.writer.knows_own_log();
         if let Some(error) = found.doubt.clone().filter(|_| is_settling && found.values.is_empty())
         {
             return Err(error);

@@ -118,13 +118,9 @@ impl Space {
             let pair: (EpochId, EpochId) = (epoch.id(), newest);
             let turn =
                 self.now() + self.staleness() + ROTATION_PATIENCE + self.turn_in_crowd(newest);
-            if self.now()
-                >= self.with_session(|session| *session.rivals_due.entry(pair).or_insert(turn))
-            {
+            if self.now() >= *self.lookout.rivals_due.lock().entry(pair).or_insert(turn) {
                 self.put_rivals(&epoch, State::untold).await?;
-                self.with_session(|session| {
-                    session.rivals_due.insert(pair, self.now() + REPEAT_PAUSE)
-                });
+                self.lookout.rivals_due.lock().insert(pair, self.now() + REPEAT_PAUSE);
             }
         }
         Ok(next)
@@ -181,9 +177,7 @@ impl Space {
         let names_me = |tip: &&Arc<Epoch>| tip.admins.iter().any(|admin| admin.id() == self.me);
         let own_tip = self.with(|state| state.standing.trusted.iter().rfind(names_me).cloned());
         // Others look only when the bell says to, since in a large space they are many.
-        let is_rung = |top: &Arc<Epoch>| {
-            self.with_session(|session| session.tidings.superseded) == Some(top.id())
-        };
+        let is_rung = |top: &Arc<Epoch>| self.news.is_superseded(top.id());
         match own_tip.or_else(|| Some(self.top()).filter(is_rung)) {
             Some(top) => self.read_note(&top.stratum).await,
             None => Ok(false),

@@ -79,7 +79,7 @@ impl Space {
             return Ok(());
         }
         self.reach.rare("the stores had lost the end of a log");
-        self.with_session(|session| session.stores_went_back = true);
+        *self.writer.stores_went_back.lock() = true;
         let mut entries = self.entries_of(epoch, self.me)?;
         let mut whole = true;
         for position in first_gone..length {

@@ -33,15 +33,13 @@ impl Space {
         self.reach.put_quorum(homes, place.name, place.seal(&(), &mut self.rng())).await?;
         self.reach.rare("a slow link took the long epoch lease");
         let now = self.now();
-        self.with_session(|session| _ = session.slow_flags.entry(epoch.id()).or_insert(now));
+        self.lookout.slow_flags.lock().entry(epoch.id()).or_insert(now);
         Ok(())
     }
 
     /// Whether this device's flag was up in an epoch by a given moment.
     pub(super) fn had_slow_flag(&self, epoch: EpochId, at: Duration) -> bool {
-        self.with_session(|session| {
-            session.slow_flags.get(&epoch).is_some_and(|since| *since <= at)
-        })
+        self.lookout.slow_flags.lock().get(&epoch).is_some_and(|since| *since <= at)
     }
 
     /// How much longer a drain that has `waited` must go on, if an epoch below `epoch` has the flag.

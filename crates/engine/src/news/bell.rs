@@ -72,7 +72,7 @@ impl Space {
 
     /// Whether a known ring covers a put that takes `margin` more.
     fn is_covered(&self, lease: &EpochLease, margin: Duration) -> bool {
-        let rang = self.with_session(|session| session.tidings.rang);
+        let rang = self.news.with(|tidings| tidings.rang);
         rang.is_some_and(|(epoch, sent)| {
             epoch == lease.epoch.id() && self.now() + margin < sent + RING_COVERS
         })
@@ -83,13 +83,9 @@ impl Space {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
         let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
         self.while_current(lease, put).await?;
-        let first_in_a_while = self.with_session(|session| {
-            session.tidings.rang = Some((stratum.id, sent));
-            session
-                .tidings
-                .rang_myself
-                .replace(sent)
-                .is_none_or(|last| last + RING_COVERS / 2 < sent)
+        let first_in_a_while = self.news.with(|tidings| {
+            tidings.rang = Some((stratum.id, sent));
+            tidings.rang_myself.replace(sent).is_none_or(|last| last + RING_COVERS / 2 < sent)
         });
         if first_in_a_while {
             self.reach.wake_duties();
@@ -114,7 +110,7 @@ impl Space {
     /// grants. The issuer may have died between its commit and its ring.
     pub(crate) async fn herald(&self, lease: &EpochLease) -> Result<()> {
         let top = lease.epoch.id();
-        if self.with_session(|session| session.tidings.heralded) == Some(top) {
+        if self.news.with(|tidings| tidings.heralded) == Some(top) {
             return Ok(());
         }
         let older: Vec<Arc<Stratum>> = self.with(|state| {
@@ -147,7 +143,7 @@ impl Space {
                 self.put_ring(&stratum).await?;
             }
         }
-        self.with_session(|session| session.tidings.heralded = Some(top));
+        self.news.with(|tidings| tidings.heralded = Some(top));
         Ok(())
     }
 
@@ -157,7 +153,7 @@ impl Space {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
         let Heard { bells, rings, superseded } = self.read_bell(&self.stratum(epoch)).await?;
         let now = self.now();
-        self.with_session(|session| session.tidings.superseded = superseded.then_some(epoch));
+        self.news.with(|tidings| tidings.superseded = superseded.then_some(epoch));
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         // A device that a rotation missed keeps looking, since no later one rings this bell again.
         if superseded || changed && listener.watch_until.is_none() {

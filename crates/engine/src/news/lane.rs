@@ -199,7 +199,7 @@ impl Space {
 
         if let Some(ago) = rang_ago.filter(|_| asked_before.is_some() && lane.covers.is_some()) {
             let rang = Some((epoch, put_after.saturating_sub(ago)));
-            self.with_session(|session| session.tidings.rang = session.tidings.rang.max(rang));
+            self.news.with(|tidings| tidings.rang = tidings.rang.max(rang));
         }
         Ok(Some(digest))
     }

@@ -25,6 +25,7 @@ use cranny_format::{
     manifest::LogEntry,
     news::{Bells, DIGEST_SLOTS, LANES},
 };
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
 use self::{backlog::Backlog, lane::Lane, pace::RING_COVERS, takeover::Strain};
@@ -36,9 +37,31 @@ use crate::{
     upkeep::Next,
 };
 
+/// What one run keeps about news.
+#[derive(Default)]
+pub(crate) struct News {
+    tidings: Mutex<Tidings>,
+    listener: tokio::sync::Mutex<Listener>,
+}
+
+impl News {
+    pub fn is_relaying(&self) -> bool {
+        self.with(|tidings| tidings.relaying)
+    }
+
+    /// Whether an epoch's bell has just said that another follows it, or lies beside it.
+    pub fn is_superseded(&self, epoch: EpochId) -> bool {
+        self.with(|tidings| tidings.superseded) == Some(epoch)
+    }
+
+    fn with<T>(&self, edit: impl FnOnce(&mut Tidings) -> T) -> T {
+        edit(&mut self.tidings.lock())
+    }
+}
+
 /// What the rest of the engine tells the news duty, and learns from it.
 #[derive(Default)]
-pub(crate) struct Tidings {
+struct Tidings {
     /// The latest ring that this device knows to have reached a quorum: its epoch, and a moment
     /// no later than when it was sent.
     rang: Option<(EpochId, Duration)>,
@@ -53,8 +76,8 @@ pub(crate) struct Tidings {
     /// When the latest entry that calls for a ring was accepted.
     loud_at: Option<Duration>,
     /// The latest epoch whose bell has said that another follows it, or lies beside it.
-    pub superseded: Option<EpochId>,
-    pub relaying: bool,
+    superseded: Option<EpochId>,
+    relaying: bool,
 }
 
 struct Recent {
@@ -67,7 +90,7 @@ struct Recent {
 
 /// The news duty's own state.
 #[derive(Default)]
-pub(crate) struct Listener {
+struct Listener {
     epoch: Option<EpochId>,
     /// When this device learned of each epoch that it has listened in, until that is `drained`.
     learned: BTreeMap<EpochId, Duration>,
@@ -113,7 +136,7 @@ impl State {
 impl Space {
     /// Looks for news once, then waits until it is time to look again.
     pub(crate) async fn poll_news(&self) -> Result<Next> {
-        let listener = &mut *self.listener.lock().await;
+        let listener = &mut *self.news.listener.lock().await;
         if listener.epoch.is_none() {
             self.recheck_epoch().await?;
             self.look_for_closings().await?;
@@ -122,7 +145,7 @@ impl Space {
         self.read_closings().await?;
         self.notice_epoch(listener);
         self.look_for_spares(listener).await?;
-        let (began, rang) = (self.now(), self.with_session(|session| session.tidings.rang_myself));
+        let (began, rang) = (self.now(), self.news.with(|tidings| tidings.rang_myself));
         let relayed = self.uses_relays();
         if listener.watch_until.is_none() || !relayed {
             self.listen(listener).await?;
@@ -143,7 +166,7 @@ impl Space {
         listener.due = Some(due.max(self.now())).filter(|_| !idle);
         while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
             let changes = self.reach.changed.get();
-            let stirred = idle && self.with_session(|session| session.tidings.rang_myself) != rang;
+            let stirred = idle && self.news.with(|tidings| tidings.rang_myself) != rang;
             if stirred || Some(self.top().id()) != listener.epoch {
                 listener.watch(self.now(), self.staleness());
                 break;
@@ -212,9 +235,9 @@ impl Space {
         let lease = self.recheck_epoch().await?;
         let logs =
             self.with(State::open_logs).into_iter().sample(&mut self.rng(), pace::SAMPLE_LOGS);
-        let before = self.with_session(|session| session.tidings.loud_at);
+        let before = self.news.with(|tidings| tidings.loud_at);
         self.scan(logs.into_iter().collect(), Need::Peek(self.reach.turn())).await?;
-        if self.with_session(|session| session.tidings.loud_at) != before {
+        if self.news.with(|tidings| tidings.loud_at) != before {
             self.reach.rare("a sample found news that the bell had not announced");
             self.ring(&lease).await?;
         }
@@ -225,8 +248,7 @@ impl Space {
     /// Notes entries that have just been accepted or saved.
     pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
         let (now, relayed) = (self.now(), self.uses_relays());
-        self.with_session(|session| {
-            let tidings = &mut session.tidings;
+        self.news.with(|tidings| {
             for Verified { entry, manifest } in entries {
                 if bell::is_loud(manifest) {
                     tidings.loud_at = Some(now);

@@ -201,8 +201,7 @@ impl Space {
             // A relay that ended just before a rotation stops with none of the new bell covered.
             let finished = finished
                 .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
-            let (rang, loud_at) =
-                self.with_session(|session| (session.tidings.rang, session.tidings.loud_at));
+            let (rang, loud_at) = self.news.with(|tidings| (tidings.rang, tidings.loud_at));
             let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
             let digest = self.next_digest(term, finished.is_some());
             // Entries of a later epoch must not go under this one's keys. Readers fetch them instead.
@@ -279,8 +278,8 @@ impl Space {
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
-        let overflowed = self.with_session(|session| {
-            let (recent, count) = (&session.tidings.recent, session.tidings.recent_count);
+        let overflowed = self.news.with(|tidings| {
+            let (recent, count) = (&tidings.recent, tidings.recent_count);
             let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
             for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
                 match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
@@ -313,13 +312,13 @@ struct Relaying<'a>(&'a Space);
 
 impl<'a> Relaying<'a> {
     fn raise(space: &'a Space) -> Self {
-        space.with_session(|session| session.tidings.relaying = true);
+        space.news.with(|tidings| tidings.relaying = true);
         Self(space)
     }
 }
 
 impl Drop for Relaying<'_> {
     fn drop(&mut self) {
-        self.0.with_session(|session| session.tidings.relaying = false);
+        self.0.news.with(|tidings| tidings.relaying = false);
     }
 }

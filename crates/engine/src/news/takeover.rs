@@ -73,11 +73,10 @@ impl Space {
     /// How long this device leaves a vacant lane to others.
     pub(super) fn takeover_wait(&self, lane: u8) -> Duration {
         let (now, devices) = (self.now(), self.with(|state| state.roster.devices.len()));
-        let (covered, woke_it) = self.with_session(|session| {
-            let tidings = &session.tidings;
+        let (covered, woke_it) = self.news.with(|tidings| {
             let just_rang = tidings.rang_myself.is_some_and(|at| now < at + DIGEST_PAUSE);
             (
-                session.covered,
+                self.reader.covered(),
                 just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.me),
             )
         });

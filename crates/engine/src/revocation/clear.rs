@@ -20,6 +20,7 @@ use crate::{
     },
     tasks::try_concurrently,
     upkeep::Next,
+    waits::Wait,
 };
 
 /// Less than this is quicker for one device to move than to share out.
@@ -74,7 +75,7 @@ impl Space {
             let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
             Some((*offer, DRAINS_WATCHED * state.drain_time(), others))
         })?;
-        (!starters.is_empty() && self.waited("volunteer", offer) < patience).then_some(starters)
+        (!starters.is_empty() && self.waited(Wait::Volunteer, offer) < patience).then_some(starters)
     }
 
     /// Does this device's share of the active job. An admin also starts and finishes jobs.
@@ -139,13 +140,13 @@ impl Space {
 
     /// Readers lengthen their patience before helpers slow their heartbeat.
     fn heartbeat(&self, job: &Job, young_for: Duration) -> Duration {
-        HEARTBEATS[usize::from(self.waited("job", job.below) > young_for)]
+        HEARTBEATS[usize::from(self.waited(Wait::Job, job.below) > young_for)]
     }
 
     /// The pieces that fall to this device, in the order in which to do them.
     fn my_pieces(&self, job: &Job, progress: &JobState) -> Vec<u16> {
         let (patience, age, now) =
-            (self.helper_patience(job), self.waited("job", job.below), self.now());
+            (self.helper_patience(job), self.waited(Wait::Job, job.below), self.now());
         // Reports lag, and a helper that is about to finish must not look as if it were behind.
         let lag = 3 * self.staleness() + 2 * self.heartbeat(job, LONG_JOB);
         self.with(|state| {
@@ -185,7 +186,7 @@ impl Space {
     /// A revoked helper's last report counts for those that read it before its revocation. So its
     /// heirs can take pieces for finished that this admin never will.
     fn neglected_pieces(&self, job: &Job, progress: &JobState) -> Vec<u16> {
-        let (age, idle) = (self.waited("job", job.below), self.waited("idle", job.below));
+        let (age, idle) = (self.waited(Wait::Job, job.below), self.waited(Wait::Idle, job.below));
         let is_overdue = idle >= self.helper_patience(job).max(age.saturating_sub(idle));
         self.with(|state| {
             let is_orphan = |piece| {
@@ -196,8 +197,8 @@ impl Space {
     }
 
     fn is_heartbeat_due(&self, job: &Job) -> bool {
-        let silent_for = self.now() - self.with_session(|session| session.reported_at);
-        silent_for.min(self.waited("job", job.below)) >= self.heartbeat(job, LONG_JOB)
+        let silent_for = self.now() - *self.revoker.reported_at.lock();
+        silent_for.min(self.waited(Wait::Job, job.below)) >= self.heartbeat(job, LONG_JOB)
     }
 
     /// Reports progress until the job is no longer the active one.
@@ -228,14 +229,14 @@ impl Space {
         }
         self.publish(vec![Fact::Progress { below: job.below, moves: job.moves, pieces }]).await?;
         finished.lock().drain(..count);
-        self.with_session(|session| session.reported_at = self.now());
+        *self.revoker.reported_at.lock() = self.now();
         Ok(())
     }
 
     async fn start_job(&self) -> Result<Next> {
         let Some(job) = self.with(State::due_job) else { return Ok(Next::Idle) };
         let turn = self.helper_patience(&job) * self.with(State::admin_rank);
-        if let Some(wait) = self.wait_left(turn, "start job", job.below) {
+        if let Some(wait) = self.wait_left(turn, Wait::StartJob, job.below) {
             return Ok(Next::After(wait));
         }
         self.publish(vec![Fact::Clear(job)]).await.map(|()| Next::Again)
@@ -246,7 +247,7 @@ impl Space {
         let is_mine = progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me);
         let turn = if is_mine { 0 } else { 1 + self.with(State::admin_rank) };
         if let Some(wait) =
-            self.wait_left(self.helper_patience(job) * turn, "finish job", job.below)
+            self.wait_left(self.helper_patience(job) * turn, Wait::FinishJob, job.below)
         {
             return Ok(Next::After(wait));
         }

@@ -66,9 +66,7 @@ impl Space {
     /// Starts each cut-off that is owed. They run side by side, so none waits for another's store.
     pub(crate) fn start_cut_offs(&self) -> Next {
         for device in self.with(State::cuts_owed) {
-            if self.with_session(|s| {
-                !s.cutting.contains_key(&device) && s.cutting.insert(device, None).is_none()
-            }) {
+            if self.revoker.begin_cutting(device) {
                 self.reach.spawn(self.clone().cut_off(device));
             }
         }
@@ -76,12 +74,10 @@ impl Space {
     }
 
     async fn cut_off(self, device: DeviceId) {
-        while self.with(|state| state.cuts_owed().contains(&device)) && self.background.get().0 > 0
-        {
+        while self.with(|state| state.cuts_owed().contains(&device)) && self.duties.are_running() {
             let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
             let trouble = self.destroy_pickups(device, everywhere).await.err();
-            let before =
-                self.with_session(|session| session.cutting.insert(device, trouble.clone()));
+            let before = self.revoker.cutting.lock().insert(device, trouble.clone());
             if before.flatten() != trouble {
                 self.reach.announce_change();
             }
@@ -89,7 +85,7 @@ impl Space {
                 self.clock().sleep(RETRY_PAUSE).await;
             }
         }
-        self.with_session(|session| session.cutting.remove(&device));
+        self.revoker.cutting.lock().remove(&device);
         self.reach.wake_duties();
     }
 

@@ -8,7 +8,9 @@ use cranny_format::{
     manifest::Chore,
 };
 
-use crate::{Result, Safeguard, Space, Traffic, reach::Need, state::State, upkeep::Next};
+use crate::{
+    Result, Safeguard, Space, Traffic, reach::Need, state::State, upkeep::Next, waits::Wait,
+};
 
 /// How long, beyond 2S, each admin leaves a closing to the one before it in the queue.
 const TAKEOVER_STEP: Duration = Duration::from_secs(10);
@@ -55,16 +57,16 @@ impl Space {
         };
         let (mut ready, mut soonest) = (None, None::<Duration>);
         for epoch in epochs {
-            let is_noticed = self.with_session(|s| s.noticed.contains_key(&("drain", epoch.id())));
+            let is_noticed = self.waits.has_begun(Wait::Drain, epoch.id());
             // The issuer knows at once whom it gave no grant. Others allow for hearing of it late.
             let is_early = epoch.issuer != self.me
                 && is_noticed
-                && self.waited("drain", epoch.id()) < drain_time() + queueing;
+                && self.waited(Wait::Drain, epoch.id()) < drain_time() + queueing;
             let last_saves = self.last_saves_left(&epoch, !is_noticed || is_early);
             if !is_noticed && !self.spread(&epoch).await? {
                 continue;
             }
-            match self.wait_left(drain_time() + queueing, "drain", epoch.id()).or(last_saves) {
+            match self.wait_left(drain_time() + queueing, Wait::Drain, epoch.id()).or(last_saves) {
                 Some(wait) => soonest = Some(soonest.map_or(wait, |other| other.min(wait))),
                 None => ready = Some(epoch),
             }
@@ -72,7 +74,7 @@ impl Space {
         let Some(epoch) = ready else { return Ok(Next::After(soonest.unwrap_or(TAKEOVER_STEP))) };
 
         self.settle().await?;
-        let waited = self.waited("drain", epoch.id());
+        let waited = self.waited(Wait::Drain, epoch.id());
         let slow = self.slow_drain_left(epoch.id(), waited);
         let (current, slow) = tokio::join!(biased; self.recheck_epoch(), slow);
         if let Some(left) = current.and(slow)? {
@@ -111,7 +113,7 @@ impl Space {
         if !self.keeps(Safeguard::Drain) {
             return None;
         }
-        let key = ("last saves", epoch.id());
+
         let saves_on = self.with(|state| {
             let mut uncut = state.cuts_owed();
             uncut.retain(|id| !state.cut_reaches(*id, |cut| cut.quorum));
@@ -121,18 +123,17 @@ impl Space {
                 epoch.recipients.contains(id)
                     && lease.is_some_and(|it| it <= state.standing.epoch_lease)
             };
-            self.with_session(|session| {
-                session.stragglers.retain(|id, _| state.standing.open.contains(id));
-                let stragglers = session.stragglers.entry(epoch.id()).or_default();
-                stragglers.extend(uncut.iter().filter(|id| may_be_early || !follows(id)));
-                !stragglers.is_disjoint(&uncut)
-            })
+            let mut all = self.revoker.stragglers.lock();
+            all.retain(|id, _| state.standing.open.contains(id));
+            let stragglers = all.entry(epoch.id()).or_default();
+            stragglers.extend(uncut.iter().filter(|id| may_be_early || !follows(id)));
+            !stragglers.is_disjoint(&uncut)
         });
         if saves_on {
-            self.with_session(|session| session.noticed.remove(&key));
+            self.waits.reset(Wait::LastSaves, epoch.id());
             return Some(TAKEOVER_STEP);
         }
-        self.wait_left(self.staleness(), key.0, key.1)
+        self.wait_left(self.staleness(), Wait::LastSaves, epoch.id())
     }
 
     /// Makes sure that every home store has an epoch's commit, and its grants if they are this

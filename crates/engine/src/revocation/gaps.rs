@@ -14,7 +14,9 @@ use cranny_format::{
     pickup::{read_quorum, write_quorum},
 };
 
-use crate::{Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently};
+use crate::{
+    Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently, waits::Wait,
+};
 
 /// Stores that lack a grant, and how many of them must get a pointer.
 pub(super) struct Gap {
@@ -47,7 +49,7 @@ impl Space {
     ) -> Result<Option<Vec<Gap>>> {
         // A merge can follow this admin's own rotation at once, before its grants are sure to show.
         if places.len() > 1
-            && let Some(wait) = self.wait_left(self.staleness(), "own grants", self.top().id())
+            && let Some(wait) = self.wait_left(self.staleness(), Wait::OwnGrants, self.top().id())
         {
             self.clock().sleep(wait).await;
         }

@@ -13,4 +13,47 @@ mod rotate;
 mod share;
 mod turns;
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId,
+    epoch::{Epoch, EpochId},
+};
+use parking_lot::Mutex;
+
 pub(crate) use self::{restored::Search, turns::Signs};
+use crate::Error;
+
+/// How far this run has come with each layer.
+#[derive(Default)]
+pub(crate) struct Revoker {
+    /// Devices whose cut-off is under way, with why it last failed.
+    cutting: Mutex<BTreeMap<DeviceId, Option<Error>>>,
+    /// The rotation that this run began.
+    draft: Mutex<Option<Epoch>>,
+    /// For each draining epoch, the revoked devices that may have got no grant of it.
+    stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
+    /// When this device last reported on a job.
+    reported_at: Mutex<Duration>,
+}
+
+impl Revoker {
+    pub fn is_rotating(&self) -> bool {
+        self.draft.lock().is_some()
+    }
+
+    /// Why each cut-off that is held up last failed.
+    pub fn cut_off_troubles(&self) -> BTreeMap<DeviceId, Error> {
+        let cutting = self.cutting.lock();
+        cutting.iter().filter_map(|(device, trouble)| Some((*device, trouble.clone()?))).collect()
+    }
+
+    /// Returns false if that cut-off is under way already.
+    fn begin_cutting(&self, device: DeviceId) -> bool {
+        let mut cutting = self.cutting.lock();
+        !cutting.contains_key(&device) && cutting.insert(device, None).is_none()
+    }
+}

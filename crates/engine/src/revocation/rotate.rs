@@ -27,6 +27,7 @@ use crate::{
         Next,
         litter::{Litter, When},
     },
+    waits::Wait,
 };
 
 const GRANTS_AT_ONCE: usize = 256;
@@ -41,7 +42,7 @@ impl Space {
         }
         let (top, turn) = self.with(|state| (state.standing.top.id(), state.rotation_turn()));
         let step = self.staleness() + TAKEOVER_STEP;
-        if let Some(wait) = self.wait_left(step * turn, "rotate", top) {
+        if let Some(wait) = self.wait_left(step * turn, Wait::Rotate, top) {
             return Ok(Next::After(wait));
         }
         self.settle().await?;
@@ -57,7 +58,7 @@ impl Space {
             self.catch_up().await?;
         }
         self.issue_next(draft).await?;
-        self.with_session(|session| session.own_rotation_unfinished = false);
+        self.lookout.note_own_rotation();
         Ok(Next::Again)
     }
 
@@ -76,7 +77,7 @@ impl Space {
     /// grants: a restored disk has forgotten that rotation, and a thief can erase its commit.
     pub(crate) fn draft_after(&self, overtaken: Option<Epoch>) -> Result<Epoch> {
         let mut epoch = self.with(|state| state.successor(&mut self.rng()))?;
-        let mut used = self.with_session(|session| session.number_granted);
+        let mut used = self.lookout.latest().number_granted;
         if let Some(draft) = overtaken {
             self.reach.rare("an overtaken rotation was abandoned");
             used = used.max(draft.rotations[&self.me]);
@@ -89,10 +90,9 @@ impl Space {
     }
 
     pub(crate) fn owes_rotation(&self) -> bool {
-        let (caught_up, unfinished) =
-            self.with_session(|s| (s.caught_up, s.own_rotation_unfinished));
+        let unfinished = self.lookout.latest().own_rotation_unfinished;
         let is_due = |state: &State| unfinished || state.needs_rotation();
-        caught_up
+        self.is_caught_up()
             && self.with(|state| {
                 state.is_acting_admin()
                     && state.knows_roster()
@@ -107,7 +107,7 @@ impl Space {
         let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
         let number = |draft: &Epoch| draft.rotations.get(&self.me).copied().unwrap_or(0);
         let homes = self.top().stratum.homes.clone();
-        let begun = self.with_session(|session| session.draft.clone());
+        let begun = self.revoker.draft.lock().clone();
         if let Some(draft) = begun.filter(|draft| number(draft) > made) {
             let place = self.keys.draft(number(&draft));
             self.reach.put_quorum(&homes, place.name, place.seal(&draft, &mut self.rng())).await?;
@@ -120,7 +120,7 @@ impl Space {
             let mut found =
                 self.reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
             let draft = found.values.pop();
-            if draft.is_none() && next > self.with_session(|session| session.number_granted) {
+            if draft.is_none() && next > self.lookout.latest().number_granted {
                 break;
             }
             last = draft;
@@ -158,7 +158,7 @@ impl Space {
     pub(crate) async fn begin_rotation(&self, mut epoch: Epoch) -> Result<()> {
         epoch.appointments.push(Signed::new(&epoch.appointment(), self.space, &self.keys));
         let place = self.keys.draft(epoch.rotations[&self.me]);
-        self.with_session(|session| session.draft = Some(epoch.clone()));
+        *self.revoker.draft.lock() = Some(epoch.clone());
         self.reach
             .put_quorum(&self.top().stratum.homes, place.name, place.seal(&epoch, &mut self.rng()))
             .await?;
@@ -213,7 +213,7 @@ impl Space {
             }
             Ok(())
         })?;
-        self.with_session(|session| session.draft = None);
+        *self.revoker.draft.lock() = None;
 
         let (space, stratum) = (self.clone(), epoch.stratum.clone());
         self.reach.trail(1, async move {

@@ -146,16 +146,6 @@ impl Space {
         turn.is_some()
     }
 
-    /// What is left of a wait that began when `work` was first noticed in `epoch`.
-    pub(crate) fn wait_left(
-        &self,
-        wait: Duration,
-        work: &'static str,
-        epoch: EpochId,
-    ) -> Option<Duration> {
-        wait.checked_sub(self.waited(work, epoch)).filter(|left| !left.is_zero())
-    }
-
     /// A number in `0..1` that is fixed for this device, `work` and `epoch`.
     pub(crate) fn draw(&self, work: &'static str, epoch: EpochId) -> f64 {
         let hash = Hash::of(&encode(&(work, epoch, self.me))).0;

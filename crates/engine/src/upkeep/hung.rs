@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{Name, StoreId, epoch::EpochId};
+use parking_lot::Mutex;
 
 use crate::{Space, Traffic, logs::EpochLease, tasks::concurrently};
 
@@ -14,10 +15,11 @@ const LAST_AGE: Duration = Duration::from_secs(16 * 60);
 const DELETIONS_AT_ONCE: usize = 32;
 
 /// The puts of this run that may still land. Its connections end with it, so no disk keeps these.
-pub(crate) type HungPuts = BTreeMap<(Name, Vec<StoreId>), HungPut>;
+#[derive(Default)]
+pub(crate) struct HungPuts(Mutex<BTreeMap<(Name, Vec<StoreId>), HungPut>>);
 
 /// One such put.
-pub(crate) struct HungPut {
+struct HungPut {
     epoch: EpochId,
     failed_at: Duration,
     /// The age at which its name is next due.
@@ -30,7 +32,7 @@ impl Space {
         let failed_at = self.now();
         if failed_at >= lease.until {
             let put = HungPut { epoch: lease.epoch.id(), failed_at, age: FIRST_AGE };
-            self.with_session(|session| session.hung_puts.insert((name, stores), put));
+            self.hung_puts.0.lock().insert((name, stores), put);
             self.reach.wake_duties();
         }
     }
@@ -38,16 +40,14 @@ impl Space {
     /// Deletes the names that are due and whose epochs are empty. Returns the time until the next is.
     pub(super) async fn sweep_hung_puts(&self) -> Option<Duration> {
         let (now, mut due) = (self.now(), Vec::new());
-        self.with_session(|session| {
-            session.hung_puts.retain(|copies, put| {
-                let age = now - put.failed_at;
-                if age < put.age {
-                    return true;
-                }
-                due.push((put.epoch, copies.clone()));
-                put.age = LAST_AGE.min(2 * age);
-                age < LAST_AGE
-            });
+        self.hung_puts.0.lock().retain(|copies, put| {
+            let age = now - put.failed_at;
+            if age < put.age {
+                return true;
+            }
+            due.push((put.epoch, copies.clone()));
+            put.age = LAST_AGE.min(2 * age);
+            age < LAST_AGE
         });
         self.with(|state| due.retain(|(epoch, _)| state.standing.emptied.contains(epoch)));
         // One that fails is made again at the next age.
@@ -55,8 +55,7 @@ impl Space {
             self.reach.delete_all(&stores, name, Traffic::Move).await
         });
         concurrently(DELETIONS_AT_ONCE, deletions).await;
-        let next =
-            self.with_session(|it| it.hung_puts.values().map(|it| it.failed_at + it.age).min());
+        let next = self.hung_puts.0.lock().values().map(|it| it.failed_at + it.age).min();
         next.map(|at| at.saturating_sub(self.now()))
     }
 }

@@ -6,9 +6,11 @@ pub(crate) mod litter;
 mod repair;
 mod views;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Error, Result, Space, space::Session, state::State};
+use parking_lot::Mutex;
+
+use crate::{Error, Result, Space, state::State, tasks::Signal};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -40,6 +42,31 @@ pub(crate) enum Duty {
     Pickup,
     Repair,
     Compact,
+}
+
+/// Who wants the duties to run, and how they are faring.
+#[derive(Default)]
+pub(crate) struct Duties {
+    /// How many callers want them to run, and which generation of tasks serves them.
+    background: Signal<(usize, u64)>,
+    /// How many of those are in [`Space::run`].
+    residents: Mutex<usize>,
+    troubles: Mutex<BTreeMap<Duty, Error>>,
+}
+
+impl Duties {
+    pub fn are_running(&self) -> bool {
+        self.background.get().0 > 0
+    }
+
+    pub fn has_resident(&self) -> bool {
+        *self.residents.lock() > 0
+    }
+
+    /// Why each duty that is held up last failed.
+    pub fn troubles(&self) -> BTreeMap<Duty, Error> {
+        self.troubles.lock().clone()
+    }
 }
 
 /// When a duty wants to run next.
@@ -125,7 +152,7 @@ impl Space {
         if !self.owes_work()? {
             return self.flush().await;
         }
-        self.with_session(|session| session.troubles.clear());
+        self.duties.troubles.lock().clear();
         let _duties = Background::start(self, false);
         loop {
             let changes = self.reach.changed.get();
@@ -133,17 +160,15 @@ impl Space {
             if !self.owes_work()? {
                 return self.flush().await;
             }
-            let is_failure = |error: &&Error| !matches!(error, Error::Waiting(_));
+            let is_failure = |error: &Error| !matches!(error, Error::Waiting(_));
             // A rotation may be what ends the other duties' trouble, by writing off a dead store.
-            let rotating = self.owes_rotation();
-            let troubles = |session: &mut Session| {
-                if rotating {
-                    return session.troubles.get(&Duty::Rotate).filter(is_failure).cloned();
-                }
-                let mut all = session.troubles.values().chain(session.cutting.values().flatten());
-                all.find(is_failure).cloned()
+            let failure = if self.owes_rotation() {
+                self.duties.troubles().remove(&Duty::Rotate).filter(is_failure)
+            } else {
+                let cut_offs = self.revoker.cut_off_troubles().into_values();
+                self.duties.troubles().into_values().chain(cut_offs).find(is_failure)
             };
-            self.with_session(troubles).map_or(Ok(()), Err)?;
+            failure.map_or(Ok(()), Err)?;
             self.clock()
                 .timeout(RETRY_PAUSES[1], self.reach.changed.wait_for(|now| *now != changes))
                 .await;
@@ -205,16 +230,16 @@ impl Space {
         };
         tokio::select! {
             biased;
-            _ = self.background.wait_for(|(_, current)| *current != generation) => {}
+            _ = self.duties.background.wait_for(|(_, current)| *current != generation) => {}
             () = work => {}
         }
     }
 
     fn note_trouble(&self, duty: Duty, trouble: Option<&Error>) {
-        let before = self.with_session(|session| match trouble {
-            Some(error) => session.troubles.insert(duty, error.clone()),
-            None => session.troubles.remove(&duty),
-        });
+        let before = match trouble {
+            Some(error) => self.duties.troubles.lock().insert(duty, error.clone()),
+            None => self.duties.troubles.lock().remove(&duty),
+        };
         if before.is_some() != trouble.is_some() {
             self.reach.announce_change();
         }
@@ -229,8 +254,8 @@ struct Background<'a> {
 
 impl<'a> Background<'a> {
     fn start(space: &'a Space, resident: bool) -> Self {
-        space.with_session(|session| session.residents += usize::from(resident));
-        let (users, generation) = space.background.change(|state| {
+        *space.duties.residents.lock() += usize::from(resident);
+        let (users, generation) = space.duties.background.change(|state| {
             state.0 += 1;
             *state
         });
@@ -246,8 +271,8 @@ impl<'a> Background<'a> {
 
 impl Drop for Background<'_> {
     fn drop(&mut self) {
-        self.space.with_session(|session| session.residents -= usize::from(self.resident));
-        self.space.background.change(|(users, generation)| {
+        *self.space.duties.residents.lock() -= usize::from(self.resident);
+        self.space.duties.background.change(|(users, generation)| {
             *users -= 1;
             *generation += u64::from(*users == 0);
         });

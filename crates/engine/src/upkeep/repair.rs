@@ -151,7 +151,7 @@ impl Space {
         if repair {
             check.repaired += self.restore_blobs(&mut lost).await?;
         }
-        self.with_session(|session| session.damaged.extend(lost.iter().map(|blob| blob.upload)));
+        self.claims.note_damaged(lost.iter().map(|blob| blob.upload));
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
             let (version, row) = row?;
             let mut needs = row

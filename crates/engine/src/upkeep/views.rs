@@ -28,7 +28,7 @@ impl Space {
         self.catch_up_once().await?;
         let published = self.view_of(self.me)?;
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
-        let held_back = || self.with_session(|session| session.reusing > 0);
+        let held_back = || self.claims.is_reusing();
         let is_current = self.with(|state| state.is_all_seen_in(&published));
         // It could only be queued.
         let is_frozen = self.with(|state| state.standing.frozen);

@@ -1,0 +1,54 @@
+//! The uploads that this run answers for, and those that it relies on or has given up.
+
+use std::collections::BTreeSet;
+
+use cranny_format::document::UploadId;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// Reservations that this run is using or keeping for its next save.
+    pub(super) reserved: Mutex<BTreeSet<UploadId>>,
+    pub(super) spares: Mutex<Vec<UploadId>>,
+    /// How many saves in progress rely on chunks that are already stored.
+    reusers: Mutex<usize>,
+    damaged: Mutex<BTreeSet<UploadId>>,
+}
+
+/// Holds back this device's view while a save is in progress.
+pub(crate) struct Reuse<'a>(&'a Claims);
+
+impl Claims {
+    /// Whether something in this run will complete a reservation.
+    pub fn holds(&self, upload: UploadId) -> bool {
+        self.reserved.lock().contains(&upload)
+    }
+
+    pub fn has_spare(&self) -> bool {
+        !self.spares.lock().is_empty()
+    }
+
+    pub fn begin_reuse(&self) -> Reuse<'_> {
+        *self.reusers.lock() += 1;
+        Reuse(self)
+    }
+
+    pub fn is_reusing(&self) -> bool {
+        *self.reusers.lock() > 0
+    }
+
+    /// Keeps the chunks of these uploads from being reused.
+    pub fn note_damaged(&self, uploads: impl IntoIterator<Item = UploadId>) {
+        self.damaged.lock().extend(uploads);
+    }
+
+    pub fn is_damaged(&self, upload: UploadId) -> bool {
+        self.damaged.lock().contains(&upload)
+    }
+}
+
+impl Drop for Reuse<'_> {
+    fn drop(&mut self) {
+        *self.0.reusers.lock() -= 1;
+    }
+}

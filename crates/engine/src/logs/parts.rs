@@ -1,0 +1,123 @@
+//! What one run keeps about logs and grants. Only this module's siblings change it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_format::epoch::EpochId;
+use parking_lot::Mutex;
+
+use super::{forward::Sent, pull::Log};
+use crate::tasks::SingleFlight;
+
+/// The writer of this device's own log.
+pub(crate) struct Writer {
+    /// When a put from before this run must have become visible.
+    quiet_at: Duration,
+    /// Whether this device has read its own log to the end.
+    pub(super) knows_own_log: Mutex<bool>,
+    /// Whether this run has added to its log, or had no run before it.
+    pub(super) has_written: Mutex<bool>,
+    /// Entries are put one at a time, so that a log has no gaps.
+    pub(super) putting: tokio::sync::Mutex<()>,
+    /// Saved entries that have not been read back yet.
+    pub(super) unaudited: Mutex<Vec<Sent>>,
+    /// When the stores last had the log with no gap at its end.
+    pub(super) whole_at: Mutex<Option<Duration>>,
+    /// Whether they were found to have lost some of it.
+    pub(super) stores_went_back: Mutex<bool>,
+}
+
+impl Writer {
+    /// A `fresh` device has never written, so it need not look for its own manifests.
+    pub fn new(quiet_at: Duration, fresh: bool) -> Self {
+        let (putting, unaudited, whole_at, stores_went_back) = Default::default();
+        let (knows_own_log, has_written) = (fresh.into(), fresh.into());
+        Self {
+            quiet_at,
+            knows_own_log,
+            has_written,
+            putting,
+            unaudited,
+            whole_at,
+            stores_went_back,
+        }
+    }
+
+    pub fn quiet_at(&self) -> Duration {
+        self.quiet_at
+    }
+
+    pub fn knows_own_log(&self) -> bool {
+        *self.knows_own_log.lock()
+    }
+
+    pub fn stores_went_back(&self) -> bool {
+        *self.stores_went_back.lock()
+    }
+}
+
+/// The reader of all logs and archives.
+#[derive(Default)]
+pub(crate) struct Reader {
+    /// Whether the catalogue has been complete once.
+    pub(super) caught_up: Mutex<bool>,
+    /// When the latest reading of every open log began.
+    pub(super) read_all_from: Mutex<Option<Duration>>,
+    pub(super) covered: Mutex<Option<Duration>>,
+    /// For each log that is being read in several goes, the size of its largest entry so far.
+    pub(super) largest_entries: Mutex<BTreeMap<Log, usize>>,
+    /// A second first reading would fetch and check every manifest again.
+    pub(super) catching_up: tokio::sync::Mutex<()>,
+    /// Reading a closing deletes the manifests that writing one reads.
+    pub(super) archiving: tokio::sync::Mutex<()>,
+}
+
+impl Reader {
+    pub fn is_caught_up(&self) -> bool {
+        *self.caught_up.lock()
+    }
+
+    /// Everything saved before this moment has been read.
+    pub fn covered(&self) -> Option<Duration> {
+        *self.covered.lock()
+    }
+
+    pub(super) fn has_read_all_from(&self, moment: Duration) -> bool {
+        *self.read_all_from.lock() >= Some(moment)
+    }
+}
+
+/// The watch for new epochs, on which the epoch lease rests.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    pub(super) flight: SingleFlight,
+    pub(super) latest: Mutex<Look>,
+    /// When a look must next include the introduction.
+    pub(super) introduction_due: Mutex<Duration>,
+    /// Since when this run's slow flag has been up in each epoch.
+    pub(super) slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
+    /// When the admins of an epoch are next to be told of a rival one.
+    pub(super) rivals_due: Mutex<BTreeMap<(EpochId, EpochId), Duration>>,
+}
+
+/// What the looks for grants have found.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Look {
+    /// When the latest that succeeded was sent.
+    pub sent: Option<Duration>,
+    /// Whether it found a rotation that this device must finish or follow: its own with no commit,
+    /// or a clone's that hides a committed one.
+    pub own_rotation_unfinished: bool,
+    /// The highest of this device's numbers under which a grant was found, and no commit.
+    pub number_granted: u32,
+}
+
+impl Lookout {
+    pub fn latest(&self) -> Look {
+        *self.latest.lock()
+    }
+
+    /// Notes that this device has committed a rotation since the latest look.
+    pub fn note_own_rotation(&self) {
+        self.latest.lock().own_rotation_unfinished = false;
+    }
+}

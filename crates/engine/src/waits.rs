@@ -1,0 +1,66 @@
+//! When this run first noticed some work, so that waits for it survive a duty's restarts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_format::epoch::EpochId;
+use parking_lot::Mutex;
+
+use crate::Space;
+
+/// Work that is timed from when it was first noticed in an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wait {
+    Admit,
+    Credentials,
+    Drain,
+    FinishJob,
+    Forward,
+    /// This admin has had no piece of the job to do.
+    Idle,
+    Job,
+    /// The last revoked device with no grant has been cut off.
+    LastSaves,
+    OwnGrants,
+    Pickup,
+    Rotate,
+    StartJob,
+    Volunteer,
+}
+
+/// When each wait began.
+#[derive(Default)]
+pub(crate) struct Waits(Mutex<BTreeMap<(Wait, EpochId), Duration>>);
+
+impl Waits {
+    pub fn has_begun(&self, wait: Wait, epoch: EpochId) -> bool {
+        self.0.lock().contains_key(&(wait, epoch))
+    }
+
+    /// Has the wait begin afresh when it is next asked about.
+    pub fn reset(&self, wait: Wait, epoch: EpochId) {
+        self.0.lock().remove(&(wait, epoch));
+    }
+
+    /// [`Self::reset`] for every epoch.
+    pub fn reset_all(&self, wait: Wait) {
+        self.0.lock().retain(|(other, _), _| *other != wait);
+    }
+}
+
+impl Space {
+    /// How long ago this run first asked about `wait` in `epoch`.
+    pub(crate) fn waited(&self, wait: Wait, epoch: EpochId) -> Duration {
+        let now = self.now();
+        now.saturating_sub(*self.waits.0.lock().entry((wait, epoch)).or_insert(now))
+    }
+
+    /// What is left of a wait of this length.
+    pub(crate) fn wait_left(
+        &self,
+        length: Duration,
+        wait: Wait,
+        epoch: EpochId,
+    ) -> Option<Duration> {
+        length.checked_sub(self.waited(wait, epoch)).filter(|left| !left.is_zero())
+    }
+}
