@@ -2,6 +2,7 @@
 
 mod capacity;
 mod disk;
+mod ledger;
 mod machine;
 mod network;
 mod rules;
@@ -12,6 +13,7 @@ use std::{any::Any, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 pub use disk::DiskImage;
 use futures::FutureExt;
+pub use ledger::{Ledger, Mark};
 pub use machine::{Fault, Machine, MachineId, Process};
 pub use network::{Exchange, Request, Verb};
 use parking_lot::Mutex;
@@ -71,6 +73,7 @@ struct Shared {
     rules: Mutex<Vec<Rule>>,
     capacity: Mutex<capacity::Capacity>,
     log: Mutex<Vec<Exchange>>,
+    ledger: Mutex<Ledger>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     panicked: Notify,
 }
@@ -85,6 +88,7 @@ impl World {
             rules: Mutex::default(),
             capacity: Mutex::default(),
             log: Mutex::default(),
+            ledger: Mutex::default(),
             panic: Mutex::default(),
             panicked: Notify::new(),
         }))
@@ -121,6 +125,11 @@ impl World {
     /// Looks at every request that has reached a store, in order of arrival.
     pub fn with_log<T>(&self, look: impl FnOnce(&[Exchange]) -> T) -> T {
         look(&self.0.log.lock())
+    }
+
+    /// Looks at every put and delete that has reached a store.
+    pub fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
+        look(&self.0.ledger.lock())
     }
 
     /// Runs a task that belongs to no machine. A panic in it ends the simulation.

@@ -14,6 +14,9 @@ use super::{Action, MachineId, Process, Rule, World};
 /// How long a sender waits for a held request.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a sender waits for a silent store, as the real client does.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// How long a request takes to fail when it cannot leave its machine.
 const NO_ROUTE_DELAY: Duration = Duration::from_millis(50);
 
@@ -148,6 +151,9 @@ impl Flight {
             (profile.one_way(rng), profile.one_way(rng), fails, lands_after)
         };
         sleep(out + self.world.queue_request()).await;
+        if !self.outlasts_silence().await {
+            return;
+        }
         let action = self.rule.as_ref().map(Rule::action);
         match action {
             Some(Action::Fail(kind)) => return self.answer(Err(kind)),
@@ -166,6 +172,26 @@ impl Flight {
         }
         sleep(back).await;
         self.answer(reply);
+    }
+
+    /// Returns whether the request ever reaches the store. Of those sent to a silent one, half are
+    /// lost on the way, and half wait for it to wake, even after their sender has given up.
+    async fn outlasts_silence(&mut self) -> bool {
+        let silence = self.world.0.stores.lock()[self.request.store].silence.clone();
+        let Some(silence) = silence else { return true };
+        let is_lost = self.world.0.rng.lock().random();
+        let wakes = async || drop(silence.acquire().await);
+        if is_lost {
+            sleep(SILENCE_TIMEOUT).await;
+        } else if tokio::time::timeout(SILENCE_TIMEOUT, wakes()).await.is_ok() {
+            return true;
+        }
+        self.answer(Err(StoreErrorKind::Unreachable));
+        if is_lost || self.request.verb == Verb::Get {
+            return false;
+        }
+        wakes().await;
+        true
     }
 
     /// Waits for the rule's release, and fails the sender if that takes longer than `patience`.
@@ -205,6 +231,7 @@ impl Flight {
             })
         } else {
             store.write(now, name, self.body.clone());
+            self.world.0.ledger.lock().note(self.request, now, self.body.clone());
             None
         };
         let size = found.as_ref().or(self.body.as_ref()).map(Bytes::len);

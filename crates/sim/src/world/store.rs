@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,6 +13,7 @@ use cranny_format::{
     epoch::{StoreSpec, StoreState},
 };
 use rand::RngExt;
+use tokio::sync::Semaphore;
 
 use super::{SimRng, World};
 
@@ -72,6 +74,8 @@ pub struct Damage {
 pub(super) struct State {
     pub profile: StoreProfile,
     pub outage: Option<StoreErrorKind>,
+    /// While it is silent. It never has a permit: closing it wakes the requests that wait.
+    pub silence: Option<Arc<Semaphore>>,
     pub cancelled: BTreeSet<String>,
     pub objects: Backup,
     /// What each name held before its last deletion, and when that was.
@@ -135,6 +139,7 @@ impl World {
         stores.push(State {
             profile,
             outage: None,
+            silence: None,
             cancelled: BTreeSet::new(),
             objects: Backup::new(),
             deleted: BTreeMap::new(),
@@ -196,6 +201,13 @@ impl SimStore {
         self.with(|state| state.outage = Some(kind));
     }
 
+    /// Makes it answer nothing, like a frozen server or one behind a partition. Senders time out.
+    pub fn go_silent(&self) {
+        self.with(|state| {
+            state.silence.get_or_insert_with(|| Arc::new(Semaphore::new(0)));
+        });
+    }
+
     /// Stops it for good, and erases its disk.
     pub fn destroy(&self) {
         self.wipe();
@@ -208,14 +220,15 @@ impl SimStore {
         self.with(|state| state.destroyed)
     }
 
-    /// Ends an outage, unless it is destroyed.
+    /// Ends a silence, and an outage unless it is destroyed.
     pub fn start(&self) {
+        self.with(|state| state.silence.take()).inspect(|silence| silence.close());
         self.with(|state| state.outage = state.outage.filter(|_| state.destroyed));
     }
 
-    /// Whether it has no outage.
+    /// Whether it has no outage, and is not silent.
     pub fn is_up(&self) -> bool {
-        self.with(|state| state.outage.is_none())
+        self.with(|state| state.outage.is_none() && state.silence.is_none())
     }
 
     /// Refuses a credential from now on. All others are accepted.

@@ -88,3 +88,18 @@ fn a_panic_in_a_task_ends_the_simulation() {
         world.sleep(secs(1)).await;
     });
 }
+
+#[test]
+fn a_silent_store_makes_its_senders_time_out() {
+    simulate(1, async |world| {
+        let (_process, store) = client(&world);
+        world.store(0).go_silent();
+        for _ in 0..8 {
+            let sent = world.now();
+            store.get(NAME, 99, Control).await.unwrap_err();
+            assert!(world.now() >= sent + secs(20));
+        }
+        world.store(0).start();
+        assert_eq!(store.get(NAME, 99, Control).await, Ok(None));
+    });
+}
