@@ -44,9 +44,12 @@ struct Globals {
     /// The directory that holds this device's state [default: $XDG_STATE_HOME/cranny]
     #[arg(long, global = true, env = "CRANNY_HOME", hide_env_values = true, value_name = "DIR")]
     home: Option<PathBuf>,
-    /// Print JSON Lines, and never prompt
+    /// Print JSON Lines, and never prompt: it is a yes to what the command line itself names
     #[arg(long, global = true)]
     json: bool,
+    /// Go ahead without asking. With no terminal, what cannot be undone needs this or --json
+    #[arg(long, short, global = true)]
+    yes: bool,
     /// Stop waiting after this long (500ms, 3s, 2h) and exit 75
     #[arg(long, global = true, value_name = "T", value_parser = when::duration)]
     timeout: Option<Duration>,

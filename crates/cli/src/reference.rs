@@ -14,7 +14,8 @@ This page is the output of `cranny help`. To regenerate it, run
 
 Every command works with or without `cranny run` on the same home, and beside any other command.
 With no `--timeout`, a command gives up on stores that are out after 10 s (`revoke`: 30 s) and
-exits 75.
+exits 75. A command asks before it does what cannot be undone. With no terminal it refuses instead,
+unless it is given `--yes` or `--json`.
 
 | variable | use |
 |---|---|

@@ -23,6 +23,8 @@ pub(crate) enum Note {
     Ties = 0xF1,
     /// How many files the folder held when it was last looked at.
     Files = 0xF2,
+    /// The paired devices that the user has agreed to give spaces to, each with its highest role.
+    Gifts = 0xF3,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
 }

@@ -35,7 +35,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     cx.check_proxy()?;
-    cx.confirm_adoption(&folder).await?;
+    cx.confirm_adoption(&folder, invite.space).await?;
     let slot =
         cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
     let admitted = cx.within(device.admitted(&slot));

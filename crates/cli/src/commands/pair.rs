@@ -3,14 +3,16 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::Result;
 use cranny_device::{
     Session,
-    pairing::{Caller, Greeting, Landing, Meeting, PairCode},
+    pairing::{Caller, Greeting, Landing, Meeting, PairCode, Paired},
 };
 use cranny_folder::Selection;
+use cranny_format::enrolment::Role;
 use futures::future::{select_all, try_join_all};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use tokio::time::sleep;
 
+use super::role::RoleName;
 use crate::{context::Context, failure::Failure, words};
 
 /// Someone is watching both screens.
@@ -22,7 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// Bring all your spaces to another of your devices, later ones too
 ///
 /// Run it with no code on a device that has the spaces, and with that code on the new one. Both
-/// then show six words, and nothing is shared until you confirm that they match.
+/// then show six words, and nothing is shared until you confirm that they match. The new device
+/// asks too, before any space of its own goes the other way.
 #[derive(clap::Args)]
 pub struct Args {
     /// The code that the other device shows, or - to read it from standard input
@@ -33,6 +36,10 @@ pub struct Args {
     /// Keep none of those spaces' files here until `cranny get` asks for one
     #[arg(long)]
     names_only: bool,
+    /// The other device's role in this one's spaces, at most this one's own. Keep admin off devices
+    /// that travel [default: writer for the new device, admin for the one that shows the code]
+    #[arg(long)]
+    role: Option<RoleName>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -40,10 +47,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let dir = dir.ok_or_else(|| Failure::error("HOME is not set").hint("Give --into DIR."))?;
     let selection = if args.names_only { Selection::names_only() } else { Selection::all() };
     let landing = Landing::new(cx.path(&dir), selection);
+    let role_or = |default| args.role.map_or(default, Role::from);
     let paired = async {
+        // The new device is the likelier to travel. What it founds needs an admin that stays behind.
         match args.code {
-            None => host(landing, cx).await,
-            Some(code) => call(cx.read_code(code, "pair").await?, landing, cx).await,
+            None => host(landing, role_or(Role::Writer), cx).await,
+            Some(code) => {
+                let paired = call(cx.read_code(code, "pair").await?, landing, cx).await?;
+                give_back(&paired, role_or(Role::Admin), cx).await
+            }
         }
     };
     let too_late = || {
@@ -56,7 +68,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
 }
 
-async fn host(landing: Landing, cx: &Context) -> Result<()> {
+async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.is_in_use());
     let sessions = try_join_all(slots.iter().map(|slot| cx.session(slot.folder()))).await?;
@@ -64,6 +76,7 @@ async fn host(landing: Landing, cx: &Context) -> Result<()> {
         Failure::error("this device has no space to bring")
             .hint("Run `cranny pair` on the device that has them.")
     })?;
+    cx.check_can_confirm("Does the new device show the same six words?")?;
     let meeting = cx.retry(|| Meeting::new(cx.device(), first)).await?;
     let code = meeting.code().to_string();
     if let Some(picture) = cx.columns().and_then(|columns| qr(&code, columns)) {
@@ -76,10 +89,20 @@ async fn host(landing: Landing, cx: &Context) -> Result<()> {
         futures::try_join!(poll(cx, "the new device", || meeting.caller()), caught_up)?;
     let name = words::safe(&caller.profile.device);
     show_words(&meeting.code().words(&caller), cx);
-    let question = format!("Does {name} show exactly these words?");
+    let list: String = sessions
+        .iter()
+        .map(|session| {
+            let role = words::role(role.min(session.space.status().role));
+            format!("  {} ({role})\n", words::path(session.root()))
+        })
+        .collect();
+    let question = format!(
+        "{name} will get these spaces, and every later one. --role chooses another role.\n{list}\
+         Is {name} your own device, and does it show exactly these words?"
+    );
     let welcomed = async {
         cx.confirm(&question).await?;
-        Ok(cx.retry(|| meeting.welcome(&caller, &sessions, landing.clone())).await?)
+        Ok(cx.retry(|| meeting.welcome(&caller, &sessions, landing.clone(), role)).await?)
     };
     let offered = match welcomed.await {
         Ok(offered) => offered,
@@ -95,10 +118,18 @@ async fn host(landing: Landing, cx: &Context) -> Result<()> {
         let _ = meeting.clean_up().await;
     }
     let spaces = words::count(offered.len(), "space");
+    let highest = sessions.iter().map(|session| session.space.status().role).max();
+    let given = highest.map_or(role, |highest| highest.min(role));
     cx.say(
-        json!({"paired": name, "spaces": offered.len()}),
-        format!("Paired with {name}, which joined {spaces}."),
+        json!({"paired": name, "spaces": offered.len(), "role": words::role(given)}),
+        format!("Paired with {name}, which joined {spaces} ({}).", words::role(given)),
     );
+    if highest > Some(given) {
+        cx.explain(format!(
+            "It is no admin, which is safer for a device that travels. If {name} is the one that \
+             stays behind, make it one with `cranny role`."
+        ));
+    }
     Ok(())
 }
 
@@ -118,7 +149,7 @@ async fn admit(caller: &Caller, offered: &[Session]) -> Result<()> {
     }
 }
 
-async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<()> {
+async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<Paired> {
     cx.check_proxy()?;
     let greeting = cx.retry(|| Greeting::send(cx.device(), code.clone())).await?;
     show_words(&greeting.words(), cx);
@@ -126,15 +157,49 @@ async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<()> {
         "Confirm on the other device, only if it shows exactly the same.\n\
          If it is no longer waiting, this code is spent: press Ctrl-C, and start again there.",
     );
-    let sessions = poll(cx, "the other device", || greeting.enter(&landing)).await?;
-    try_join_all(sessions.iter().map(|session| cx.catch_up(session))).await?;
-    for session in &sessions {
+    let paired = poll(cx, "the other device", || greeting.enter(&landing)).await?;
+    try_join_all(paired.entered.iter().map(|session| cx.catch_up(session))).await?;
+    for session in &paired.entered {
+        let role = words::role(session.space.status().role);
         cx.say(
-            json!({"folder": session.root().to_string_lossy()}),
-            format!("Joined {}.", words::path(session.root())),
+            json!({"folder": session.root().to_string_lossy(), "role": role}),
+            format!("Joined {} ({role}).", words::path(session.root())),
         );
     }
-    cx.explain("Paired. Run `cranny sync` or `cranny run` to fetch files. Later spaces arrive the same way.");
+    Ok(paired)
+}
+
+/// Lets this device's spaces go to the one that showed the code, if the user says so.
+async fn give_back(paired: &Paired, role: Role, cx: &Context) -> Result<()> {
+    let has_peer = |session: Session| {
+        session.space.devices().iter().any(|device| device.profile.tag == paired.peer.tag)
+    };
+    let mut own = cx.slots(None)?;
+    own.retain(|slot| slot.anchor().is_some());
+    own.retain(|slot| !cx.device().open_session(slot.id).is_some_and(has_peer));
+    let list: String = own.iter().map(|it| format!("  {}\n", words::path(it.folder()))).collect();
+    let name = words::safe(format_args!("{}/{}", paired.peer.member, paired.peer.device));
+    let question = format!(
+        "Spaces can also go from here to {name}, as {}:\n{list}  \
+         every space that this device creates or joins later\n\
+         Is {name} your own device, and should it get them?",
+        words::role(role)
+    );
+    // A code names no space, so a script that only pairs gives away none that was here before.
+    let gives = cx.agrees(&question, own.is_empty()).await?;
+    if gives {
+        paired.give(role)?;
+    }
+    let ways = match gives {
+        true => "Later spaces go both ways.",
+        false => {
+            "No space goes from here to it. To change that, pair again and answer yes, or add --yes."
+        }
+    };
+    cx.say(
+        json!({"paired": name, "gives": gives.then(|| words::role(role))}),
+        format!("Paired with {name}. {ways}\nRun `cranny sync` or `cranny run` to fetch files."),
+    );
     Ok(())
 }
 

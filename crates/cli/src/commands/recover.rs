@@ -23,7 +23,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
     let folder = cx.path(&args.folder);
     cx.check_proxy()?;
-    cx.confirm_adoption(&folder).await?;
+    cx.confirm_adoption(&folder, kit.signpost.space).await?;
     let recovered = cx.retry(|| cx.device().recover(kit.clone(), &folder));
     let session = cx.showing(|| "Recovering the space".to_owned(), recovered).await?;
     let fetched = cx.retry(|| session.folder.sync());

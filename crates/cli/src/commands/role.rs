@@ -22,18 +22,24 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum RoleName {
+pub enum RoleName {
     Admin,
     Writer,
     ReadOnly,
 }
 
+impl From<RoleName> for Role {
+    fn from(name: RoleName) -> Self {
+        match name {
+            RoleName::Admin => Self::Admin,
+            RoleName::Writer => Self::Writer,
+            RoleName::ReadOnly => Self::ReadOnly,
+        }
+    }
+}
+
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let role = match args.role {
-        RoleName::Admin => Role::Admin,
-        RoleName::Writer => Role::Writer,
-        RoleName::ReadOnly => Role::ReadOnly,
-    };
+    let role = Role::from(args.role);
     let session = cx.whole_session(&args.folder).await?;
     cx.retry(|| session.space.refresh()).await?;
     let roster = session.space.devices();

@@ -21,9 +21,6 @@ pub struct Args {
     /// Go ahead even if only the recovery kit could let this device back in
     #[arg(long)]
     force: bool,
-    /// Do not ask for confirmation
-    #[arg(long, short)]
-    yes: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -40,12 +37,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         saved.map_err(|failure| still_here(failure, &slots))?;
         check_can_leave(cx, &session, args.force).await?;
     }
-    if !args.yes {
-        let list: String =
-            slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
-        cx.confirm(&format!("This removes from this device, and from no other:\n{list}Go ahead?"))
-            .await?;
-    }
+    let list: String =
+        slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
+    cx.confirm(&format!("This removes from this device, and from no other:\n{list}Go ahead?"))
+        .await?;
     for (index, slot) in slots.iter().enumerate() {
         remove(slot, cx).await.map_err(|failure| still_here(failure, &slots[index..]))?;
     }

@@ -20,9 +20,6 @@ pub struct Args {
     /// When it went missing: 3h (ago), yesterday, 14:30 or 2027-01-31
     #[arg(long, value_name = "WHEN", value_parser = when::moment)]
     since: When,
-    /// Do not ask first
-    #[arg(long, short)]
-    yes: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -32,8 +29,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let suspects = args.lost.suspects(&device, Some(args.since));
         let (name, folder) = (words::device(&device), words::path(session.root()));
         let undone = async {
-            // Counting reads the whole catalogue, so it is done only for a question.
-            if cx.is_interactive() && !args.yes {
+            // Counting reads the whole catalogue, so it is done only for a question. None is
+            // needed where nobody can answer: the history keeps what is taken back.
+            if cx.will_ask() {
                 let changed = session.folder.exposure(suspects.clone()).await?.changed;
                 let standing = changed.iter().filter(|one| one.fate == Fate::Standing).count();
                 let changes = words::count(standing, "change");

@@ -89,15 +89,6 @@ impl Context {
         Ok(String::from_utf8_lossy(&line).trim().to_owned())
     }
 
-    /// Fails unless the user agrees. Where nobody can be asked, the command line is their word.
-    pub async fn confirm(&self, question: &str) -> Result<()> {
-        if self.is_interactive() {
-            let answer = self.prompt(&format!("{question} [y/N]")).await?.to_lowercase();
-            anyhow::ensure!(answer == "y" || answer == "yes", "cancelled, with nothing changed");
-        }
-        Ok(())
-    }
-
     /// A secret from the variable `name`, or else from a prompt that does not show it.
     pub async fn secret(&self, name: &str, prompt: &str) -> Result<Option<Zeroizing<String>>> {
         if self.env(name).is_some() || !self.is_interactive() {

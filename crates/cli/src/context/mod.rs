@@ -3,6 +3,7 @@
 //! A command may run in another process than the one that the user started. It must reach all of
 //! these through its [`Context`].
 
+mod consent;
 mod dialogue;
 mod spaces;
 mod waiting;
@@ -23,6 +24,7 @@ use tokio::{
 
 pub use self::waiting::timed_out;
 use crate::{
+    Globals,
     commands::{Hosted, Manner},
     failure::Failure,
     latch::Latch,
@@ -37,6 +39,7 @@ pub struct Context {
     shared: Arc<Shared>,
     invocation: Invocation,
     json: bool,
+    yes: bool,
     deadline: Option<Instant>,
     frames: UnboundedSender<Frame>,
     answers: tokio::sync::Mutex<UnboundedReceiver<Answer>>,
@@ -46,12 +49,12 @@ impl Context {
     pub(crate) fn new(
         shared: Arc<Shared>,
         invocation: Invocation,
-        json: bool,
+        Globals { json, yes, .. }: Globals,
         frames: UnboundedSender<Frame>,
         answers: UnboundedReceiver<Answer>,
     ) -> Self {
         let deadline = invocation.timeout.map(|timeout| Instant::now() + timeout);
-        Self { shared, invocation, json, deadline, frames, answers: answers.into() }
+        Self { shared, invocation, json, yes, deadline, frames, answers: answers.into() }
     }
 
     /// Runs a command, first asking for the passphrase if it needs one.

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use cranny_device::{Session, Slot, resolve};
-use cranny_format::DocPath;
+use cranny_format::{DocPath, SpaceId};
 
 use super::Context;
 use crate::{
@@ -42,10 +42,11 @@ impl Context {
         self.session(self.whole_slot(typed)?.folder()).await
     }
 
-    /// Asks before files that are in no space yet become everyone's.
-    pub async fn confirm_adoption(&self, folder: &Path) -> Result<()> {
+    /// Asks before files that are not in `space` yet become everyone's there.
+    pub async fn confirm_adoption(&self, folder: &Path, space: SpaceId) -> Result<()> {
         let has_files = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        if !has_files || self.device().slot_of(folder).is_ok() {
+        let is_shared = self.device().slot_of(folder).is_ok_and(|slot| slot.space() == Some(space));
+        if !has_files || is_shared {
             return Ok(());
         }
         let folder = words::path(folder);

@@ -17,7 +17,7 @@ use tokio::{
 
 use super::protocol::{Frame, Invocation, receive, send};
 use crate::{
-    Cli,
+    Cli, Globals,
     commands::{Command, Hosted},
     context::Context,
     failure::{Failure, Kind},
@@ -132,8 +132,10 @@ async fn serve(
     let mut running = JoinSet::new();
     running.spawn(when::in_zone(zone.as_deref(), async move {
         let outcome = match parsed {
-            Ok((command, json)) => {
-                Context::new(shared, invocation, json, frames.clone(), answers).run(command).await
+            Ok((command, globals)) => {
+                Context::new(shared, invocation, globals, frames.clone(), answers)
+                    .run(command)
+                    .await
             }
             Err(failure) => Err(failure),
         };
@@ -162,12 +164,12 @@ async fn serve(
     served
 }
 
-/// The command, and whether it is to print JSON.
-fn parse(invocation: &Invocation) -> Result<(Hosted, bool), Failure> {
+/// The command, and the options that every command takes.
+fn parse(invocation: &Invocation) -> Result<(Hosted, Globals), Failure> {
     let same_release = invocation.release == env!("CARGO_PKG_VERSION");
     match Cli::try_parse_from(&invocation.args) {
         Ok(Cli { command: Command::Hosted(command), globals }) if same_release => {
-            Ok((command, globals.json))
+            Ok((command, globals))
         }
         _ => Err(Failure::new(Kind::Error, "another release of Cranny is running on this device")
             .hint("Stop it, or restart its service, and try again.")),

@@ -125,7 +125,14 @@ impl World {
 }
 
 impl Device {
+    /// A command as a script runs it, with its yes given in advance.
     pub fn command(&self, line: &str) -> Command {
+        let has_yes = line.split_whitespace().any(|word| ["--json", "--yes", "-y"].contains(&word));
+        self.bare(&if has_yes { line.to_owned() } else { format!("--yes {line}") })
+    }
+
+    /// A command with no other words than these.
+    pub fn bare(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_cranny"));
         command.args(line.split_whitespace()).current_dir(&self.dir).stdin(Stdio::null());
         command.env_clear().env("HOME", &self.dir).envs(self.env.iter().copied());
@@ -137,9 +144,7 @@ impl Device {
     }
 
     pub fn run(&self, line: &str) -> Ended {
-        let output = self.command(line).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap();
-        Ended { status: output.status.code(), out: text(output.stdout), err: text(output.stderr) }
+        Ended::of(self.command(line))
     }
 
     #[track_caller]
@@ -205,6 +210,14 @@ impl Device {
         let mut devices = self.json(&format!("devices {folder}"));
         devices.retain(|device| device["device"] == name);
         field(&devices, "state")
+    }
+}
+
+impl Ended {
+    pub fn of(mut command: Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Self { status: output.status.code(), out: text(output.stdout), err: text(output.stderr) }
     }
 }
 

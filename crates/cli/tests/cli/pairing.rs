@@ -1,10 +1,17 @@
 //! One pairing for all of a person's spaces.
 
-use crate::harness::{Device, World, field, holds_text, until};
+use crate::{
+    harness::{Device, World, field, holds_text, until},
+    terminal::Seat,
+};
 
 fn pair(old: &Device, new: &Device) {
-    let showing = old.start("--json pair");
-    let answering = new.start(&format!("--json pair {}", showing.wait_for("code")));
+    pair_with(old, "", new, "");
+}
+
+fn pair_with(old: &Device, old_options: &str, new: &Device, new_options: &str) {
+    let showing = old.start(&format!("--json pair {old_options}"));
+    let answering = new.start(&format!("--json pair {} {new_options}", showing.wait_for("code")));
     assert_eq!(showing.wait_for("words"), answering.wait_for("words"));
     showing.finish(0);
     answering.finish(0);
@@ -55,7 +62,7 @@ fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
     assert!(desk.exits(1, "travel").err.contains("No other device"));
-    pair(&desk, &laptop);
+    pair_with(&desk, "--role admin", &laptop, "");
     let daemon = laptop.daemon();
     laptop.sees("Cranny/news/draft.txt", "first words");
     world.set_outage(true);
@@ -122,4 +129,50 @@ fn pairing_works_with_any_one_store_out() {
         world.set_only_outage(index);
         pair(&desk, &world.device(&format!("ana/laptop-{index}")));
     }
+}
+
+/// Syncs often enough for any offer to be made, taken up and answered.
+fn exchange_offers(devices: [&Device; 2]) {
+    devices.repeat(3).iter().for_each(|device| drop(device.run("sync")));
+}
+
+#[test]
+fn typing_a_code_gives_no_space_away_without_a_yes() {
+    let world = World::new();
+    let (desk, stranger) = (world.founder(), world.device("eve/pc"));
+    world.create(&stranger, "bait");
+    pair(&stranger, &desk);
+    exchange_offers([&desk, &stranger]);
+    assert_eq!(field(&desk.json("devices news"), "device"), ["desk"]);
+
+    let showing = stranger.start("--json pair");
+    let mut seat = Seat::new(&desk, &format!("pair {}", showing.wait_for("code")));
+    let asked = seat.answers("should it get them?", "");
+    assert!(asked.contains("eve/pc, as admin") && asked.contains("/news"), "{asked}");
+    seat.exits(0);
+    world.create(&desk, "later");
+    exchange_offers([&desk, &stranger]);
+    assert_eq!(stranger.json("status").len(), 1);
+
+    pair_with(&stranger, "", &desk, "--yes --role read-only");
+    exchange_offers([&desk, &stranger]);
+    assert_eq!(stranger.json("sync Cranny/news")[0]["role"], "read-only");
+}
+
+#[test]
+fn the_new_device_is_no_admin_unless_asked_and_the_old_one_is() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    let mut seat = Seat::new(&desk, "pair");
+    let shown = seat.shows("Waiting");
+    let code = shown.split_whitespace().find(|word| word.starts_with("cranny-pair-")).unwrap();
+    let answering = laptop.start(&format!("--json pair {code}"));
+    assert!(seat.answers("these words?", "y").contains("/news (writer)"));
+    seat.exits(0);
+    answering.finish(0);
+    world.create(&desk, "later");
+    world.create(&laptop, "field");
+    exchange_offers([&desk, &laptop]);
+    assert_eq!(field(&laptop.json("sync"), "role"), ["writer", "writer", "admin"]);
+    assert_eq!(field(&desk.json("sync"), "role"), ["admin"; 3]);
 }

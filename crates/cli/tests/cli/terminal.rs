@@ -13,10 +13,10 @@ use rustix::{
     termios::{LocalModes, tcgetattr},
 };
 
-use crate::harness::{Device, World, field, until};
+use crate::harness::{Device, Ended, World, field, until};
 
 /// A command with a terminal of its own. It is killed when dropped.
-struct Seat {
+pub struct Seat {
     child: Child,
     keyboard: File,
     /// Kept open, so that its modes outlast the command.
@@ -25,13 +25,13 @@ struct Seat {
 }
 
 impl Seat {
-    fn new(device: &Device, line: &str) -> Self {
+    pub fn new(device: &Device, line: &str) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let keyboard = openpt(flags).unwrap();
         unlockpt(&keyboard).unwrap();
         let terminal = File::from(ioctl_tiocgptpeer(&keyboard, flags).unwrap());
         fcntl_setfl(&keyboard, OFlags::NONBLOCK).unwrap();
-        let (cranny, side) = (device.command(line), || terminal.try_clone().unwrap());
+        let (cranny, side) = (device.bare(line), || terminal.try_clone().unwrap());
         let mut command = Command::new("setsid");
         command.arg("--ctty").arg(cranny.get_program()).args(cranny.get_args());
         command.current_dir(&device.dir).env_clear().env("HOME", &device.dir);
@@ -41,7 +41,7 @@ impl Seat {
 
     /// Waits for `text`, and returns all that was shown since the last call.
     #[track_caller]
-    fn shows(&mut self, text: &str) -> String {
+    pub fn shows(&mut self, text: &str) -> String {
         until(text, || {
             // It ends with `WouldBlock` once it has read all that there is.
             let _ = self.keyboard.read_to_end(&mut self.unread);
@@ -51,9 +51,10 @@ impl Seat {
     }
 
     #[track_caller]
-    fn answers(&mut self, prompt: &str, line: &str) {
-        self.shows(prompt);
+    pub fn answers(&mut self, prompt: &str, line: &str) -> String {
+        let shown = self.shows(prompt);
         writeln!(self.keyboard, "{line}").unwrap();
+        shown
     }
 
     fn echoes(&self) -> bool {
@@ -62,7 +63,7 @@ impl Seat {
     }
 
     #[track_caller]
-    fn exits(&mut self, status: i32) {
+    pub fn exits(&mut self, status: i32) {
         until("a command to end", || self.child.try_wait().unwrap().is_some());
         assert_eq!(self.child.wait().unwrap().code(), Some(status), "{}", self.shows(""));
     }
@@ -134,4 +135,53 @@ fn joining_asks_before_it_shares_a_folder_that_has_files() {
     assert!(laptop.json("sync").is_empty());
     desk.ok("sync");
     assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt"]);
+}
+
+#[test]
+fn with_no_terminal_and_no_flag_nothing_is_done_that_cannot_be_undone() {
+    let world = World::new();
+    let [desk, laptop, spare] = ["ana/desk", "ben/laptop", "cy/spare"].map(|it| world.device(it));
+    spare.write("kit.txt", &world.create(&desk, "news"));
+    desk.admit(&laptop, "news", "", "");
+    for device in [&spare, &laptop] {
+        device.write("documents/diary.txt", "private");
+    }
+    let invite = desk.json("invite news")[0]["invite"].as_str().unwrap().to_owned();
+    let store = &world.urls()[0];
+    for (device, line) in [
+        (&spare, format!("join {invite} documents")),
+        (&spare, "recover documents --kit-file kit.txt".into()),
+        (&laptop, "attach documents --from news".into()),
+        (&laptop, "travel".into()),
+        (&laptop, "forget news".into()),
+        (&desk, format!("store destroyed news {store}")),
+        (&desk, format!("store remove news {store}")),
+        (&desk, "revoke laptop".into()),
+        (&desk, "pair".into()),
+    ] {
+        let ended = Ended::of(device.bare(&format!("{line} --timeout 1m")));
+        assert!(ended.status == Some(1) && ended.err.contains("--yes"), "{line}: {ended:?}");
+    }
+    assert!(spare.json("sync").is_empty());
+    laptop.ok("sync news");
+    desk.ok("sync");
+    assert!(desk.json("ls news").is_empty());
+    assert_eq!(field(&desk.json("store list"), "role"), ["home"; 3]);
+    assert_eq!(desk.state_of("news", "laptop"), ["active"]);
+}
+
+#[test]
+fn a_revoked_folder_is_not_put_into_another_space_unasked() {
+    let world = World::new();
+    let (desk, laptop, other) =
+        (world.founder(), world.device("ben/laptop"), world.device("cy/pc"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    desk.ok("revoke laptop --until cut-off");
+    laptop.exits(77, "sync");
+    world.create(&other, "club");
+    let invite = &other.json("invite club")[0]["invite"];
+    let mut seat = Seat::new(&laptop, &format!("join {} news", invite.as_str().unwrap()));
+    seat.answers("is not empty", "n");
+    seat.exits(1);
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cranny_format::{
     DeviceId, FormatError, Signable, Signed, SpaceId,
     code::{read_code, write_code},
-    enrolment::Profile,
+    enrolment::{Profile, Role},
     envelope::{Place, unwrap, wrap},
     epoch::StoreSpec,
     keys::{DeviceKeys, Identity, Secret, WrapKey},
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Landing, Offer, Offers,
     mailbox::Mailbox,
-    tie::{Side, Tie},
+    tie::{Side, Tie, set_gift},
 };
 use crate::{Device, Error, Result, Session, Slot};
 
@@ -80,6 +80,22 @@ pub struct Greeting {
     mailbox: Mailbox,
 }
 
+/// What the new device has once it is welcome. It gives the other device nothing so far.
+pub struct Paired {
+    /// What the other device calls itself.
+    pub peer: Profile,
+    /// The spaces that this one has entered.
+    pub entered: Vec<Session>,
+    carrier: Session,
+}
+
+impl Paired {
+    /// Has this device offer the other all its spaces, later ones too, in at most `role`.
+    pub fn give(&self, role: Role) -> Result<()> {
+        set_gift(&self.carrier, self.peer.tag, Some(role))
+    }
+}
+
 impl Meeting {
     /// Makes a code that names the first of `session`'s home stores to answer.
     pub async fn new(device: &Device, session: &Session) -> Result<Self> {
@@ -104,13 +120,14 @@ impl Meeting {
         Ok(self.mailbox.get(&self.code.hello()).await?.pop())
     }
 
-    /// Ties the two devices, and invites the caller to those of `sessions` that it lacks. Returns
-    /// those. Call it only once the owner has compared the [words](PairCode::words).
+    /// Ties the two devices, and invites the caller to those of `sessions` that it lacks, in at
+    /// most `role`. Returns those. Call it only once the owner has compared the [words](PairCode::words).
     pub async fn welcome(
         &self,
         caller: &Caller,
         sessions: &[Session],
         landing: Landing,
+        role: Role,
     ) -> Result<Vec<Session>> {
         let tag = caller.profile.tag;
         if tag == self.device.profile()?.tag {
@@ -128,7 +145,7 @@ impl Meeting {
             .partition(|session| caller.spaces.contains(&session.space.id()));
         let carrier = shared.iter().chain(&lacking).next().ok_or(cranny_engine::Error::Closed)?;
         let offer = |session: &Session| {
-            Ok((session.space.id(), Offer::new(session, tag, INVITES_VALID_FOR)?))
+            Ok((session.space.id(), Offer::new(session, tag, role, INVITES_VALID_FOR)?))
         };
         let reply = Reply {
             profile: self.device.profile()?,
@@ -142,7 +159,7 @@ impl Meeting {
             wrap(&caller.key, place.name, &signed, &mut self.device.rng()).map_err(garbled)?;
         self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
         let tie = Tie::new(reply.tie, Side::Old, tag, landing, reply.offers);
-        self.device.add_tie(carrier, tie).await?;
+        self.device.add_tie(carrier, tie, Some(role)).await?;
         Ok(lacking)
     }
 
@@ -177,8 +194,8 @@ impl Greeting {
         self.code.words(&self.me)
     }
 
-    /// If the old device has replied, enters every space that it offered, and returns those.
-    pub async fn enter(&self, landing: &Landing) -> Result<Option<Vec<Session>>> {
+    /// If the old device has replied, enters every space that it offered.
+    pub async fn enter(&self, landing: &Landing) -> Result<Option<Paired>> {
         let place = self.code.reply();
         let Some((signer, wrapped)) = self.mailbox.get::<(Identity, Bytes)>(&place).await?.pop()
         else {
@@ -201,8 +218,8 @@ impl Greeting {
         let carrier =
             self.device.session(carrier.ok_or(garbled(FormatError::Malformed))?.id).await?;
         let tie = Tie::new(reply.tie, Side::New, reply.profile.tag, landing.clone(), Offers::new());
-        self.device.add_tie(&carrier, tie).await?;
-        Ok(Some(admitted))
+        self.device.add_tie(&carrier, tie, None).await?;
+        Ok(Some(Paired { peer: reply.profile, entered: admitted, carrier }))
     }
 }
 

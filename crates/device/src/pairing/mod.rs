@@ -1,8 +1,9 @@
 //! Pairing: one step that brings all of a person's spaces to a new device, later ones too.
 //!
 //! Two devices [meet](Meeting) once, while their owner compares words on both screens. That leaves
-//! them a tie: a shared secret, under which each offers the other ordinary invites to the
-//! spaces that it lacks.
+//! them a tie: a shared secret, under which each can offer the other ordinary invites to the
+//! spaces that it lacks. Each does so only if its own user has agreed, since a code proves nothing
+//! about whose device made it.
 //!
 //! Offers pass only between two devices that have met. So a device that a thief pairs with a stolen
 //! laptop has that laptop as its sponsor in every space, and `--since` takes it out with the laptop.
@@ -15,10 +16,10 @@ use std::{collections::BTreeMap, ffi::OsString, path::PathBuf, time::Duration};
 
 use cranny_engine::InviteTerms;
 use cranny_folder::Selection;
-use cranny_format::{DeviceTag, DocPath, SpaceId, code::Invite};
+use cranny_format::{DeviceTag, DocPath, SpaceId, code::Invite, enrolment::Role};
 use serde::{Deserialize, Serialize};
 
-pub use self::meeting::{Caller, Greeting, Meeting, PairCode};
+pub use self::meeting::{Caller, Greeting, Meeting, PairCode, Paired};
 use crate::{Device, Result, Session, Slot};
 
 /// Where spaces that arrive by pairing go, and how much of them is kept.
@@ -46,9 +47,10 @@ struct Offer {
 type Offers = BTreeMap<SpaceId, Offer>;
 
 impl Offer {
-    /// Invites the device with this tag, and no other, in this device's own role.
-    fn new(session: &Session, to: DeviceTag, valid_for: Duration) -> Result<Self> {
-        let terms = InviteTerms { role: session.space.status().role, mine: true, valid_for };
+    /// Invites the device with this tag, and no other, in `role` or else in this device's lower one.
+    fn new(session: &Session, to: DeviceTag, role: Role, valid_for: Duration) -> Result<Self> {
+        let role = role.min(session.space.status().role);
+        let terms = InviteTerms { role, mine: true, valid_for };
         let name = session.root().file_name().unwrap_or_default().to_string_lossy().into_owned();
         Ok(Self { name, invite: session.space.invite_device(terms, to)? })
     }

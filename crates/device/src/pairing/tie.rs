@@ -3,9 +3,11 @@
 //! A tie is a secret, so it lives in the encrypted database of a space that both devices are in,
 //! and is used only under that space's read lease.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use cranny_format::{DeviceTag, Hash, SpaceId, envelope::Place, epoch::StoreSpec, keys::Secret};
+use cranny_format::{
+    DeviceTag, Hash, SpaceId, enrolment::Role, envelope::Place, epoch::StoreSpec, keys::Secret,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Landing, Offer, Offers, mailbox::Mailbox};
@@ -90,12 +92,18 @@ impl Device {
         Ok(())
     }
 
-    /// Keeps a tie, in place of any earlier one to the same device.
-    pub(super) async fn add_tie(&self, carrier: &Session, tie: Tie) -> Result<()> {
+    /// Keeps a tie, in place of any earlier one to the same device. It offers spaces only with a `role`.
+    pub(super) async fn add_tie(
+        &self,
+        carrier: &Session,
+        tie: Tie,
+        role: Option<Role>,
+    ) -> Result<()> {
         let _turn = self.ties_turn().lock().await;
         for session in self.open_sessions() {
             replace(&session, tie.peer, None)?;
         }
+        set_gift(carrier, tie.peer, role)?;
         replace(carrier, tie.peer, Some(&tie))
     }
 
@@ -109,14 +117,14 @@ impl Device {
         let mut offers = tie.offers.clone();
         offers.retain(|_, offer| offer.invite.expires > now);
         // A space that has not caught up might not know yet that the peer is revoked.
-        let may_offer = carrier.space.is_caught_up();
+        let role = gift(carrier, &tie)?.filter(|_| carrier.space.is_caught_up());
         for session in self.open_sessions().iter().filter(|session| session.space.is_caught_up()) {
             let id = session.space.id();
             let is_in = session.space.devices().iter().any(|device| device.profile.tag == tie.peer);
             if is_in {
                 offers.remove(&id);
-            } else if may_offer && !offers.contains_key(&id) {
-                offers.insert(id, Offer::new(session, tie.peer, OFFER_VALID_FOR)?);
+            } else if let Some(role) = role.filter(|_| !offers.contains_key(&id)) {
+                offers.insert(id, Offer::new(session, tie.peer, role, OFFER_VALID_FOR)?);
             }
         }
         if offers != tie.offers {
@@ -229,6 +237,26 @@ impl Device {
         }
         Ok(())
     }
+}
+
+/// The highest role in which the user has agreed to give spaces to a tie's peer.
+fn gift(carrier: &Session, tie: &Tie) -> Result<Option<Role>> {
+    // Showing a code has always ended with a question, even where no answer is on record.
+    let implied = (tie.side == Side::Old).then_some(Role::Writer);
+    Ok(gifts(carrier)?.get(&tie.peer).copied().or(implied))
+}
+
+pub(super) fn set_gift(carrier: &Session, peer: DeviceTag, role: Option<Role>) -> Result<()> {
+    let mut gifts = gifts(carrier)?;
+    let before = match role {
+        Some(role) => gifts.insert(peer, role),
+        None => gifts.remove(&peer),
+    };
+    if before == role { Ok(()) } else { carrier.set_note(Note::Gifts, &gifts, true) }
+}
+
+fn gifts(carrier: &Session) -> Result<BTreeMap<DeviceTag, Role>> {
+    Ok(carrier.note(Note::Gifts)?.unwrap_or_default())
 }
 
 fn ties(session: &Session) -> Result<Vec<Tie>> {

@@ -94,9 +94,9 @@ impl Computer {
         let greeting = greeting.await?;
         let caller = self.poll(async || meeting.caller().await).await?;
         assert_eq!(code.words(&caller), greeting.words());
-        self.poll(async || meeting.welcome(&caller, &sessions, self.landing()).await.map(Some))
-            .await?;
-        self.poll(async || greeting.enter(&new.landing()).await).await.map(drop)
+        let welcome = || meeting.welcome(&caller, &sessions, self.landing(), Role::Admin);
+        self.poll(async || welcome().await.map(Some)).await?;
+        self.poll(async || greeting.enter(&new.landing()).await).await?.give(Role::Admin)
     }
 
     /// Asks for a device's revocation in every space, as `cranny revoke` does.

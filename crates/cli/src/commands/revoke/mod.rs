@@ -45,9 +45,6 @@ pub struct Args {
     /// Go ahead even if that leaves a space with no admin. Its recovery kit must then finish the job
     #[arg(long)]
     last_admin: bool,
-    /// Do not ask for confirmation
-    #[arg(long, short)]
-    yes: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

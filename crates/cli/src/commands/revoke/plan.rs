@@ -67,9 +67,7 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     if let Some(Verdict { refusal: Some(why), .. }) = verdicts.first().filter(|_| is_hopeless) {
         return Err(Failure::error(why).hint("Nothing was revoked. Ask an admin.").into());
     }
-    if !args.yes {
-        confirm(&verdicts, &targets, slots.len() - sessions.len(), cx).await?;
-    }
+    confirm(&verdicts, &targets, slots.len() - sessions.len(), cx).await?;
 
     let since = args.since.map(|since| match since {
         When::Now => u64::MAX,

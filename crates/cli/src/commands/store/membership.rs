@@ -43,9 +43,6 @@ pub struct Destroyed {
     folder: PathBuf,
     /// The store
     url: String,
-    /// Do not ask for confirmation
-    #[arg(long, short)]
-    yes: bool,
 }
 
 pub async fn add(args: Add, cx: &Context) -> Result<()> {
@@ -72,6 +69,11 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
 pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
     let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
+    if store.state == StoreState::Active {
+        let url = words::safe(&store.url);
+        cx.confirm(&format!("This space can never use {url} again. Move everything off it?"))
+            .await?;
+    }
     let state = store.state.max(StoreState::Retired);
     restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
     if session.space.status().stores.iter().any(|status| status.url == store.url) {
@@ -102,11 +104,8 @@ pub fn last_step(session: &Session, store: &StoreSpec) -> String {
 
 pub async fn destroyed(args: Destroyed, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
-    if !args.yes {
-        let url = words::safe(&store.url);
-        cx.confirm(&format!("This cannot be undone. Is everything on {url} gone for good?"))
-            .await?;
-    }
+    let url = words::safe(&store.url);
+    cx.confirm(&format!("This cannot be undone. Is everything on {url} gone for good?")).await?;
     restate(&session, StoreSpec { state: StoreState::Destroyed, ..store.clone() }, cx).await?;
     announce(&store, "destroyed", "counts as destroyed, and nothing waits for it.", cx);
     Ok(())
