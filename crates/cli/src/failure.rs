@@ -113,6 +113,9 @@ impl From<&EngineError> for Failure {
             EngineError::Revoked => Self::new(Kind::Revoked, error)
                 .hint("Your files stay. Join again with a new invite, or run `cranny forget FOLDER`."),
             EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
+            EngineError::Disk(_) => failure.hint(format!(
+                "Check the disk, and that it has room. If this stays: {JOIN_AGAIN}"
+            )),
             EngineError::Missing => {
                 failure.hint("Run `cranny check --repair` where a copy exists.")
             }
@@ -129,6 +132,10 @@ impl From<&DeviceError> for Failure {
         match error {
             DeviceError::Engine(error) => error.into(),
             DeviceError::Unnamed => failure.hint("Run `cranny init DEVICE` first."),
+            DeviceError::Damaged(_) => failure.hint(
+                "Your files are untouched. Run `cranny init DEVICE` to start anew. Then, on each \
+                 folder, run `cranny join` with a new invite, or `cranny recover` with the kit.",
+            ),
             DeviceError::Leaving => failure.hint("Run `cranny forget FOLDER` to finish."),
             DeviceError::Locked => failure.hint("Run `cranny unlock`."),
             DeviceError::Folder(FolderError::NotFound(_)) => failure

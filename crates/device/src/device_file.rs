@@ -1,7 +1,7 @@
 //! The device file: all that a device's disk holds outside its encrypted databases.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fmt, fs, io,
     path::{Path, PathBuf},
@@ -11,13 +11,13 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
 use cranny_folder::Selection;
 use cranny_format::{
-    FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
+    DeviceTag, FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
     envelope::Place, keys::Secret, pickup::Anchor,
 };
 use rand::{RngExt, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
-use zeroize::Zeroizing;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{Error, Request, Result};
 
@@ -35,6 +35,18 @@ pub struct DeviceFile {
     pub requests: Vec<Request>,
     /// Its own credentials by store URL, used in place of those that a space shares.
     pub own_credentials: BTreeMap<String, String>,
+    /// Stored beside the rest, since the first release's files end before it.
+    #[serde(skip)]
+    pub(crate) memos: BTreeMap<SlotId, Memo>,
+}
+
+/// What must be known of a space even while it is not open.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Memo {
+    /// The devices that it has revoked, which other spaces may still have.
+    pub revoked: BTreeSet<DeviceTag>,
+    /// The pickup that copies of this file from before its passphrase name, until that is destroyed.
+    pub exposed_pickup: Option<Secret>,
 }
 
 /// Names one stay of this device in one space. It means nothing to other devices.
@@ -73,15 +85,18 @@ impl DeviceFile {
         Ok(Stored::read(home)?.open(passphrase)?.0)
     }
 
-    /// The file's bytes, sealed if there is a key.
+    /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
-        let stored = match key {
-            None => Stored::Plain(self.clone()),
+        let record = (self, &self.memos);
+        let body = match key {
+            None => Body { salt: None, bytes: encode(&record) },
             Some(key) => {
-                Stored::Sealed { salt: key.salt, bytes: key.place().seal(self, &mut rand::rng()) }
+                let bytes = key.place().seal(&record, &mut rand::rng()).into();
+                Body { salt: Some(key.salt), bytes }
             }
         };
-        Zeroizing::new(encode(&(FORMAT_VERSION, stored)))
+        let copy = (FORMAT_VERSION, Stored::Checked { sum: body.sum(), body });
+        Zeroizing::new(encode(&(&copy, &copy)))
     }
 }
 
@@ -154,11 +169,33 @@ impl Slot {
     }
 }
 
-/// The device file as it lies on the disk, after its version byte.
+/// One copy of the device file as it lies on the disk, after its version byte.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Stored {
+    /// As the first release wrote it, with no passphrase.
     Plain(DeviceFile),
-    Sealed { salt: [u8; 16], bytes: Bytes },
+    /// As the first release wrote it, with one.
+    Sealed {
+        salt: [u8; 16],
+        bytes: Bytes,
+    },
+    Checked {
+        sum: Hash,
+        body: Body,
+    },
+}
+
+/// A [`DeviceFile`] and its memos, which are sealed if there is a salt.
+#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+pub(crate) struct Body {
+    salt: Option<[u8; 16]>,
+    bytes: Vec<u8>,
+}
+
+impl Body {
+    fn sum(&self) -> Hash {
+        Hash::of(&Zeroizing::new(encode(self)))
+    }
 }
 
 impl Stored {
@@ -172,12 +209,37 @@ impl Stored {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Error::Unnamed),
             read => Zeroizing::new(read.map_err(Error::at(&path))?),
         };
-        let parsed = match &bytes[..] {
-            [FORMAT_VERSION, rest @ ..] => decode(rest),
-            [version, ..] => Err(FormatError::Version(*version)),
-            [] => Err(FormatError::Malformed),
+        Self::parse(&bytes).map_err(|error| match error {
+            FormatError::Version(_) => Error::Invalid(format!(
+                "{path:?} is from another release of Cranny; install the latest"
+            )),
+            _ => Error::Damaged(path),
+        })
+    }
+
+    /// Finds a whole copy. The next write mends the other.
+    fn parse(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let whole = |copy: &&[u8]| match decode(copy.strip_prefix(&[FORMAT_VERSION])?).ok()? {
+            Self::Checked { sum, body } if sum != body.sum() => None,
+            stored => Some(stored),
         };
-        parsed.map_err(Error::Damaged)
+        [first, second, bytes].iter().find_map(whole).ok_or(match first {
+            // Damage would not leave the two copies alike.
+            [version, ..] if *version == FORMAT_VERSION + 1 && first == second => {
+                FormatError::Version(*version)
+            }
+            _ => FormatError::Malformed,
+        })
+    }
+
+    /// The salt of its passphrase, if it has one.
+    pub(crate) fn salt(&self) -> Option<[u8; 16]> {
+        match self {
+            Self::Plain(_) => None,
+            Self::Sealed { salt, .. } => Some(*salt),
+            Self::Checked { body, .. } => body.salt,
+        }
     }
 
     /// The contents, and the key under which to write them back.
@@ -185,14 +247,21 @@ impl Stored {
         self,
         passphrase: Option<&str>,
     ) -> Result<(DeviceFile, Option<PassphraseKey>)> {
-        match self {
-            Self::Plain(file) => Ok((file, None)),
-            Self::Sealed { salt, bytes } => {
-                let key = PassphraseKey::derive(passphrase.ok_or(Error::Locked)?, salt)?;
-                let file = key.place().open(bytes).map_err(|_| Error::WrongPassphrase)?;
-                Ok((file, Some(key)))
+        let derive = |salt| PassphraseKey::derive(passphrase.ok_or(Error::Locked)?, salt);
+        let key = self.salt().map(derive).transpose()?;
+        let whole = |(file, memos)| DeviceFile { memos, ..file };
+        let file = match (self, &key) {
+            (Self::Plain(file), _) => Ok(file),
+            (Self::Sealed { bytes, .. }, Some(key)) => key.place().open(bytes),
+            (Self::Sealed { .. }, None) => return Err(Error::Locked),
+            (Self::Checked { body, .. }, Some(key)) => {
+                key.place().open(body.bytes.clone().into()).map(whole)
             }
-        }
+            (Self::Checked { body, .. }, None) => {
+                Ok(decode(&body.bytes).map(whole).map_err(cranny_engine::Error::from)?)
+            }
+        };
+        Ok((file.map_err(|_| Error::WrongPassphrase)?, key))
     }
 }
 
@@ -217,5 +286,51 @@ impl PassphraseKey {
 
     fn place(&self) -> Place {
         Place::derive(&self.secret, "device file", &())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file() -> DeviceFile {
+        let profile =
+            Profile { device: "desk".into(), member: "ana".into(), tag: Default::default() };
+        let memo = Memo { revoked: [DeviceTag::default()].into(), exposed_pickup: None };
+        DeviceFile {
+            profile,
+            slots: BTreeMap::new(),
+            requests: Vec::new(),
+            own_credentials: [("url".into(), "token".into())].into(),
+            memos: [(SlotId(7), memo)].into(),
+        }
+    }
+
+    fn read(bytes: &[u8]) -> Option<DeviceFile> {
+        Some(Stored::parse(bytes).ok()?.open(None).ok()?.0)
+    }
+
+    #[test]
+    fn damage_to_one_copy_changes_nothing_and_damage_to_both_is_noticed() {
+        let bytes = file().to_bytes(None);
+        let half = bytes.len() / 2;
+        for bit in 0..8 * bytes.len() {
+            let mut bytes = bytes.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(read(&bytes), Some(file()));
+            bytes[(bit / 8 + half) % (2 * half)] ^= 1 << (bit % 8);
+            assert_eq!(read(&bytes), None);
+        }
+        for length in 0..bytes.len() {
+            assert!(read(&bytes[..length]).is_none_or(|read| read == file()));
+        }
+    }
+
+    #[test]
+    fn the_first_releases_sealed_file_opens() {
+        let (salt, old) = ([1; 16], DeviceFile { memos: BTreeMap::new(), ..file() });
+        let place = PassphraseKey::derive("sesame", salt).unwrap().place();
+        let bytes = encode(&(FORMAT_VERSION, 1u8, salt, place.seal(&old, &mut rand::rng())));
+        assert_eq!(Stored::parse(&bytes).unwrap().open(Some("sesame")).unwrap().0, old);
     }
 }

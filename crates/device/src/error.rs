@@ -6,7 +6,6 @@ use std::{
 };
 
 use cranny_engine::DiskError;
-use cranny_format::FormatError;
 
 /// The device's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -35,9 +34,9 @@ pub enum Error {
     /// The passphrase does not open the device file.
     #[error("that passphrase does not open the device file")]
     WrongPassphrase,
-    /// The device file does not parse.
-    #[error("the device file cannot be read: {0}")]
-    Damaged(FormatError),
+    /// The device file holds no whole copy of itself.
+    #[error("this device's own file {0:?} is damaged")]
+    Damaged(PathBuf),
     /// The path lies in none of this device's spaces.
     #[error("{0:?} is not in any of this device's spaces")]
     NoSpace(PathBuf),

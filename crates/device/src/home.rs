@@ -39,6 +39,7 @@ pub struct Home {
 /// What memory holds of the device file.
 enum Contents {
     Unnamed,
+    Damaged(PathBuf),
     Locked,
     Open(DeviceFile, Option<PassphraseKey>),
 }
@@ -58,6 +59,7 @@ impl Home {
         let contents = match Stored::read(&dir).and_then(|stored| stored.open(None)) {
             Ok((file, key)) => Contents::Open(file, key),
             Err(Error::Unnamed) => Contents::Unnamed,
+            Err(Error::Damaged(path)) => Contents::Damaged(path),
             Err(Error::Locked) => Contents::Locked,
             Err(error) => return Err(error),
         };
@@ -73,15 +75,17 @@ impl Home {
     }
 
     /// Names the device. Its spaces know it by that name, so it can change only while it has none.
+    /// A damaged device file is replaced, and the device starts anew.
     pub fn init(&self, device: &str, member: &str, tag: DeviceTag) -> Result<()> {
         let profile = Profile { device: device.to_owned(), member: member.to_owned(), tag };
         let mut contents = self.contents.lock();
-        if let Contents::Unnamed = *contents {
+        if let Contents::Unnamed | Contents::Damaged(_) = *contents {
             let file = DeviceFile {
                 profile,
                 slots: Default::default(),
                 requests: Vec::new(),
                 own_credentials: Default::default(),
+                memos: Default::default(),
             };
             self.write(&file, None)?;
             *contents = Contents::Open(file, None);
@@ -114,6 +118,7 @@ impl Home {
         let (file, key) = contents.open()?;
         let mut changed = file.clone();
         let result = change(&mut changed);
+        changed.memos.retain(|slot, _| changed.slots.contains_key(slot));
         if changed != *file {
             self.write(&changed, key.as_ref())?;
             *file = changed;
@@ -123,7 +128,7 @@ impl Home {
 
     /// Whether the device file needs a passphrase.
     pub fn has_passphrase(&self) -> Result<bool> {
-        Ok(matches!(Stored::read(&self.dir)?, Stored::Sealed { .. }))
+        Ok(Stored::read(&self.dir)?.salt().is_some())
     }
 
     /// Seals the device file under a new passphrase, or under none.
@@ -204,6 +209,7 @@ impl Contents {
     fn open(&mut self) -> Result<(&mut DeviceFile, &mut Option<PassphraseKey>)> {
         match self {
             Self::Unnamed => Err(Error::Unnamed),
+            Self::Damaged(path) => Err(Error::Damaged(path.clone())),
             Self::Locked => Err(Error::Locked),
             Self::Open(file, key) => Ok((file, key)),
         }

@@ -3,7 +3,7 @@
 //! A space that cannot open cannot record anything, so the request waits in the device file until
 //! each space has taken it over.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use cranny_engine::DeviceInfo;
 use cranny_format::{DeviceId, DeviceTag, enrolment::Role};
@@ -59,21 +59,6 @@ impl Device {
     /// The revocations that some space has not taken over, and those that were refused.
     pub fn requests(&self) -> Result<Vec<Request>> {
         self.home().read(|file| file.requests.clone())
-    }
-
-    /// The owner's devices that one open space has revoked and another has not. A revoker can act
-    /// only in the spaces that it is in itself.
-    pub fn revoked_only_in_part(&self) -> Vec<DeviceInfo> {
-        let sessions = self.open_sessions();
-        let mut found = BTreeMap::new();
-        for session in &sessions {
-            let owner = session.me().map(|me| me.member);
-            let mut own = session.space.devices();
-            own.retain(|device| Some(device.member) == owner && !device.revoked);
-            own.retain(|device| sessions.iter().any(|other| other.has_revoked(device.profile.tag)));
-            found.extend(own.into_iter().map(|device| (device.profile.tag, device)));
-        }
-        found.into_values().collect()
     }
 
     /// Durably remembers a revocation, in place of any earlier request under the same label.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 use cranny_folder::Watch;
 use futures::{FutureExt, StreamExt, future::RemoteHandle, stream::FuturesUnordered};
 
-use crate::{Device, Error, Session, Slot, SlotId};
+use crate::{Device, Error, Notice, Session, Slot, SlotId};
 
 /// The first and the longest wait before opening a space again. A laptop that finds a network
 /// should be syncing well within the 30 s that a write may take to arrive.
@@ -24,6 +24,8 @@ const COLLECT_EVERY: Duration = Duration::from_secs(300);
 pub enum Event<'a> {
     /// A space is open, and is about to run.
     Running(&'a Session),
+    /// A space has a device that the user should look at. It is told once each time that it opens.
+    Noticed(&'a Session, &'a Notice),
     /// A space could not open, or has stopped. Unless it is revoked, it will be tried again.
     Stopped(&'a Slot, &'a Error),
 }
@@ -71,7 +73,7 @@ impl Device {
                 Ok(session) => {
                     (wait, last_told) = (REOPEN_WAIT.0, None);
                     observe(Event::Running(&session));
-                    let error = self.run_session(&session).await;
+                    let error = self.run_session(&session, &observe).await;
                     self.close_slot(slot.id).await;
                     error
                 }
@@ -97,20 +99,20 @@ impl Device {
     }
 
     /// The space and the folder get a task each, so that a slow disk cannot cost a lease.
-    async fn run_session(&self, session: &Session) -> Error {
+    async fn run_session(&self, session: &Session, observe: &Observer) -> Error {
         let watch = if self.options().watch { Watch::Notify } else { Watch::Nudges };
         let (space, folder) = (session.space.clone(), session.folder.clone());
         tokio::select! {
             biased;
             error = self.spawn(async move { space.run().await }) => error.into(),
             error = self.spawn(async move { folder.run(watch).await }) => error.into(),
-            never = self.do_upkeep(session) => never,
+            never = self.do_upkeep(session, observe) => never,
         }
     }
 
     /// A step that fails here is taken again in the next round, and `status` shows what is left.
-    async fn do_upkeep(&self, session: &Session) -> Error {
-        let runtime = &self.options().runtime;
+    async fn do_upkeep(&self, session: &Session, observe: &Observer) -> Error {
+        let (runtime, mut told) = (&self.options().runtime, BTreeSet::new());
         loop {
             while self.hand_over_requests(session).await.is_err() {
                 runtime.sleep(REOPEN_WAIT.0 * 2).await;
@@ -119,6 +121,11 @@ impl Device {
             let (tidied, (done, wait)) = (session.clone(), tokio::sync::oneshot::channel());
             runtime.offload(Box::new(move || drop(done.send(tidied.tidy()))));
             let _ = wait.await;
+            for notice in session.notices().unwrap_or_default() {
+                if told.insert((notice.device.id, notice.cause.clone())) {
+                    observe(Event::Noticed(session, &notice));
+                }
+            }
         }
     }
 

@@ -12,7 +12,10 @@ use cranny_folder::{Folder, FolderStatus};
 use cranny_format::{DeviceTag, DocPath, decode, encode, enrolment::Role, epoch::StoreState};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Error, Result, Slot, SlotDisk, SlotId, garbage::RECOUNT_GAP_WHILE_RUNNING, resolve};
+use crate::{
+    Error, Home, Result, Slot, SlotDisk, SlotId, garbage::RECOUNT_GAP_WHILE_RUNNING,
+    notices::revoked_tags, resolve,
+};
 
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
@@ -25,6 +28,8 @@ pub(crate) enum Note {
     Files = 0xF2,
     /// The paired devices that the user has agreed to give spaces to, each with its highest role.
     Gifts = 0xF3,
+    /// The devices that the user needs no notice of.
+    Checked = 0xF4,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
 }
@@ -99,9 +104,7 @@ impl Session {
 
     /// Whether a device has been in this space, and has no way left into it.
     pub(crate) fn has_revoked(&self, tag: DeviceTag) -> bool {
-        let roster = self.space.devices();
-        let mut enrolments = roster.iter().filter(|device| device.profile.tag == tag).peekable();
-        enrolments.peek().is_some() && enrolments.all(|device| device.revoked)
+        revoked_tags(&self.space.devices()).contains(&tag)
     }
 
     /// Sees everything that was saved before this call, even if this device's own writes must wait.
@@ -112,9 +115,10 @@ impl Session {
         let has_read =
             || self.space.status().news_age.is_some_and(|age| age <= runtime.now() - began);
         match refreshed {
-            Err(error) if error.is_transient() && has_read() => Ok(()),
-            refreshed => Ok(refreshed?),
+            Err(error) if error.is_transient() && has_read() => {}
+            refreshed => refreshed?,
         }
+        self.note_roster(&self.space.devices())
     }
 
     /// One full pass both ways, and whatever else this device owes the space.
@@ -169,7 +173,13 @@ impl Session {
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
 
+    pub(crate) fn home(&self) -> &Home {
+        self.disk.home()
+    }
+
     pub(crate) async fn close(&self) {
+        // A locked or revoked device cannot, and the next look at the roster does it again.
+        let _ = self.note_roster(&self.space.devices());
         self.space.close().await;
         self.disk.close();
     }

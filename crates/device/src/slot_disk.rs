@@ -33,6 +33,10 @@ impl SlotDisk {
         }
     }
 
+    pub(crate) fn home(&self) -> &Home {
+        &self.home
+    }
+
     fn set_state(&self, state: SlotState) -> Result<()> {
         self.home.update(|file| {
             file.slots.entry(self.slot.id).or_insert_with(|| self.slot.clone()).state = state;
@@ -47,8 +51,9 @@ impl Disk for SlotDisk {
 
     fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {
         self.close();
-        let database =
-            Arc::new(Database::open(&database_path(self.home.dir(), self.slot.id), key)?);
+        let path = database_path(self.home.dir(), self.slot.id);
+        let named = |error| DiskError(format!("{error} ({path:?})"));
+        let database = Arc::new(Database::open(&path, key).map_err(named)?);
         *self.database.lock() = Some(database.clone());
         Ok(database)
     }

@@ -1,4 +1,5 @@
 use anyhow::Result;
+use cranny_device::Error;
 use serde_json::json;
 
 use crate::{context::Context, words};
@@ -19,6 +20,13 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let member = args.member.as_ref().unwrap_or(&args.device);
+    if let Err(damage @ Error::Damaged(_)) = cx.device().profile() {
+        let damage = words::sentence(&words::safe(damage));
+        cx.confirm(&format!(
+            "{damage} Replace it? Your files stay, and you join each space again."
+        ))
+        .await?;
+    }
     cx.device().init(&args.device, member)?;
     cx.say(
         json!({"device": args.device, "member": member}),

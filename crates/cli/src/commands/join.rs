@@ -7,6 +7,10 @@ use serde_json::json;
 
 use crate::{context::Context, failure::Failure, words};
 
+/// Why devices under one owner's name may still be strangers.
+pub const NAMESAKE: &str = "Devices that were invited apart count as different people's, and cannot \
+    revoke each other. Add your own with `cranny pair`, or `cranny invite --mine`.";
+
 /// Enter a space with an invite
 ///
 /// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. Files already
@@ -50,6 +54,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({"folder": session.root().to_string_lossy(), "role": role}),
         format!("{} has joined the space ({role}).", words::path(session.root())),
     );
+    let namesakes = cranny_device::namesakes(&session.space.devices());
+    if let Some(me) = session.me().filter(|me| namesakes.contains(&me.member)) {
+        cx.warn(format!(
+            "Someone else here is called {} too. {NAMESAKE}",
+            words::safe(me.profile.member)
+        ));
+    }
     args.only.iter().try_for_each(|path| super::follow::warn_if_empty(&session, path, cx))?;
     if !cx.is_running() {
         cx.explain(

@@ -16,7 +16,7 @@ pub struct Args {
     who: String,
     /// The new role
     role: RoleName,
-    /// WHO is a member: change all their devices
+    /// WHO is a member, or the id of one of their devices: change all their devices
     #[arg(long)]
     member: bool,
 }
@@ -48,6 +48,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     devices.retain(|device| !device.revoked);
     if devices.is_empty() {
         return Err(Failure::nobody_called(&args.who).into());
+    }
+    // A device states its own tag. Only a member's key shows that two entries are one person's.
+    let is_raised = devices.iter().any(|device| device.role < role);
+    if is_raised && devices.iter().any(|device| device.member != devices[0].member) {
+        let ids: Vec<_> = devices.iter().map(|device| format!("{:.8}", device.id)).collect();
+        let failure = Failure::error(format!("{:?} has joined as different people", args.who));
+        return Err(failure.hint(format!("Give one of these ids: {}.", ids.join(", "))).into());
     }
     if role < Role::Admin && session.are_last_admins(&devices).await? {
         let failure = Failure::error("that would leave the space with no admin");

@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     failure::Failure,
     latch::{self, Latch},
-    words,
+    report, words,
 };
 
 /// Watch and sync every space until stopped
@@ -48,6 +48,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let running = cx.device().run(move |event| {
         let _ = sender.send(match event {
             Event::Running(session) => News::Running(Box::new(Feed::of(session))),
+            Event::Noticed(session, notice) => News::Noticed(
+                Label::of(session.slot, session.root()),
+                report::cause_name(&notice.cause),
+                report::notice_in_words(notice, &session.space.devices()),
+            ),
             Event::Stopped(slot, error) => {
                 News::Stopped(Label::of(slot.id, slot.folder()), Stop::of(error))
             }
@@ -61,6 +66,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 news = news.recv() => match news {
                     Some(News::Running(feed)) => feeds.push(log.follow(*feed)),
                     Some(News::Stopped(label, stop)) => log.stopped(&label, stop),
+                    Some(News::Noticed(label, event, why)) => {
+                        log.line(&label, event, None, Some(log.if_named(why)));
+                    }
                     None => break,
                 },
             }
@@ -76,6 +84,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 enum News {
     Running(Box<Feed>),
+    Noticed(Label, &'static str, String),
     Stopped(Label, Stop),
 }
 

@@ -4,13 +4,11 @@ use anyhow::Result;
 use cranny_device::Slot;
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
-use serde_json::json;
 
 use crate::{
     context::Context,
     failure::{Failure, Kind},
     report::{self, Report},
-    words,
 };
 
 /// Looking at this many files takes a few hundredths of a second.
@@ -34,19 +32,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slots.is_empty() {
         cx.explain(report::NO_SPACES);
     }
+    cx.device().compare_rosters();
     let (reports, failures): (Vec<_>, Vec<_>) =
         join_all(slots.iter().map(|slot| look(cx, slot, args.look))).await.into_iter().unzip();
     for report in &reports {
         cx.say(report.json(), report.in_full());
     }
     report::warn_of_requests(cx)?;
-    for device in cx.device().revoked_only_in_part() {
-        let name = words::device(&device);
-        cx.say(
-            json!({"revoking": name, "state": "partial"}),
-            format!("Your {name} is revoked from some spaces and not others. If it is lost, run `cranny revoke {name}`."),
-        );
-    }
     if !cx.is_running() && cx.slots(None)?.iter().any(|slot| slot.anchor().is_some()) {
         cx.explain(
             "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",

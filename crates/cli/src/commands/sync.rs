@@ -6,7 +6,12 @@ use cranny_folder::{FolderStatus, SkipReason};
 use futures::{FutureExt, future::join_all};
 use serde_json::json;
 
-use crate::{context::Context, failure::Failure, report::Report, words};
+use crate::{
+    context::Context,
+    failure::Failure,
+    report::{Notices, Report},
+    words,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -53,6 +58,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
     }
     crate::report::warn_of_requests(cx)?;
+    // One space's pass may have found a revocation that concerns another, so these come last.
+    cx.device().compare_rosters();
+    for session in cx.slots(None)?.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
+        let lines = Notices::of(&session).lines();
+        if !lines.is_empty() {
+            cx.warn(format!("{}:\n  {}", words::path(session.root()), lines.join("\n  ")));
+        }
+    }
     Ok(Failure::unless_all(outcomes)?)
 }
 

@@ -6,6 +6,7 @@ use cranny_folder::FolderStatus;
 use cranny_format::{DeviceId, DocPath};
 use serde_json::{Value, json};
 
+use super::Notices;
 use crate::words::{self, count, safe};
 
 /// How many files or devices of one kind are named for people. JSON names them all.
@@ -17,6 +18,7 @@ pub(super) const DELETIONS_HINT: &str =
 /// What only an open space can tell.
 pub(super) struct Details {
     pub files: FolderStatus,
+    pub notices: Notices,
     space: Status,
     roster: Vec<DeviceInfo>,
     held: Option<Vec<(DeviceId, u64)>>,
@@ -27,7 +29,8 @@ pub(super) struct Details {
 impl Details {
     pub fn of(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Self {
         let space = &session.space;
-        Self { files, space: space.status(), roster: space.devices(), held, links: links(space) }
+        let (notices, links) = (Notices::of(session), links(space));
+        Self { files, notices, space: space.status(), roster: space.devices(), held, links }
     }
 
     /// The fields of [`Self::json`] for a space that is not open. Each is null or an empty list, so
@@ -37,11 +40,12 @@ impl Details {
             "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
             "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
             "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
+            "notices": [],
         })
     }
 
     pub fn json(&self) -> Value {
-        let Self { files, space, roster, held, links } = self;
+        let Self { files, notices, space, roster, held, links } = self;
         let name = |id| words::device_in(roster, id);
         let revocations = space.revocations.iter().map(|revocation| {
             json!({
@@ -64,7 +68,8 @@ impl Details {
             "held_deletions": files.held_deletions,
             "conflicts": conflicts.collect::<Value>(),
             "skipped": skipped.collect::<Value>(),
-            "warnings": space.warnings.iter().chain(&files.warnings).collect::<Vec<_>>(),
+            "warnings": Vec::from_iter(space.warnings.iter().chain(&files.warnings).cloned().chain(notices.warnings())),
+            "notices": notices.json(),
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
             "links": Vec::from_iter(links.iter().map(|(path, ending)| json!({"path": path, "ending": ending}))),
@@ -109,7 +114,7 @@ impl Details {
 
     /// What is worth knowing, and needs nothing done.
     pub fn background(&self) -> Vec<String> {
-        let Self { files, space, roster, held, links } = self;
+        let Self { files, space, roster, held, links, .. } = self;
         let fetching = (files.fetching > 0).then(|| format!(", {} to fetch", files.fetching));
         let mut lines = vec![format!(
             "{} here{}. {}. {}. This device: {}.",
@@ -155,7 +160,7 @@ pub fn held_garbage(roster: &[DeviceInfo], held: &[(DeviceId, u64)]) -> Vec<Stri
     }))
 }
 
-fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {
+pub(super) fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {
     let mut few: Vec<_> = lines.by_ref().take(NAMED_MAX).collect();
     few.extend(lines.next().map(|_| "...and more like that, which --json lists.".to_owned()));
     few

@@ -1,6 +1,7 @@
 //! One space at a glance, as `status` and `sync` print it.
 
 mod details;
+mod notices;
 mod requests;
 
 use std::{fmt::Write, path::PathBuf};
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 use self::details::{DELETIONS_HINT, Details};
 pub use self::{
     details::held_garbage,
+    notices::{Notices, cause_name, notice_in_words},
     requests::{request_in_words, warn_of_requests},
 };
 use crate::{
@@ -140,6 +142,7 @@ impl Report {
         let mut text = self.brief();
         let trouble = self.trouble.iter().filter(|_| self.state != State::Revoked);
         indent(&mut text, trouble.map(|trouble| safe(trouble.in_full())));
+        indent(&mut text, self.open.iter().flat_map(|open| open.notices.lines()));
         indent(&mut text, self.open.iter().flat_map(Details::background));
         text
     }

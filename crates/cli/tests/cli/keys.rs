@@ -108,3 +108,32 @@ fn a_passphrase_opens_however_its_accents_are_encoded() {
     desk.env = vec![("CRANNY_PASSPHRASE", "cafe\u{301} au lait")];
     desk.ok("status");
 }
+
+#[test]
+fn a_device_whose_own_files_are_damaged_is_told_the_way_back_and_it_works() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let damage = |file: &std::path::Path, keep| {
+        let bytes = fs::read(file).unwrap();
+        fs::write(file, &bytes[..keep]).unwrap();
+    };
+    for keep in [5000, 0] {
+        laptop.ok("sync");
+        let databases = files(&laptop.home().join("spaces"));
+        damage(databases.iter().find(|it| it.extension().unwrap() == "db").unwrap(), keep);
+        let told = laptop.exits(1, "sync").err;
+        assert!(told.contains("cranny join"), "{told}");
+        desk.admit(&laptop, "news", "", "");
+    }
+
+    laptop.write("news/unsaved.txt", "not lost");
+    damage(&laptop.home().join("device"), 40);
+    let told = laptop.exits(1, "sync").err;
+    assert!(told.contains("cranny/device") && told.contains("cranny init"), "{told}");
+    laptop.ok("init laptop --member ben");
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    desk.ok("sync");
+    assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt", "unsaved.txt"]);
+}

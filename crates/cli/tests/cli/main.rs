@@ -8,6 +8,7 @@ mod links;
 mod mishaps;
 mod pairing;
 mod past;
+mod people;
 mod real_stores;
 mod relay;
 mod revoking;

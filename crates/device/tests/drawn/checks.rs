@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_device::{Session, Target};
+use cranny_device::{Cause, Session, Target};
 use cranny_engine::{DeviceInfo, Stage};
 use cranny_format::SpaceId;
 
@@ -27,8 +27,10 @@ pub fn unfinished(story: &Story) -> Option<String> {
         if sessions.len() < computer.slots().len() {
             return Some(format!("{name} does not open all of {:?}", computer.slots()));
         }
-        let warned = computer.device().revoked_only_in_part();
+        computer.device().compare_rosters();
         for session in &sessions {
+            let mut warned = session.notices().unwrap();
+            warned.retain(|notice| matches!(notice.cause, Cause::RevokedFrom(_)));
             let space = session.space.id();
             let roster = session.space.devices();
             for device in &roster {
@@ -40,7 +42,7 @@ pub fn unfinished(story: &Story) -> Option<String> {
                 let holds = match is_thiefs(device) {
                     false => !device.revoked || is_suspect,
                     true if device.revoked => is_finished(session, device),
-                    true => !is_covered && warned.iter().any(is_thiefs),
+                    true => !is_covered && warned.iter().any(|it| is_thiefs(&it.device)),
                 };
                 if !holds {
                     let report = session.space.revocation(device.id);

@@ -29,7 +29,7 @@ pub struct Args {
     /// A device's name, MEMBER/DEVICE, or an id from `cranny devices`
     #[arg(value_name = "DEVICE", required_unless_present = "members")]
     devices: Vec<String>,
-    /// Remove a member with all their devices. It can be repeated
+    /// Remove a member with all their devices. Give their name, or the id of one. It can be repeated
     #[arg(long = "member", value_name = "NAME")]
     members: Vec<String>,
     /// When it went missing: now, 3h, yesterday or 2027-01-31. Devices that it let in since then are

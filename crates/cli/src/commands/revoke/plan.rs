@@ -10,6 +10,7 @@ use futures::future::join_all;
 
 use super::Args;
 use crate::{
+    commands::join::NAMESAKE,
     context::Context,
     failure::{Failure, Kind},
     when::When,
@@ -47,15 +48,16 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     let sessions: Vec<_> = opened.into_iter().flatten().collect();
     let me = cx.device().profile()?.tag;
 
-    let mut targets = find(args, &sessions, me)?;
-    let mut all_known = sessions.len() == slots.len();
+    let all_open = sessions.len() == slots.len();
+    let mut targets = find(args, &sessions, all_open, me)?;
+    let mut all_known = all_open;
     let mut checked = check(args, &targets, &sessions, me).await;
     if checked.is_err() || unknown(&targets, &sessions, me).is_some() {
         // Devices may have joined, or changed roles, since this one last looked.
         let refreshed = join_all(sessions.iter().map(|session| cx.within(session.catch_up())));
         let refreshed = cx.showing(|| "Looking for that device".to_owned(), refreshed).await;
         all_known &= refreshed.iter().all(|outcome| matches!(outcome, Some(Ok(()))));
-        targets = find(args, &sessions, me)?;
+        targets = find(args, &sessions, all_open, me)?;
         checked = check(args, &targets, &sessions, me).await;
     }
     if let Some(label) = unknown(&targets, &sessions, me).filter(|_| all_known) {
@@ -65,7 +67,17 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     // Where it is allowed in some spaces, those go ahead, and the others are reported.
     let is_hopeless = all_known && verdicts.iter().all(|verdict| verdict.refusal.is_some());
     if let Some(Verdict { refusal: Some(why), .. }) = verdicts.first().filter(|_| is_hopeless) {
-        return Err(Failure::error(why).hint("Nothing was revoked. Ask an admin.").into());
+        let failure = Failure::error(why).hint("Nothing was revoked. Ask an admin.");
+        let has_namesake = |session: &Session| {
+            let namesakes = cranny_device::namesakes(&session.space.devices());
+            let is_one = |device: &DeviceInfo| namesakes.contains(&device.member);
+            session.me().is_some_and(|me| is_one(&me))
+                && verdicts.iter().any(|it| is_one(&it.device))
+        };
+        return Err(match sessions.iter().any(has_namesake) {
+            true => failure.and_hint(NAMESAKE.to_owned()).into(),
+            false => failure.into(),
+        });
     }
     confirm(&verdicts, &targets, slots.len() - sessions.len(), cx).await?;
 
@@ -86,14 +98,22 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
 }
 
 /// Each name with what it stands for. One that no open space knows stays as typed.
-fn find(args: &Args, sessions: &[Session], me: DeviceTag) -> Result<Vec<(String, Target)>> {
+fn find(
+    args: &Args,
+    sessions: &[Session],
+    all_open: bool,
+    me: DeviceTag,
+) -> Result<Vec<(String, Target)>> {
     let rosters: Vec<_> = sessions.iter().flat_map(|session| session.space.devices()).collect();
     let mut targets = Vec::new();
     for typed in &args.devices {
         let target = Target::find(typed, &rosters, me)?;
         targets.push((typed.clone(), target.unwrap_or_else(|| Target::Typed(typed.clone()))));
     }
-    targets.extend(args.members.iter().map(|name| (name.clone(), Target::Member(name.clone()))));
+    for typed in &args.members {
+        let person = Target::find_person(typed, &rosters)?.filter(|_| all_open);
+        targets.push((typed.clone(), person.unwrap_or_else(|| Target::Member(typed.clone()))));
+    }
     Ok(targets)
 }
 

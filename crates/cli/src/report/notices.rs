@@ -1,0 +1,74 @@
+//! Devices that the user should look at.
+
+use cranny_device::{Cause, Notice, Session};
+use cranny_engine::DeviceInfo;
+use serde_json::{Value, json};
+
+use super::details::few;
+use crate::words;
+
+const NEXT_STEP: &str = "Revoke any that should not be in, with `cranny revoke DEVICE --since WHEN`. \
+                         If all belong, run `cranny devices --checked`.";
+
+/// A space's notices, with the roster that names their devices.
+pub struct Notices {
+    all: Vec<Notice>,
+    roster: Vec<DeviceInfo>,
+}
+
+impl Notices {
+    /// A database that cannot be read is reported by whatever else uses it.
+    pub fn of(session: &Session) -> Self {
+        Self { all: session.notices().unwrap_or_default(), roster: session.space.devices() }
+    }
+
+    pub fn json(&self) -> Value {
+        let line = |notice: &Notice| {
+            json!({
+                "device": words::device(&notice.device),
+                "id": notice.device.id.to_string(),
+                "cause": cause_name(&notice.cause),
+                "text": notice_in_words(notice, &self.roster),
+            })
+        };
+        self.all.iter().map(line).collect()
+    }
+
+    /// Those that are known to be wrong, unless the user says otherwise.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let grave = self.all.iter().filter(|it| matches!(it.cause, Cause::RevokedFrom(_)));
+        grave.map(|notice| notice_in_words(notice, &self.roster))
+    }
+
+    /// The notices, and what to do about them.
+    pub fn lines(&self) -> Vec<String> {
+        let mut lines = few(self.all.iter().map(|notice| notice_in_words(notice, &self.roster)));
+        lines.extend((!lines.is_empty()).then(|| NEXT_STEP.to_owned()));
+        lines
+    }
+}
+
+/// A cause, as JSON spells it.
+pub fn cause_name(cause: &Cause) -> &'static str {
+    match cause {
+        Cause::RevokedFrom(_) => "revoked-elsewhere",
+        Cause::Recovered => "recovered",
+        Cause::LetInBy(_) => "new-device",
+    }
+}
+
+/// One notice as a sentence.
+pub fn notice_in_words(Notice { device, cause }: &Notice, roster: &[DeviceInfo]) -> String {
+    let (name, role) = (words::device(device), words::role(device.role));
+    let when = words::ago(device.enrolled_at);
+    match cause {
+        Cause::RevokedFrom(folder) => {
+            format!("{name} is revoked from {}, and is STILL IN this space.", words::path(folder))
+        }
+        Cause::Recovered => format!("The RECOVERY KIT was used: it let in {name} ({role}) {when}."),
+        Cause::LetInBy(sponsor) => {
+            let sponsor = words::device_in(roster, *sponsor);
+            format!("New device: {sponsor} let in {name} ({role}) {when}.")
+        }
+    }
+}
