@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use cranny_engine::Runtime;
-use cranny_platform::clock::time_since_boot;
+use cranny_format::Hash;
+use cranny_platform::clock::{boot_id, time_since_boot};
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
@@ -36,6 +37,10 @@ impl Runtime for SystemRuntime {
 
     fn wall(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn boot(&self) -> Option<(Hash, Duration)> {
+        Some((Hash::of(boot_id()?), time_since_boot()))
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -161,6 +161,17 @@ pub trait Sink: Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Whether an interrupted fetch has left bytes in place. It is asked before any write.
+    fn resume(&self) -> bool {
+        false
+    }
+
+    /// Fills `buffer` from `offset` of what was left. The engine checks the bytes, and does not
+    /// write those that are right again.
+    fn read_left_at(&self, _offset: u64, _buffer: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Called once, after every chunk was written. It is not called if the fetch fails.
     fn finish(&self) -> io::Result<()> {
         Ok(())

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_format::{Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
+use cranny_format::{Hash, Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
 use futures::future::BoxFuture;
 
 /// Everything outside the engine, for one space on one device.
@@ -22,6 +22,8 @@ pub struct Env {
     ///
     /// Ids would not do: whoever describes a store picks its id, and could claim another's.
     pub own_credentials: BTreeMap<String, String>,
+    /// Differs whenever the disk may have been copied, moved or restored since it was last used.
+    pub whereabouts: Hash,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -39,6 +41,7 @@ impl Env {
             connector,
             disk,
             own_credentials: BTreeMap::new(),
+            whereabouts: Hash::default(),
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }
@@ -78,6 +81,8 @@ pub enum Safeguard {
     DeleteSpares,
     /// A writer rings the bell before its manifest.
     Bell,
+    /// A device looks at the end of its log before it puts there.
+    LookForTwin,
 }
 
 /// Time, randomness and concurrency.
@@ -87,6 +92,12 @@ pub trait Runtime: Send + Sync {
 
     /// Wall time since 1970. It serves display and the history period, never order or safety.
     fn wall(&self) -> Duration;
+
+    /// Names this boot of the machine, and gives the time since it, if the system says. Unlike
+    /// [`Self::now`], it goes on from run to run.
+    fn boot(&self) -> Option<(Hash, Duration)> {
+        None
+    }
 
     /// Finishes once [`Self::now`] has advanced by `duration`.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;

@@ -27,7 +27,7 @@ use crate::{
     news::News,
     reach::Reach,
     revocation::Revoker,
-    state::{State, Update, epochs::Epochs, local::Local, roster::Roster},
+    state::{State, Update, calendar::Reading, epochs::Epochs, local::Local, roster::Roster},
     tables::{Table, Tx},
     upkeep::{Duties, hung::HungPuts},
     waits::Waits,
@@ -195,10 +195,12 @@ impl Space {
     ) -> Result<T> {
         self.reach.check_running()?;
         let mut state = self.state.lock();
+        let clocks = Reading::of(self.clock());
+        state.calendar.observe(clocks);
         let mut update = Update {
             tx: Tx::new(self.db.clone()),
             now: self.now(),
-            wall: self.wall(),
+            wall: clocks.wall,
             settled: self.writer.knows_own_log(),
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
             heads: BTreeMap::new(),
@@ -213,11 +215,12 @@ impl Space {
             state.reconsider(&mut update);
             self.reach.describe(state.reachable_stores());
         }
-        let Update { tx, heads, versions, paths, rare, .. } = update;
+        let Update { mut tx, heads, versions, paths, rare, .. } = update;
         rare.into_iter().for_each(|path| self.reach.rare(path));
         if tx.batch.is_empty() {
             return result;
         }
+        state.calendar.record(&mut tx);
         let result = result.and_then(|value| Ok(self.db.write(tx.batch, true).map(|()| value)?));
         if let Err(error) = &result {
             // Memory is ahead of the disk, and nothing may be shown that a crash would take back.

@@ -105,6 +105,18 @@ pub enum Table {
     Shunned,
     /// Author, sequence: the bytes of the kept versions that this manifest superseded.
     Replaced,
+    /// No key: which stretches of the wall clock no other clock bears out.
+    Calendar,
+    /// No key: whether this disk has the device's log to itself.
+    Seat,
+    /// Sequence: a saved entry of this device's that is still to be read back.
+    Unaudited,
+    /// Its hash: an object that this device saved, and that may lack copies.
+    Shortfall,
+    /// No key: the files whose saved content the stores have lost.
+    LostFiles,
+    /// Upload: how far an interrupted one of this device's had come.
+    Interrupted,
 }
 
 /// A database key.

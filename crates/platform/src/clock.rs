@@ -1,8 +1,15 @@
 //! The clock that leases go by.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
+
+/// A name that the system draws anew at each boot, if it has one.
+pub fn boot_id() -> Option<&'static [u8]> {
+    static ID: LazyLock<Option<Vec<u8>>> =
+        LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").ok());
+    ID.as_deref()
+}
 
 /// Time since boot, counting suspend. A lease must lapse while the lid is closed.
 pub fn time_since_boot() -> Duration {

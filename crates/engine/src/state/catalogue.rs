@@ -106,7 +106,8 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         let mut row = read(update, parent)?;
         if row.is_live() {
             unlist(update, parent, &row);
-            row.superseded = Some(origin);
+            // The history period runs on this device's own clocks, whatever an archive says.
+            row.superseded = Some(Origin { seen_at: update.wall, ..origin });
             count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(parent), &row);
         }

@@ -4,6 +4,7 @@
 //! the database, so memory does not grow with their number.
 
 pub(crate) mod archive;
+pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;
 pub(crate) mod epochs;
@@ -29,8 +30,8 @@ use std::{
 use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
-    archive::Archive, chains::Chains, epochs::Epochs, jobs::Jobs, links::Links, local::Local,
-    roster::Roster, standing::Standing, uploads::Totals,
+    archive::Archive, calendar::Calendar, chains::Chains, epochs::Epochs, jobs::Jobs, links::Links,
+    local::Local, roster::Roster, standing::Standing, uploads::Totals,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -49,6 +50,7 @@ pub(crate) struct State {
     pub jobs: Jobs,
     pub links: Links,
     pub totals: Totals,
+    pub calendar: Calendar,
     /// Derived from the rest whenever [`Update::standing_changed`] is set.
     pub standing: Standing,
 }
@@ -87,6 +89,7 @@ impl State {
             standing: Standing::of(&epochs, &roster, &archive, &jobs),
             chains: Chains::load(db)?,
             links: Links::load(db)?,
+            calendar: Calendar::load(&**db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
             epochs,
             roster,

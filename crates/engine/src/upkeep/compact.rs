@@ -23,6 +23,7 @@ use crate::{
     logs::Draft,
     state::{
         State,
+        calendar::Reading,
         catalogue::{ReplacedRow, VersionRow},
         facts::Origin,
         uploads::{self, UploadRow},
@@ -204,7 +205,8 @@ impl Space {
 
     /// What was superseded by this time is past the history period.
     fn history_cutoff(&self) -> u64 {
-        self.wall().saturating_sub(self.top().settings.history.as_secs())
+        let now = Reading::of(self.clock());
+        self.with(|state| state.calendar.cutoff(now, state.standing.top.settings.history))
     }
 
     fn census(&self, floor: &Vector) -> Result<Census> {

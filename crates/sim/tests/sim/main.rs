@@ -14,6 +14,7 @@ mod envelope;
 mod feuds;
 mod forks;
 mod gaps;
+mod garbage;
 mod hostile;
 mod leftovers;
 mod links;

@@ -186,6 +186,9 @@ impl State {
         if author == self.me && trust != Trust::Mine && sequence > chain.archived {
             self.note_foreign_self(update, sequence);
         }
+        if author != self.me && !row.late {
+            self.calendar.witness(manifest.time);
+        }
         self.chains.raise(update, author, head, row.seen_at);
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
         if manifest.facts.iter().any(Fact::is_membership) {

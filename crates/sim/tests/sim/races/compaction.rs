@@ -73,7 +73,8 @@ fn r28_a_large_upload_outlasts_two_rotations() {
 fn r29_a_device_is_away_for_a_week_through_two_compactions_and_a_move() {
     let setup = Setup { history: secs(DAY), ..setup() };
     play_needing(Safeguard::ViewPins, Promise::Retention, setup, async |cluster| {
-        let (admin, [traveller, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (admin, [traveller, laptop, colleague]) = team(cluster, [Writer; 3]).await;
+        colleague.crash();
         admin.write("plan", "the old plan").await.unwrap();
         admin.write("list", "the old list").await.unwrap();
         traveller.sync().await.unwrap();
@@ -85,9 +86,13 @@ fn r29_a_device_is_away_for_a_week_through_two_compactions_and_a_move() {
         for days in [3, 4] {
             admin.crash();
             cluster.world().sleep(secs(days * DAY)).await;
-            admin.start();
-            admin.opened().await.unwrap();
+            // The days that the admin was off count only if a second clock bears them out.
+            for node in [&admin, &colleague] {
+                node.start();
+                node.opened().await.unwrap();
+            }
             held = compact(cluster, &admin).await.held;
+            colleague.crash();
         }
 
         traveller.start_idle();
