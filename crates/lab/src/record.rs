@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 pub use cranny_crack::Kind;
 use cranny_format::DocPath;
+pub use cranny_store::server::Manner;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,8 @@ pub struct Entry {
 pub enum Fact {
     /// The trace's clock started.
     Started(Box<Setup>),
+    /// The devices ran the real program, so manifests are known only from the stores' logs.
+    RanProgram,
     /// The trace's last event was issued.
     Stopped,
     /// The devices had settled, or their time to do so ran out.
@@ -92,10 +95,18 @@ pub enum Fact {
     Authored { device: DeviceNo, sequence: u32, versions: Vec<Version> },
     /// A device said that its chain is saved up to here.
     Saved { device: DeviceNo, sequence: u32 },
+    /// By the stores' logs, enough home stores have this manifest for it to be saved.
+    Landed { device: DeviceNo, sequence: u32 },
+    /// `cranny run` said that a change at this path is saved.
+    SaidSaved { device: DeviceNo, path: DocPath },
+    /// `cranny status` answered.
+    Status(Box<Status>),
+    /// `cranny check` said that no store has a good copy of this file.
+    Damaged { device: DeviceNo, path: DocPath },
     /// A device took manifests into its catalogue, which gave it these new heads.
     Seen(DeviceNo, Heads),
-    /// A device put a fetched file in its folder.
-    Placed { device: DeviceNo, content: Id },
+    /// A file appeared in a device's folder.
+    Placed { device: DeviceNo, path: DocPath, content: Id },
     /// A device said how far a revocation had come.
     Told { by: DeviceNo, device: DeviceNo, stage: Stage },
     /// A device reported an error, or stopped by itself.
@@ -114,6 +125,8 @@ pub enum Fact {
     Pickup { device: DeviceNo, names: Vec<Id> },
     /// A device that the trace revokes committed to a get.
     Asked { device: DeviceNo, name: Id },
+    /// Such a get arrived at a store, which is all that the real program lets be seen of it.
+    Requested { device: DeviceNo, store: StoreNo, name: Id },
     /// The cracker ended a run.
     Cracked(Box<Haul>),
     /// A store handed an object to a device that the trace revokes, or to its thief.
@@ -128,7 +141,7 @@ pub enum Fact {
     Used { devices: Vec<DeviceNo>, cpu_s: f64, memory_mb: f64 },
 }
 
-/// Something that excuses a device, or everybody, from the 30 s promise while it lasts.
+/// Something that is wrong for a time. Most kinds excuse a device, or all, from the 30 s promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
@@ -146,6 +159,10 @@ pub enum Fault {
     StoreDown(StoreNo),
     /// A store is frozen.
     StorePaused(StoreNo),
+    /// A store turns requests away: one device's, or else everybody's.
+    StoreTroubled(StoreNo, Manner, Option<DeviceNo>),
+    /// A `Retry-After` from a store may still hold: for one device, or else for all.
+    StoreDeferred(StoreNo, Option<DeviceNo>),
 }
 
 /// A change to the space's devices or stores.
@@ -195,6 +212,23 @@ pub struct Version {
     pub path: Option<DocPath>,
     /// The hash of its bytes, or `None` for a folder or a deletion.
     pub content: Option<Id>,
+    /// The number of those bytes.
+    pub size: u64,
+}
+
+/// What `cranny status` told a user.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The device.
+    pub device: DeviceNo,
+    /// When the user asked. Every change dated earlier was complete by then.
+    pub began: Micros,
+    /// Whether it said that no work waits to be saved.
+    pub all_saved: bool,
+    /// The paths that it excepted from that.
+    pub skipped: Vec<DocPath>,
+    /// The paths whose newer version it said waits for a program that has them open, or for a brake.
+    pub withheld: Vec<DocPath>,
 }
 
 /// One file in a catalogue.

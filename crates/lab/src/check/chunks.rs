@@ -26,6 +26,12 @@ pub(super) fn check(
                 }
             }
             Fact::Audited(audit) => check_audit(*t, audit, &views, timeline, history, report),
+            Fact::Damaged { device, path } => report.breach(Breach::MissingChunks, || {
+                format!(
+                    "at {:.1} s device {device} found no good copy of {path}",
+                    timeline.seconds(*t)
+                )
+            }),
             _ => {}
         }
     }

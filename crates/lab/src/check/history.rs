@@ -17,6 +17,8 @@ pub(super) struct Manifest<'a> {
     pub written: Micros,
     /// When its author was told that it is saved.
     pub saved: Option<Micros>,
+    /// When enough home stores had it, where their logs tell.
+    pub landed: Option<Micros>,
 }
 
 /// The versions in a record.
@@ -27,6 +29,8 @@ pub(super) struct History<'a> {
     places: HashMap<Id, (DeviceNo, usize, &'a Version)>,
     /// For each version, the manifests that supersede it.
     superseders: HashMap<Id, Heads>,
+    /// For each version, those that name it as a parent.
+    children: HashMap<Id, Vec<&'a Version>>,
     /// Versions superseded by one that a restored disk forgot, and that may have been published.
     in_doubt: HashSet<Id>,
 }
@@ -43,8 +47,14 @@ impl<'a> History<'a> {
         for &Entry { t, ref fact } in entries {
             match *fact {
                 Fact::Authored { device, sequence, ref versions } => {
-                    let new =
-                        Manifest { author: device, sequence, versions, written: t, saved: None };
+                    let new = Manifest {
+                        author: device,
+                        sequence,
+                        versions,
+                        written: t,
+                        saved: None,
+                        landed: None,
+                    };
                     let known = chains[device as usize].entry(sequence).or_insert(new);
                     let ids: HashSet<_> = known.versions.iter().map(|known| known.id).collect();
                     if versions.iter().any(|version| !ids.contains(&version.id)) {
@@ -54,12 +64,26 @@ impl<'a> History<'a> {
                     }
                 }
                 Fact::Saved { device, sequence } => {
-                    for (_, manifest) in chains[device as usize].range_mut(..=sequence) {
-                        manifest.saved.get_or_insert(t);
-                    }
+                    save(&mut chains[device as usize], Some(sequence), t);
+                }
+                Fact::Landed { device, sequence } => {
+                    chains[device as usize].entry(sequence).and_modify(|it| it.landed = Some(t));
+                }
+                Fact::SaidSaved { device, ref path } => {
+                    let chain = &mut chains[device as usize];
+                    let has_path = |it: &Version| it.path.as_ref() == Some(path);
+                    let is_meant =
+                        |it: &&Manifest| it.landed.is_some() && it.versions.iter().any(has_path);
+                    save(chain, chain.values().rfind(is_meant).map(|it| it.sequence), t);
+                }
+                Fact::Status(ref status) if status.all_saved => {
+                    let chain = &mut chains[status.device as usize];
+                    let is_meant = |it: &&Manifest| it.landed.is_some_and(|at| at <= status.began);
+                    save(chain, chain.values().rfind(is_meant).map(|it| it.sequence), t);
                 }
                 Fact::Restored { device } => {
-                    let unsaved = chains[device as usize].extract_if(.., |_, m| m.saved.is_none());
+                    let unsaved = chains[device as usize]
+                        .extract_if(.., |_, it| it.saved.or(it.landed).is_none());
                     let versions = unsaved.flat_map(|(_, manifest)| manifest.versions);
                     in_doubt.extend(versions.flat_map(|version| &version.parents));
                 }
@@ -69,16 +93,18 @@ impl<'a> History<'a> {
         let chains: Vec<Vec<_>> =
             chains.into_iter().map(|chain| chain.into_values().collect()).collect();
         let (mut places, mut superseders) = (HashMap::new(), HashMap::<_, Heads>::new());
+        let mut children = HashMap::<_, Vec<_>>::new();
         for (index, manifest) in chains.iter().flat_map(|chain| chain.iter().enumerate()) {
             for version in manifest.versions {
                 places.insert(version.id, (manifest.author, index, version));
                 for parent in &version.parents {
                     let by = (manifest.author, manifest.sequence);
                     superseders.entry(*parent).or_default().push(by);
+                    children.entry(*parent).or_default().push(version);
                 }
             }
         }
-        Self { chains, places, superseders, in_doubt }
+        Self { chains, places, superseders, children, in_doubt }
     }
 
     /// Every version, with its manifest.
@@ -91,6 +117,29 @@ impl<'a> History<'a> {
     pub fn version(&self, id: Id) -> Option<(&Manifest<'a>, &'a Version)> {
         let &(author, index, version) = self.places.get(&id)?;
         Some((&self.chains[author as usize][index], version))
+    }
+
+    /// The versions that name this one as a parent.
+    pub fn children(&self, id: Id) -> impl Iterator<Item = &'a Version> {
+        self.children.get(&id).into_iter().flatten().copied()
+    }
+
+    /// Whether `new` supersedes `old`, directly or through others.
+    pub fn leads_to(&self, old: Id, new: Id) -> bool {
+        // Nothing that was written after `new` leads to it.
+        let limit = self.version(new).map_or(Micros::MAX, |(manifest, _)| manifest.written);
+        let (mut open, mut seen) = (vec![old], HashSet::new());
+        while let Some(id) = open.pop() {
+            if self.version(id).is_some_and(|(manifest, _)| manifest.written <= limit) {
+                open.extend(self.children(id).map(|it| it.id).filter(|id| seen.insert(*id)));
+            }
+        }
+        seen.contains(&new)
+    }
+
+    /// Whether a version that the record lacks may supersede this one.
+    pub fn is_in_doubt(&self, id: Id) -> bool {
+        self.in_doubt.contains(&id)
     }
 
     /// Every version that is joined to this one through parents, which is all of its document's.
@@ -136,6 +185,13 @@ impl<'a> History<'a> {
         let mut view = View(vec![0; self.chains.len()]);
         view.set(heads);
         view
+    }
+}
+
+/// Notes that a device was told at `t` that its chain is saved up to `sequence`.
+fn save(chain: &mut BTreeMap<u32, Manifest>, sequence: Option<u32>, t: Micros) {
+    for (_, manifest) in chain.range_mut(..=sequence.unwrap_or(0)) {
+        manifest.saved.get_or_insert(t);
     }
 }
 

@@ -5,6 +5,7 @@
 mod chunks;
 mod copies;
 mod errands;
+mod files;
 mod history;
 mod links;
 mod report;
@@ -63,7 +64,11 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     let mut report = Report::new(&timeline);
     let history = History::new(entries, &timeline, &mut report);
     let saves = writes::check(entries, &timeline, &history, &mut report);
-    sightings::check(entries, &timeline, &history, &saves, &mut report);
+    // The real program does not tell which manifests it has read. Its folders are judged instead.
+    if !timeline.ran_program {
+        sightings::check(entries, &timeline, &history, &saves, &mut report);
+    }
+    files::check(entries, &timeline, &history, &mut report);
     states::check(entries, &timeline, &history, &mut report);
     chunks::check(entries, &timeline, &history, &mut report);
     revocations::check(entries, &timeline, &mut report);

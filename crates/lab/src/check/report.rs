@@ -20,7 +20,7 @@ const SLICE: Micros = 5 * SECOND;
 pub enum Breach {
     /// A write is gone, or was dropped without a word.
     Lost,
-    /// A device took more than 30 s to see a saved write.
+    /// A device took more than 30 s to see a saved write, or to put it in its folder.
     Late,
     /// A sequence number went down, or was used twice.
     WentBack,
@@ -32,6 +32,8 @@ pub enum Breach {
     FetchedAfterRevoke,
     /// Live keys could still get something after `done`.
     FalseDone,
+    /// `status` said that all work was saved, and some was not.
+    FalseSafe,
     /// A write or a revocation never finished, though nothing stood in its way.
     Stuck,
 }
@@ -50,7 +52,9 @@ pub struct Report {
     pub missing_chunks: u64,
     pub fetched_after_revoke: u64,
     pub false_done: u64,
+    pub false_safe: u64,
     pub stuck: u64,
+    pub late_files: u64,
     pub requests_per_device_s: f64,
     pub bytes_moved: u64,
     pub seen_s: Spread,
@@ -61,6 +65,8 @@ pub struct Report {
     pub placed_s: Spread,
     pub devices: u32,
     pub sightings: u64,
+    pub arrivals: u64,
+    pub statuses: u64,
     pub undone: u64,
     pub misses: u64,
     pub errors: u64,
@@ -167,6 +173,7 @@ impl Report {
             Breach::MissingChunks => &mut self.missing_chunks,
             Breach::FetchedAfterRevoke => &mut self.fetched_after_revoke,
             Breach::FalseDone => &mut self.false_done,
+            Breach::FalseSafe => &mut self.false_safe,
             Breach::Stuck => &mut self.stuck,
         } += 1;
         self.keep(Some(breach), example);

@@ -33,7 +33,7 @@ struct Case {
 }
 
 pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
-    let mut cases = cases(entries);
+    let mut cases = cases(entries, timeline);
     let mut copies = Copies::default();
     // An object counts once, however many copies of it are served.
     let mut counted = BTreeSet::new();
@@ -146,7 +146,7 @@ format!("at {at:.1} s store {store} still holds {name:012x}, which {device} know
     }
 }
 
-fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
+fn cases(entries: &[Entry], timeline: &Timeline) -> BTreeMap<DeviceNo, Case> {
     let mut cases: BTreeMap<_, Case> = BTreeMap::new();
     for &Entry { t, ref fact } in entries {
         match *fact {
@@ -172,6 +172,11 @@ fn cases(entries: &[Entry]) -> BTreeMap<DeviceNo, Case> {
             }
             Fact::Asked { device, name } => {
                 _ = cases.entry(device).or_default().asked.insert(name, t)
+            }
+            Fact::Requested { device, store, name } => {
+                let sent = timeline.sent_from(device, store, t);
+                let last = cases.entry(device).or_default().asked.entry(name).or_insert(sent);
+                *last = sent.max(*last);
             }
             _ => {}
         }
@@ -225,6 +230,15 @@ fn measure(cases: &BTreeMap<DeviceNo, Case>, timeline: &Timeline, report: &mut R
             case.cut_off.map(seconds),
             case.done.map(seconds),
         ));
+        let until = case.cut_off.unwrap_or(timeline.end);
+        if let Some(by) = case.revokers.first()
+            && timeline.excused(*by).longest_gap(asked, until) > SEEN_WITHIN
+        {
+            report.breach(Breach::Stuck, || {
+                let (asked, cut_off) = (seconds(asked), timeline.at_or_never(case.cut_off));
+                format!("device {device}, revoked at {asked:.1} s, was cut off {cut_off}")
+            });
+        }
         if case.done.is_none() {
             report.pending += 1;
             if stores_up && admin_up && case.revokers.iter().any(able) {

@@ -1,7 +1,5 @@
 //! Every device sees every saved write in time, and never unsees one.
 
-use std::collections::{HashMap, HashSet};
-
 use super::{
     Breach, Report, SEEN_WITHIN,
     history::{History, Manifest},
@@ -48,34 +46,11 @@ pub(super) fn check<'a>(
     for (reader, entries) in (0..).zip(by_reader) {
         judge.reader(reader, &entries);
     }
-    judge.report.placed_s = placings(entries, timeline).spread();
     judge.report.seen_s = judge.after_user.spread();
     judge.report.seen_after_saved_s = judge.after_saved.spread();
     for (slice, waits) in judge.report.slices.iter_mut().zip(judge.slices) {
         slice.seen_s = waits.spread();
     }
-}
-
-/// Times each file from its user's save to another device's folder.
-fn placings(entries: &[Entry], timeline: &Timeline) -> Waits {
-    let (mut waits, mut changed) = (Waits::new(), HashMap::new());
-    for &Entry { t, ref fact } in entries.iter().filter(|entry| entry.t >= timeline.start) {
-        match *fact {
-            Fact::Changed { device, after: Some(content), .. } => {
-                changed.insert(content, (device, t, HashSet::from([device])));
-            }
-            Fact::Placed { device, content } => {
-                let Some((writer, since, holders)) = changed.get_mut(&content) else { continue };
-                let disturbed = [*writer, device].map(|no| timeline.excused(no).overlap(*since, t));
-                // A rename or a conflict places the same bytes again.
-                if holders.insert(device) && disturbed == [false; 2] {
-                    waits.add(t - *since);
-                }
-            }
-            _ => {}
-        }
-    }
-    waits
 }
 
 impl Judge<'_> {
@@ -132,9 +107,7 @@ impl Judge<'_> {
         let (timeline, excused) = (self.timeline, self.timeline.excused(reader));
         if excused.longest_gap(saved, seen.unwrap_or(timeline.end)) > SEEN_WITHIN {
             self.report.breach(Breach::Late, || {
-                let saved = timeline.seconds(saved);
-                let seen =
-                    seen.map_or("never".into(), |t| format!("at {:.1} s", timeline.seconds(t)));
+                let (saved, seen) = (timeline.seconds(saved), timeline.at_or_never(seen));
                 format!(
                     "{author}'s manifest {sequence}, saved at {saved:.1} s, reached {reader} {seen}"
                 )

@@ -5,8 +5,8 @@ use cranny_format::DocPath;
 use super::{Breach, Report, check};
 use crate::{
     record::{
-        Audit, Entry, Errand, Fact, Fault, Haul, Id, Kind, Listing, Outcome, SECOND, Stage, Taken,
-        Version, Who,
+        Audit, Entry, Errand, Fact, Fault, Haul, Id, Kind, Listing, Manner, Outcome, SECOND, Stage,
+        Status, Taken, Version, Who,
     },
     trace::{DeviceNo, Setup},
 };
@@ -25,7 +25,7 @@ fn path() -> DocPath {
 }
 
 fn version(id: Id, parents: &[Id], content: Id) -> Version {
-    Version { id, parents: parents.to_vec(), path: Some(path()), content: Some(content) }
+    Version { id, parents: parents.to_vec(), path: Some(path()), content: Some(content), size: 9 }
 }
 
 fn authored(device: DeviceNo, sequence: u32, version: Version) -> Fact {
@@ -34,6 +34,10 @@ fn authored(device: DeviceNo, sequence: u32, version: Version) -> Fact {
 
 fn changed(device: DeviceNo, before: Option<Id>, after: Id) -> Fact {
     Fact::Changed { device, path: path(), before, after: Some(after) }
+}
+
+fn placed(device: DeviceNo, content: Id) -> Fact {
+    Fact::Placed { device, path: path(), content }
 }
 
 fn served(who: Who, name: Id) -> Fact {
@@ -62,6 +66,8 @@ fn honest() -> Story {
     for reader in 1..4 {
         story.add(5, Fact::Seen(reader, vec![(0, 1)]));
     }
+    story.add(6, placed(1, OLD)).add(6, placed(2, OLD)).add(27, placed(0, NEW));
+    story.add(66, placed(2, NEW));
     story.add(6, served(Who::Device(3), BLOB));
     story.add(8, Fact::Fault { fault: Fault::Offline(2), on: true });
     story.add(9, Fact::Pickup { device: 3, names: vec![NOTICE] });
@@ -170,7 +176,7 @@ fn saved_version_missing_from_the_catalogue_is_lost() {
 
 #[test]
 fn deletion_that_no_user_made_is_a_loss() {
-    let deletion = Version { id: 3, parents: vec![2], path: None, content: None };
+    let deletion = Version { id: 3, parents: vec![2], path: None, content: None, size: 0 };
     assert_eq!(honest().add(70, authored(2, 1, deletion)).check().lost, 1);
 }
 
@@ -432,4 +438,118 @@ fn unread_grant_may_stay_only_if_its_issuer_is_gone() {
         .add(6, Fact::Began { by: 1, errand })
         .add(8, Fact::Finished { errand })
         .shows(&[]);
+}
+
+fn status(device: DeviceNo, second: i64, withheld: &[DocPath]) -> Fact {
+    let (began, withheld) = (second * SECOND, withheld.to_vec());
+    Fact::Status(Box::new(Status { device, began, withheld, ..Status::default() }))
+}
+
+fn safe(device: DeviceNo, second: i64) -> Fact {
+    let began = second * SECOND;
+    Fact::Status(Box::new(Status { device, began, all_saved: true, ..Status::default() }))
+}
+
+/// The honest story as the real program shows it: no sightings, and the stores' word on each save.
+fn with_the_program() -> Story {
+    let mut story = honest();
+    story.0.retain(|entry| !matches!(entry.fact, Fact::Seen(..) | Fact::Saved { .. }));
+    story.add(0, Fact::RanProgram).add(2, Fact::Landed { device: 0, sequence: 1 });
+    story.add(3, Fact::SaidSaved { device: 0, path: path() });
+    story.add(22, Fact::Landed { device: 1, sequence: 1 }).add(23, safe(1, 23));
+    story
+}
+
+/// Device 0 gets the second version 40 s after it was saved.
+fn with_a_slow_file(mut story: Story) -> Story {
+    story.clear(27).add(63, placed(0, NEW));
+    story
+}
+
+#[test]
+fn safe_is_false_until_the_stores_have_the_edit() {
+    with_the_program().shows(&[]);
+    assert_eq!(with_the_program().check().saved, 2);
+    with_the_program().add(21, safe(1, 21)).shows(&[Breach::FalseSafe]);
+    with_the_program().add(21, safe(1, 19)).shows(&[]);
+    with_the_program().add(21, status(1, 21, &[])).shows(&[]);
+    let mut on_one_store = with_the_program();
+    on_one_store.remove(22, |fact| matches!(fact, Fact::Landed { .. }));
+    on_one_store.shows(&[Breach::FalseSafe, Breach::Stuck]);
+}
+
+#[test]
+fn file_that_is_seen_and_not_placed_is_late() {
+    for story in [honest(), with_the_program()] {
+        let report = with_a_slow_file(story).check();
+        assert_eq!((report.breaches(), report.late_files), (vec![Breach::Late], 1));
+    }
+}
+
+#[test]
+fn large_file_may_take_longer() {
+    let mut story = with_a_slow_file(honest());
+    story.remove(21, |fact| matches!(fact, Fact::Authored { .. }));
+    story.add(21, authored(1, 1, Version { size: 1_000_001, ..version(2, &[1], NEW) })).shows(&[]);
+}
+
+#[test]
+fn file_may_wait_only_while_status_names_it() {
+    let named = |second, path| {
+        let mut story = with_a_slow_file(with_the_program());
+        story.add(second, status(0, second, &[path]));
+        story
+    };
+    named(45, path()).shows(&[]);
+    named(25, path()).shows(&[Breach::Late]);
+    named(60, path()).shows(&[Breach::Late]);
+    named(45, DocPath::new("other.txt").unwrap()).shows(&[Breach::Late]);
+}
+
+#[test]
+fn only_stores_that_cannot_be_read_excuse_a_slow_file() {
+    for (manner, stores, only, is_excused) in [
+        (Manner::Silent, 0..1, None, false),
+        (Manner::Silent, 0..2, None, true),
+        (Manner::Busy(1), 0..2, Some(0), true),
+        (Manner::Busy(1), 0..2, Some(1), false),
+        (Manner::Rationed(10), 0..3, None, false),
+        (Manner::Full, 0..3, None, false),
+    ] {
+        let mut story = with_a_slow_file(honest());
+        for fault in stores.map(|store| Fault::StoreTroubled(store, manner, only)) {
+            story.add(25, Fact::Fault { fault, on: true });
+            story.add(50, Fact::Fault { fault, on: false });
+        }
+        story.shows(if is_excused { &[] } else { &[Breach::Late] });
+    }
+}
+
+#[test]
+fn folder_holds_only_written_bytes_and_never_goes_back() {
+    honest().add(28, placed(0, 999)).add(29, placed(0, NEW)).shows(&[Breach::Diverged]);
+    honest().add(28, placed(0, OLD)).add(29, placed(0, NEW)).shows(&[Breach::WentBack]);
+}
+
+#[test]
+fn damaged_file_is_missing() {
+    let damaged = Fact::Damaged { device: 0, path: path() };
+    with_the_program().add(55, damaged).shows(&[Breach::MissingChunks]);
+}
+
+#[test]
+fn cut_off_that_takes_over_30_s_is_stuck() {
+    let mut story = honest();
+    story.clear(15).clear(40).add(41, Fact::Told { by: 0, device: 3, stage: Stage::Done });
+    story.shows(&[Breach::Stuck]);
+}
+
+#[test]
+fn programs_get_after_the_cut_off_counts_unless_a_freeze_held_it() {
+    let mut story = with_the_program();
+    story.add(18, Fact::Requested { device: 3, store: 0, name: LOG });
+    story.add(18, served(Who::Device(3), LOG)).shows(&[Breach::FetchedAfterRevoke]);
+    let fault = Fault::Paused(3);
+    story.add(9, Fact::Fault { fault, on: true }).add(18, Fact::Fault { fault, on: false });
+    story.shows(&[]);
 }

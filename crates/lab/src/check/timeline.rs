@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    record::{Entry, Errand, Fact, Fault, Micros, SECOND},
+    record::{Entry, Errand, Fact, Fault, Manner, Micros, SECOND},
     trace::{DeviceNo, HOMES, Setup, StoreNo},
 };
+
+/// How long a process that was frozen takes to pass on the requests that it held.
+const THAW_TAKES: Micros = SECOND;
 
 /// Stretches of time in order, the last of which may never end.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +22,8 @@ pub(super) struct Timeline {
     pub start: Micros,
     pub stop: Micros,
     pub end: Micros,
+    /// Whether the devices ran the real program.
+    pub ran_program: bool,
     /// When each revocation was first asked for.
     pub revoked: BTreeMap<DeviceNo, Micros>,
     /// When each device that entered with the recovery kit was acting as the kit.
@@ -33,6 +38,10 @@ pub(super) struct Timeline {
     out: Vec<Spans>,
     /// The same, together with when a majority of the home stores was out.
     excused: Vec<Spans>,
+    /// The same, together with when any two stores were out, which may hold a saved blob's copies.
+    cannot_fetch: Vec<Spans>,
+    /// When each device or store was frozen.
+    frozen: BTreeMap<Fault, Spans>,
 }
 
 impl Timeline {
@@ -52,18 +61,26 @@ impl Timeline {
             start,
             stop,
             end,
+            ran_program: last(Fact::RanProgram).is_some(),
             revoked: BTreeMap::new(),
             as_kit: BTreeMap::new(),
             any_store_out: Spans::default(),
             unswept: Spans::default(),
             disk_lost: None,
             out: devices.clone(),
-            excused: devices,
+            excused: devices.clone(),
+            cannot_fetch: devices,
+            frozen: BTreeMap::new(),
         };
         let (mut faults, mut gone) = (BTreeSet::new(), BTreeSet::new());
         for Entry { t, fact } in entries {
             timeline.follow_disks(*t, fact);
             timeline.follow_kit(*t, fact);
+            if let Fact::Fault { fault: fault @ (Fault::Paused(_) | Fault::StorePaused(_)), on } =
+                *fact
+            {
+                timeline.frozen.entry(fault).or_default().set(*t, on);
+            }
             match *fact {
                 Fact::Fault { fault, on: true } => _ = faults.insert(fault),
                 Fact::Fault { fault, on: false } => _ = faults.remove(&fault),
@@ -80,6 +97,20 @@ impl Timeline {
     /// When a device could not be expected to reach the stores.
     pub fn excused(&self, device: DeviceNo) -> &Spans {
         &self.excused[device as usize]
+    }
+
+    /// When a device could not be expected to fetch content.
+    pub fn cannot_fetch(&self, device: DeviceNo) -> &Spans {
+        &self.cannot_fetch[device as usize]
+    }
+
+    /// The earliest that a device can have sent a request that a store took up at `t`.
+    pub fn sent_from(&self, device: DeviceNo, store: StoreNo, t: Micros) -> Micros {
+        let frozen =
+            [Fault::Paused(device), Fault::StorePaused(store)].map(|it| self.frozen.get(&it));
+        let spans = frozen.into_iter().flatten().flat_map(|spans| &spans.0);
+        let held_it = spans.filter(|(start, end)| *start <= t && t - THAW_TAKES <= *end);
+        held_it.map(|(start, _)| *start).min().unwrap_or(t)
     }
 
     /// Whether a device had been in service for `least` when the replay ended.
@@ -101,6 +132,11 @@ impl Timeline {
     /// A moment in the trace's seconds.
     pub fn seconds(&self, t: Micros) -> f64 {
         (t - self.start) as f64 / SECOND as f64
+    }
+
+    /// Says when something happened, if it did.
+    pub fn at_or_never(&self, t: Option<Micros>) -> String {
+        t.map_or("never".into(), |t| format!("at {:.1} s", self.seconds(t)))
     }
 
     fn follow_kit(&mut self, t: Micros, fact: &Fact) {
@@ -129,27 +165,38 @@ impl Timeline {
         }
     }
 
-    /// A store that is `gone` from the space excuses nothing.
+    /// A store that is `gone` from the space excuses nothing, and nor does one that rations its
+    /// requests. One that is full can still be read.
     fn apply(&mut self, t: Micros, faults: &BTreeSet<Fault>, gone: &BTreeSet<StoreNo>) {
         let mut devices_out: BTreeSet<_> = self.revoked.keys().copied().collect();
-        let mut stores_out = BTreeSet::new();
+        // Each store that is out, with the device for which it is, if not for all.
+        let (mut stores_out, mut any_full) = (Vec::new(), false);
         for fault in faults {
             match *fault {
                 Fault::Offline(no)
                 | Fault::Partitioned(no)
                 | Fault::Outside(no)
                 | Fault::Killed(no)
-                | Fault::Paused(no) => devices_out.insert(no),
-                Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.insert(no),
-            };
+                | Fault::Paused(no) => _ = devices_out.insert(no),
+                Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.push((no, None)),
+                Fault::StoreTroubled(_, Manner::Rationed(_), _) => {}
+                Fault::StoreTroubled(_, Manner::Full, _) => any_full = true,
+                Fault::StoreTroubled(no, _, device) | Fault::StoreDeferred(no, device) => {
+                    stores_out.push((no, device));
+                }
+            }
         }
-        stores_out.retain(|store| !gone.contains(store));
+        stores_out.retain(|(store, _)| !gone.contains(store));
         let homes = self.setup.first_stores().min(HOMES);
-        let no_majority = stores_out.range(..homes).count() as u32 * 2 >= homes;
-        self.any_store_out.set(t, !stores_out.is_empty());
-        for (device, (out, excused)) in (0..).zip(self.out.iter_mut().zip(&mut self.excused)) {
-            out.set(t, devices_out.contains(&device));
-            excused.set(t, no_majority || devices_out.contains(&device));
+        self.any_store_out.set(t, any_full || !stores_out.is_empty());
+        for device in 0..self.setup.devices {
+            let mine = stores_out.iter().filter(|(_, only)| only.is_none_or(|it| it == device));
+            let mine: BTreeSet<_> = mine.map(|(store, _)| *store).collect();
+            let out = devices_out.contains(&device);
+            let excused = out || mine.range(..homes).count() as u32 * 2 >= homes;
+            self.out[device as usize].set(t, out);
+            self.excused[device as usize].set(t, excused);
+            self.cannot_fetch[device as usize].set(t, excused || mine.len() > 1);
         }
     }
 }

@@ -11,7 +11,7 @@ use super::{
     timeline::Timeline,
 };
 use crate::{
-    record::{Entry, Fact, Id, Micros},
+    record::{Entry, Fact, Id, Micros, Status},
     trace::DeviceNo,
 };
 
@@ -56,6 +56,8 @@ struct Evidence<'a> {
     listed: HashMap<(&'a DocPath, Id), &'a [Id]>,
     /// The periods whose changes a restored disk forgot.
     forgotten: Vec<(DeviceNo, Micros, Micros)>,
+    /// Each time that a device's `status` said that all was saved, with when it had answered.
+    assurances: HashMap<DeviceNo, Vec<(&'a Status, Micros)>>,
 }
 
 pub(super) fn check(
@@ -73,6 +75,15 @@ pub(super) fn check(
                 let t = timeline.seconds(change.t);
                 format!("device {device}'s change to {path} at {t:.3} s {what}")
             };
+            if let Some(told) = evidence.false_assurance(device, path, change, fate) {
+                report.breach(Breach::FalseSafe, || {
+                    let (told, landed) =
+                        (timeline.seconds(told), timeline.at_or_never(fate.landed()));
+                    describe(&format!(
+                        "was called saved at {told:.3} s, and reached the stores {landed}"
+                    ))
+                });
+            }
             match fate {
                 _ if !change.counts && !matches!(fate, Fate::Unwritten(_)) => continue,
                 Fate::Needless => {
@@ -88,7 +99,7 @@ pub(super) fn check(
                     }
                     continue;
                 }
-                Fate::Unwritten(_) if evidence.was_forgotten(device, change.t) => {
+                Fate::Unwritten(_) if evidence.forgotten_at(device, change.t).is_some() => {
                     report.undone += u64::from(change.counts);
                     continue;
                 }
@@ -106,6 +117,7 @@ pub(super) fn check(
             }
         }
     }
+    report.statuses = entries.iter().filter(|it| matches!(it.fact, Fact::Status(_))).count() as u64;
     report.saved_s = waits.spread();
     check_deletions(&changes, history, report);
     saves
@@ -156,6 +168,13 @@ fn check_deletions(
     }
 }
 
+impl Fate<'_> {
+    fn landed(self) -> Option<Micros> {
+        let Self::Written(manifest) = self else { return None };
+        manifest.landed
+    }
+}
+
 impl<'a> Evidence<'a> {
     fn new(entries: &'a [Entry], history: &'a History<'a>) -> Self {
         let mut evidence = Self::default();
@@ -180,6 +199,9 @@ impl<'a> Evidence<'a> {
                 Fact::Listed { entries, .. } => evidence.listed.extend(
                     entries.iter().map(|one| ((&one.path, one.content), &one.versions[..])),
                 ),
+                Fact::Status(status) if status.all_saved => {
+                    evidence.assurances.entry(status.device).or_default().push((status, *t));
+                }
                 Fact::Copied { device } => _ = copied.insert(*device, *t),
                 Fact::Restored { device } => {
                     evidence.forgotten.extend(copied.get(device).map(|from| (*device, *from, *t)));
@@ -244,7 +266,27 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    fn was_forgotten(&self, device: DeviceNo, t: Micros) -> bool {
-        self.forgotten.iter().any(|&(no, from, to)| no == device && (from..=to).contains(&t))
+    /// When a restored disk forgot a change made at `t`, if one did.
+    fn forgotten_at(&self, device: DeviceNo, t: Micros) -> Option<Micros> {
+        let mut periods = self.forgotten.iter();
+        periods.find(|&&(no, from, to)| no == device && (from..=to).contains(&t)).map(|it| it.2)
+    }
+
+    /// When `status` first said that all was saved, if the stores did not have this change by then.
+    fn false_assurance(
+        &self,
+        device: DeviceNo,
+        path: &DocPath,
+        change: &Change,
+        fate: Fate,
+    ) -> Option<Micros> {
+        let covers = |status: &Status| {
+            status.began > change.t && !status.skipped.iter().any(|it| path.is_within(it))
+        };
+        let &(_, told) = self.assurances.get(&device)?.iter().find(|(it, _)| covers(it))?;
+        let is_true = matches!(fate, Fate::Needless)
+            || fate.landed().is_some_and(|landed| landed <= told)
+            || self.forgotten_at(device, change.t).is_some_and(|forgotten| forgotten <= told);
+        (!is_true).then_some(told)
     }
 }

@@ -28,7 +28,7 @@ const AUDIT_ATTEMPTS: usize = 4;
 pub struct Buffer(Mutex<Vec<u8>>);
 
 /// The names of the notices and pickup shares in a device file.
-pub(super) fn pickup_names(file: &DeviceFile) -> Vec<Id> {
+pub(crate) fn pickup_names(file: &DeviceFile) -> Vec<Id> {
     let tickets = file.slots.values().filter_map(|slot| Some(&slot.anchor()?.ticket));
     let names = tickets.flat_map(|ticket| {
         let shares = (0..ticket.homes.len()).map(|index| ticket.share_name(index));

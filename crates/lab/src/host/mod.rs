@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, Result};
 use cranny_engine::Space;
 use cranny_format::DeviceId;
-pub(crate) use inspect::Buffer;
+pub(crate) use inspect::{Buffer, pickup_names};
 use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
 
@@ -81,6 +81,11 @@ impl Host {
     async fn serve(self: &Arc<Self>, device: DeviceNo, request: Request) -> Result<Value> {
         if let Request::Start { online } = request {
             let tenant = Tenant::start(self, device, online)?;
+            self.tenants.lock().insert(device, tenant);
+            return Ok(Value::Null);
+        }
+        if let Request::Open = request {
+            let tenant = Tenant::open(self, device).await?;
             self.tenants.lock().insert(device, tenant);
             return Ok(Value::Null);
         }

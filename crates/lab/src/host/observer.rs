@@ -108,6 +108,7 @@ impl Observer {
                     parents: parents.iter().map(|parent| record::id(&parent.0)).collect(),
                     path,
                     content: file.map(|file| record::id(&file.hash.0)),
+                    size: file.map_or(0, |file| file.size),
                 });
             }
         }

@@ -45,6 +45,8 @@ pub enum Request {
     Start {
         online: bool,
     },
+    /// Opens a home that the real program has left, to look into it. Nothing runs.
+    Open,
     /// Gives the recovery kit's text.
     Create {
         stores: Vec<String>,
@@ -85,9 +87,9 @@ pub enum Request {
     Repair,
     /// Gives the document, the version that was shared, and the link.
     Share(DocPath),
-    Unshare(DocId),
+    Unshare(Shared),
     /// Gives whether every link to a document has ended.
-    IsUnshared(DocId),
+    IsUnshared(Shared),
     /// Gives whether the device is relaying news.
     IsRelaying,
     /// Gives whether the device is handing out new keys, with nothing of its log unsaved.
@@ -103,6 +105,15 @@ pub enum Request {
     List,
     /// Fetches every kept version and records the result.
     Audit,
+}
+
+/// A document that has a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shared {
+    /// Where it was when it was shared.
+    pub path: DocPath,
+    /// Its id, which the real program does not tell.
+    pub doc: Option<DocId>,
 }
 
 /// What a settled device has seen, beside having nothing left to save or fetch.

@@ -28,15 +28,12 @@ use super::{
     Host, inspect,
     link::Link,
     observer::Observer,
-    protocol::{self, Disk, Goal, Request},
+    protocol::{self, Disk, Goal, Request, Shared},
 };
 use crate::{
     record::{self, Fact},
     trace::{DeviceNo, Setup},
 };
-
-/// The read lease of a trace that sets none.
-const LEASE: Duration = Duration::from_secs(2);
 
 /// Long enough for the largest space to be set up.
 const INVITE_LIFE: Duration = Duration::from_secs(3600);
@@ -59,6 +56,24 @@ pub(super) struct Tenant {
 
 impl Tenant {
     pub fn start(host: &Arc<Host>, number: DeviceNo, online: bool) -> Result<Arc<Self>> {
+        let is_restart = Disk::of(&host.config.disks, number).home().exists();
+        let tenant = Self::new(host, number, online)?;
+        if is_restart {
+            tenant.run();
+        }
+        Ok(tenant)
+    }
+
+    /// Opens the device's space, and does not run it.
+    pub async fn open(host: &Arc<Host>, number: DeviceNo) -> Result<Arc<Self>> {
+        let tenant = Self::new(host, number, true)?;
+        for slot in tenant.device.slots()? {
+            retry(|| tenant.device.session(slot.id)).await?;
+        }
+        Ok(tenant)
+    }
+
+    fn new(host: &Arc<Host>, number: DeviceNo, online: bool) -> Result<Arc<Self>> {
         let disk = Disk::of(&host.config.disks, number);
         fs::create_dir_all(disk.folder())?;
         let link = Arc::new(Link::new(host.clone(), number, online));
@@ -69,14 +84,9 @@ impl Tenant {
             let (host, current) = (host.clone(), current.clone());
             move |session: &Session| observe(&host, number, session, &current)
         }));
-        let is_restart = disk.home().exists();
         let device = Device::open(&disk.home(), options)?;
         let roster = AtomicU32::new(0);
-        let tenant = Arc::new(Self { host: host.clone(), number, device, link, current, roster });
-        if is_restart {
-            tenant.run();
-        }
-        Ok(tenant)
+        Ok(Arc::new(Self { host: host.clone(), number, device, link, current, roster }))
     }
 
     pub async fn serve(&self, request: Request) -> Result<Value> {
@@ -181,10 +191,16 @@ impl Tenant {
             Request::Share(path) => {
                 let version = space.entry(&path)?.context("there is no such file")?.version;
                 let link = space.share(version.doc).await?;
-                return Ok(json!((version.doc, record::id(&version.id.0), link)));
+                return Ok(json!((
+                    Shared { path, doc: Some(version.doc) },
+                    record::id(&version.id.0),
+                    link
+                )));
             }
-            Request::Unshare(doc) => space.unshare(doc)?,
-            Request::IsUnshared(doc) => return Ok(json!(space.unsharing(doc).is_none())),
+            Request::Unshare(Shared { doc: Some(doc), .. }) => space.unshare(doc)?,
+            Request::IsUnshared(Shared { doc: Some(doc), .. }) => {
+                return Ok(json!(space.unsharing(doc).is_none()));
+            }
             Request::Show => while !block_in_place(|| inspect::show(host, number, space, true))? {},
             Request::List => block_in_place(|| inspect::list(host, number, space))?,
             Request::Audit => inspect::audit(host, number, space).await?,
@@ -239,8 +255,10 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
     tokio::spawn(async move {
         while let Some(event) = events.recv().await {
             match event {
-                Event::Fetched(Item { file: Some(file), .. }) => {
-                    host.record.add(Fact::Placed { device, content: record::id(&file.hash.0) });
+                Event::Fetched(Item { path, file: Some(file), .. })
+                | Event::Matched(Item { path, file: Some(file), .. }) => {
+                    let content = record::id(&file.hash.0);
+                    host.record.add(Fact::Placed { device, path, content });
                 }
                 // The trace's user means every deletion, however many.
                 Event::DeletionsHeld(_) => _ = folder.confirm_deletions().await,
@@ -253,8 +271,7 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
 fn new_space(urls: &[String], setup: &Setup) -> Result<NewSpace> {
     let staleness = Duration::from_secs_f64(setup.stale_s);
     let stores = urls.iter().map(|url| store_spec(url, staleness)).collect::<Result<_>>()?;
-    let lease = setup.lease_s.map_or(LEASE, Duration::from_secs_f64);
-    Ok(NewSpace { stores, lease, history: Duration::from_secs_f64(setup.history_s) })
+    Ok(NewSpace { stores, lease: setup.lease(), history: Duration::from_secs_f64(setup.history_s) })
 }
 
 fn store_spec(url: &str, staleness: Duration) -> Result<StoreSpec> {

@@ -71,7 +71,7 @@ impl Player {
     ) -> Result<()> {
         if self.run_errand(by, Errand::Enter(device), entry).await {
             self.rig.end(Fault::Outside(device));
-            self.rig.host(device)?.tell(device, Request::CatchUp);
+            self.rig.tell(device, Request::CatchUp);
         }
         Ok(())
     }

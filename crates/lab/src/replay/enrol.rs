@@ -1,6 +1,6 @@
 //! Makes the space and brings every device in, through invites as people do.
 
-use std::{collections::BTreeMap, thread};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use anyhow::Result;
 use cranny_format::enrolment::Role;
@@ -19,17 +19,22 @@ const CATCHING_UP_MAX: usize = 96;
 
 impl Rig {
     /// Has the founder make the space, and gives its recovery kit.
-    pub(super) async fn create(&self) -> Result<String> {
+    pub(super) async fn create(self: &Arc<Self>) -> Result<String> {
         let setup = Box::new(self.trace.setup.clone());
         let stores = (0..setup.first_stores()).map(|store| self.store_url(store)).collect();
-        self.call(setup.founder(), Request::Create { stores, setup }).await
+        // The real program picks the home stores by trying them, and a trace means the first ones.
+        let is_probed = self.options.program.is_some();
+        self.stores.iter().for_each(|store| store.set_flawless(is_probed));
+        let kit = self.call(setup.founder(), Request::Create { stores, setup }).await;
+        self.stores.iter().for_each(|store| store.set_flawless(false));
+        kit
     }
 
     /// Enrols the admins, and then everybody else.
     ///
     /// A new admin brings a rotation. Among many joiners that would miss some, and their sponsors
     /// would pause for half a minute while it was mended.
-    pub(super) async fn enrol(&self) -> Result<()> {
+    pub(super) async fn enrol(self: &Arc<Self>) -> Result<()> {
         let setup = &self.trace.setup;
         let has_admin = |devices: &[DeviceNo]| devices.iter().any(|one| setup.is_admin(*one));
         self.enrol_members("admins' invites", has_admin).await?;
@@ -41,7 +46,11 @@ impl Rig {
     }
 
     /// Has the founder invite one device of each chosen member, which invites the others.
-    async fn enrol_members(&self, topic: &str, chosen: impl Fn(&[DeviceNo]) -> bool) -> Result<()> {
+    async fn enrol_members(
+        self: &Arc<Self>,
+        topic: &str,
+        chosen: impl Fn(&[DeviceNo]) -> bool,
+    ) -> Result<()> {
         let (setup, mut invites) = (&self.trace.setup, BTreeMap::new());
         let chosen = |devices: &[DeviceNo]| devices[0] < setup.first_devices() && chosen(devices);
         if self.options.share.is_first() {
@@ -74,7 +83,7 @@ impl Rig {
         stream::iter(members).map(member).buffer_unordered(JOINING_MAX).try_collect().await
     }
 
-    async fn enrol_absent(&self) -> Result<()> {
+    async fn enrol_absent(self: &Arc<Self>) -> Result<()> {
         let founder = self.trace.setup.founder();
         let join = async |_| {
             let invite =
@@ -86,7 +95,7 @@ impl Rig {
     }
 
     pub(super) async fn invite(
-        &self,
+        self: &Arc<Self>,
         sponsor: DeviceNo,
         device: DeviceNo,
         mine: bool,

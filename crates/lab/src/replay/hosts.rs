@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, BufReader},
     process::{ChildStdout, Command},
     sync::{mpsc, oneshot, watch},
     time::Instant,
 };
 
-use super::process::Process;
+use super::process::{Process, feed};
 use crate::{
     host::protocol::{Call, Config, Note, Output, Request},
     record::Stage,
@@ -38,6 +38,8 @@ pub(super) struct Notes {
     pub stages: BTreeMap<DeviceNo, Stage>,
     /// Why a host ended without being killed.
     pub crash: Option<String>,
+    /// Whether the trace's last event has been issued.
+    pub has_stopped: bool,
     /// When the replay stopped waiting for revocations.
     pub ended: Option<Instant>,
 }
@@ -63,19 +65,13 @@ impl HostProcess {
         let (settings, errors) =
             (config.record.with_extension("json"), config.record.with_extension("err"));
         fs::write(&settings, serde_json::to_vec(config)?)?;
-        let (process, mut stdin, stdout) =
+        let (process, stdin, stdout) =
             Process::spawn(Command::new(program).arg("host").arg(settings), &errors)?;
-        let (input, mut lines) = mpsc::unbounded_channel::<String>();
-        tokio::spawn(async move {
-            while let Some(line) = lines.recv().await
-                && stdin.write_all(line.as_bytes()).await.is_ok()
-            {}
-        });
         let host = Arc::new(Self {
             process: Arc::new(process),
             devices,
             watches: config.watch,
-            input,
+            input: feed(stdin),
             waiting: Mutex::new(Some(Waiting::new())),
             calls: AtomicU64::new(0),
         });
@@ -135,7 +131,7 @@ impl HostProcess {
 
 impl Notes {
     /// Takes a note, and says whether anything waits for its kind.
-    fn add(&mut self, note: Note) -> bool {
+    pub fn add(&mut self, note: Note) -> bool {
         match note {
             Note::Chain { device, written, saved } => {
                 self.chains.insert(device, (written, saved));

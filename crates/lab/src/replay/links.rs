@@ -5,13 +5,16 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use cranny_device::SystemRuntime;
 use cranny_engine::{Connector, Traffic, open_link};
-use cranny_format::{DocId, DocPath, limits::RECORD_BYTES_MAX, link::Link};
+use cranny_format::{DocPath, limits::RECORD_BYTES_MAX, link::Link};
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep};
 
 use super::play::Player;
 use crate::{
-    host::{Buffer, protocol::Request},
+    host::{
+        Buffer,
+        protocol::{Request, Shared},
+    },
     record::{self, Fact, Id},
     trace::DeviceNo,
 };
@@ -25,17 +28,15 @@ const NAMES_AT_ONCE: usize = 64;
 /// A link that a user was given.
 #[derive(Clone)]
 pub(super) struct Given {
-    /// Where its document was when it was shared.
-    path: DocPath,
-    doc: DocId,
+    doc: Shared,
     link: Link,
 }
 
 impl Player {
     pub(super) async fn share(self: Arc<Self>, by: DeviceNo, path: DocPath) -> Result<()> {
-        let answer = self.insist::<(DocId, Id, Link)>(by, || Request::Share(path.clone())).await;
+        let answer = self.insist::<(Shared, Id, Link)>(by, || Request::Share(path.clone())).await;
         if let Some((doc, version, link)) = answer {
-            let given = Given { path, doc, link };
+            let given = Given { doc, link };
             self.rig.record.add(Fact::Shared { by, link: given.id(), version });
             self.links.lock().push(given);
         }
@@ -45,13 +46,13 @@ impl Player {
     /// Ends the links to a document, and has their holders try them the moment that this is claimed.
     pub(super) async fn unshare(self: Arc<Self>, by: DeviceNo, path: DocPath) -> Result<()> {
         let (rig, links) = (&self.rig, self.given(Some(&path)));
-        let Some(doc) = links.first().map(|given| given.doc) else { return Ok(()) };
-        if self.insist::<()>(by, || Request::Unshare(doc)).await.is_none() {
+        let Some(doc) = links.first().map(|given| &given.doc) else { return Ok(()) };
+        if self.insist::<()>(by, || Request::Unshare(doc.clone())).await.is_none() {
             return Ok(());
         }
         links.iter().for_each(|given| rig.record.add(Fact::Unsharing { by, link: given.id() }));
         let deadline = Instant::now() + rig.options.settle;
-        while !rig.call(by, Request::IsUnshared(doc)).await.unwrap_or(false) {
+        while !rig.call(by, Request::IsUnshared(doc.clone())).await.unwrap_or(false) {
             if Instant::now() > deadline {
                 return Ok(());
             }
@@ -69,7 +70,11 @@ impl Player {
 
     fn given(&self, path: Option<&DocPath>) -> Vec<Given> {
         let links = self.links.lock();
-        links.iter().filter(|given| path.is_none_or(|path| given.path == *path)).cloned().collect()
+        links
+            .iter()
+            .filter(|given| path.is_none_or(|path| given.doc.path == *path))
+            .cloned()
+            .collect()
     }
 
     /// A holder need not use the stock client, so this one also asks for every name itself.

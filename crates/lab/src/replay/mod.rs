@@ -7,10 +7,13 @@ mod links;
 mod outages;
 mod play;
 mod process;
+mod program;
 mod rig;
 mod settle;
 mod share;
+mod sight;
 mod stores;
+mod tap;
 mod thief;
 mod user;
 
@@ -36,7 +39,7 @@ use tokio::{
 };
 pub use user::bytes;
 
-use self::{play::Player, rig::Rig};
+use self::{play::Player, process::Process, rig::Rig};
 use crate::{
     check,
     host::protocol::Request,
@@ -74,6 +77,9 @@ pub struct Options {
     /// Where the disks of stores and devices go. The default is the temporary directory.
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Runs this `cranny` program for each device, and judges what it says and what reaches its folder.
+    #[arg(long, value_name = "CRANNY", conflicts_with_all = ["stores", "devices_per_process", "no_watch"])]
+    pub program: Option<PathBuf>,
     /// Leaves the disks and logs there afterwards.
     #[arg(long)]
     pub keep: bool,
@@ -127,6 +133,10 @@ pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entr
         trace.setup.stores
     );
     ensure!(given > 0 || options.share.is_whole(), "shares need their stores, with --store");
+    ensure!(
+        options.program.is_none() || trace.setup.absent == 0,
+        "the real program cannot play absent devices"
+    );
     let parent = options.dir.clone().unwrap_or_else(env::temp_dir);
     fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
     let root = tempfile::Builder::new()
@@ -181,15 +191,17 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     say("The clock starts");
     let warm_up = async {
         sleep_until(start + Duration::from_secs_f64(rig.trace.setup.warm_up_s)).await;
-        Ok(rig.hosts().into_iter().map(|host| (host.process.usage(), host)).collect::<Vec<_>>())
+        let used = |(devices, process): (_, Arc<Process>)| (process.usage(), devices, process);
+        Ok(rig.processes().into_iter().map(used).collect::<Vec<_>>())
     };
     let (hosts, (), ()) =
         tokio::try_join!(warm_up, player.play(timed, Some(start)), rig.watch_stores(start))?;
     rig.record.add(Fact::Stopped);
-    for (before, host) in hosts {
-        if let Some((before, after)) = before.zip(host.process.usage()) {
+    rig.notes.send_modify(|notes| notes.has_stopped = true);
+    for (before, devices, process) in hosts {
+        if let Some((before, after)) = before.zip(process.usage()) {
             let (cpu_s, memory_mb) = (after.cpu_s - before.cpu_s, after.memory_mb);
-            rig.record.add(Fact::Used { devices: host.devices.clone(), cpu_s, memory_mb });
+            rig.record.add(Fact::Used { devices, cpu_s, memory_mb });
         }
     }
 
@@ -201,7 +213,11 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     rig.record.add(Fact::Ended);
     rig.notes.send_modify(|notes| notes.ended = Some(Instant::now()));
     say("Inspecting devices and stores");
-    tokio::try_join!(inspect(&player), finish(&player.thieves), player.clone().visit_links(None))?;
+    tokio::try_join!(
+        inspect(&player),
+        finish(&player.onlookers),
+        player.clone().visit_links(None)
+    )?;
     say("Checking the record");
     Ok(())
 }
@@ -213,7 +229,10 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
     let (mut key, mut kit) = (None, None);
     if rig.options.share.is_first() {
         kit = Some(rig.create().await?);
-        key = Some(rig.call::<ContentKey>(founder, Request::ContentKey).await?);
+        key = Some(match rig.options.program {
+            Some(_) => rig.content_key().await?,
+            None => rig.call::<ContentKey>(founder, Request::ContentKey).await?,
+        });
     }
     let key = rig.meeting.exchange("key", key).await?.swap_remove(0).context("no content key")?;
     let player = Arc::new(Player {
@@ -221,9 +240,12 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
         key,
         kit,
         errands: Mutex::default(),
-        thieves: Mutex::default(),
+        onlookers: Mutex::default(),
         links: Mutex::default(),
     });
+    if rig.options.program.is_some() {
+        rig.devices().for_each(|device| player.watch(device));
+    }
 
     // As in life, the founder's documents are there before anybody joins.
     let by_founder =
@@ -258,8 +280,17 @@ async fn inspect(player: &Player) -> Result<()> {
             rig.record.add(Fact::Failed { device, error: format!("{error:#}") });
         }
     };
+    let ran_program = rig.options.program.is_some();
+    if ran_program {
+        rig.stop_daemons().await;
+        rig.record_manifests().await?;
+        rig.spawn_host(rig.devices().collect())?;
+    }
     let look = async |device| {
         if rig.is_in_service(device) {
+            if ran_program {
+                ask(device, Request::Open).await;
+            }
             ask(device, Request::Show).await;
         }
         let user = player.user(device);

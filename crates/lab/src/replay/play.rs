@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     host::protocol::{Disk, Request},
-    record::{self, Fact, Fault},
+    record::{self, Fact, Fault, Manner},
     trace::{DeviceNo, Event, Op, StoreNo},
 };
 
@@ -41,8 +41,8 @@ pub(super) struct Player {
     pub kit: Option<String>,
     /// Pauses and commands that outlast their events.
     pub errands: Mutex<JoinSet<Result<()>>>,
-    /// Crackers, which wait for revocations.
-    pub thieves: Mutex<JoinSet<Result<()>>>,
+    /// Crackers and the watchers of folders, which go on to the end.
+    pub onlookers: Mutex<JoinSet<Result<()>>>,
     pub links: Mutex<Vec<Given>>,
 }
 
@@ -51,7 +51,7 @@ impl Player {
     pub async fn play(self: &Arc<Self>, events: &[Event], start: Option<Instant>) -> Result<()> {
         let mut lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for event in events {
-            if event.op.device().is_none_or(|device| self.rig.host(device).is_ok()) {
+            if event.op.device().is_none_or(|device| self.rig.sights.contains_key(&device)) {
                 lanes.entry((event.op.device(), event.op.store())).or_default().push(event);
             }
         }
@@ -80,8 +80,16 @@ impl Player {
             | Op::Rename { device, ref path, .. }
             | Op::Delete { device, ref path }
             | Op::Read { device, ref path } => self.use_file(device, path, op).await?,
-            Op::Offline { device } => self.set_online(device, false)?,
-            Op::Online { device } => self.set_online(device, true)?,
+            Op::HoldOpen { device, ref path, seconds } => {
+                let file = self.user(device).hold_open(path);
+                self.spawn(async move {
+                    sleep(Duration::from_secs_f64(seconds)).await;
+                    drop(file);
+                    Ok(())
+                });
+            }
+            Op::Offline { device } => self.set_online(device, false),
+            Op::Online { device } => self.set_online(device, true),
             Op::Kill { device } => self.kill(device).await?,
             Op::KillRotating { device } => self.kill_rotating(device).await?,
             Op::Restart { device } => self.restart(device).await?,
@@ -89,6 +97,7 @@ impl Player {
             Op::SnapshotDisk { device } => self.snapshot(device).await?,
             Op::RestoreDisk { device } => {
                 ensure!(rig.has(Fault::Killed(device)), "the device must be killed first");
+                let _hands = rig.sights[&device].lock().await;
                 copy(&Disk::of(&rig.root.join("copies"), device).0, &rig.disk(device).0).await?;
                 rig.record.add(Fact::Restored { device });
             }
@@ -126,6 +135,25 @@ impl Player {
                 copy(&dir.with_extension("copy"), dir).await?;
                 rig.record.add(Fact::StoreRestored { store });
             }
+            Op::StoreSilent { store, seconds } => {
+                self.trouble(Fault::StoreTroubled(store, Manner::Silent, None), store, seconds)?;
+            }
+            Op::StoreBusy { store, seconds, retry_after_s: wait, device } => {
+                let deferred = seconds + f64::from(wait);
+                self.trouble(Fault::StoreDeferred(store, device), store, deferred)?;
+                self.trouble(
+                    Fault::StoreTroubled(store, Manner::Busy(wait), device),
+                    store,
+                    seconds,
+                )?;
+            }
+            Op::StoreRationed { store, seconds, rate } => {
+                let fault = Fault::StoreTroubled(store, Manner::Rationed(rate), None);
+                self.trouble(fault, store, seconds)?;
+            }
+            Op::StoreFull { store, seconds } => {
+                self.trouble(Fault::StoreTroubled(store, Manner::Full, None), store, seconds)?;
+            }
             Op::KillRelays { seconds } => self.spawn(self.clone().kill_relays(seconds)),
             Op::Wait => {}
         }
@@ -136,35 +164,54 @@ impl Player {
         self.errands.lock().spawn(errand);
     }
 
+    /// Keeps a fault of a store in force for a time.
+    fn trouble(&self, fault: Fault, store: StoreNo, seconds: f64) -> Result<()> {
+        let rig = self.rig.clone();
+        rig.store(store)?;
+        rig.begin(fault);
+        self.spawn(async move {
+            sleep(Duration::from_secs_f64(seconds)).await;
+            rig.end(fault);
+            Ok(())
+        });
+        Ok(())
+    }
+
     async fn use_file(&self, device: DeviceNo, path: &DocPath, op: &Op) -> Result<()> {
-        let (rig, user, host) = (&self.rig, self.user(device), self.rig.host(device)?);
+        let (rig, user) = (&self.rig, self.user(device));
         let can_fetch = !rig.has(Fault::Offline(device)) && !rig.has(Fault::Paused(device));
         if can_fetch && !user.has(path) {
             // If this fails, a write makes a new file and anything else is a miss.
-            _ = timeout(FETCH_PATIENCE, host.call::<()>(device, Request::Get(path.clone()))).await;
+            _ = timeout(FETCH_PATIENCE, rig.call::<()>(device, Request::Get(path.clone()))).await;
         }
         let (paths, op, path) = (user::paths(op), op.clone(), path.clone());
+        let _hands = rig.sights[&device].lock().await;
         let (t, fact) = spawn_blocking(move || (record::now(), user.act(&op, &path))).await?;
         rig.record.add_at(t, fact?);
-        if !host.watches {
-            host.tell(device, Request::Touch(paths));
+        if let Some(daemon) = rig.daemon(device) {
+            daemon.edited.notify_one();
+        } else if !rig.host(device)?.watches {
+            rig.tell(device, Request::Touch(paths));
         }
         Ok(())
     }
 
-    fn set_online(&self, device: DeviceNo, online: bool) -> Result<()> {
-        self.rig.host(device)?.tell(device, Request::SetOnline(online));
+    fn set_online(&self, device: DeviceNo, online: bool) {
+        self.rig.tell(device, Request::SetOnline(online));
         match online {
             true => self.rig.end(Fault::Offline(device)),
             false => self.rig.begin(Fault::Offline(device)),
         }
-        Ok(())
     }
 
     async fn kill(&self, device: DeviceNo) -> Result<()> {
         self.rig.begin(Fault::Killed(device));
-        self.rig.host(device)?.process.kill().await;
-        Ok(())
+        match self.rig.daemon(device) {
+            Some(daemon) => daemon.kill().await,
+            None => self.rig.process(device)?.kill().await,
+        }
+        // It may have placed a file and not yet said so.
+        self.look(device).await
     }
 
     async fn kill_rotating(&self, device: DeviceNo) -> Result<()> {
@@ -179,7 +226,10 @@ impl Player {
     async fn restart(&self, device: DeviceNo) -> Result<()> {
         if self.rig.has(Fault::Killed(device)) {
             self.rig.end(Fault::Killed(device));
-            self.rig.start_host(vec![device]).await?;
+            match self.rig.options.program {
+                Some(_) => self.rig.start_daemon(device).await?,
+                None => self.rig.start_host(vec![device]).await?,
+            }
         }
         Ok(())
     }
@@ -191,7 +241,7 @@ impl Player {
         seconds: f64,
     ) -> Result<()> {
         let (fault, process): (_, Arc<Process>) = match (device, store) {
-            (Some(device), _) => (Fault::Paused(device), self.rig.host(device)?.process.clone()),
+            (Some(device), _) => (Fault::Paused(device), self.rig.process(device)?),
             (_, Some(store)) if let Some(process) = self.rig.store(store)?.process() => {
                 (Fault::StorePaused(store), process)
             }
@@ -211,17 +261,17 @@ impl Player {
 
     /// Copies the disk as it is at one instant, as pulling the drive would.
     async fn snapshot(&self, device: DeviceNo) -> Result<()> {
-        let (rig, host) = (&self.rig, self.rig.host(device)?);
+        let (rig, process) = (&self.rig, self.rig.process(device)?);
         let backup = Disk::of(&rig.root.join("copies"), device);
         rig.begin(Fault::Paused(device));
-        host.process.pause().await;
+        process.pause().await;
         copy(&rig.disk(device).0, &backup.0).await?;
         rig.record.add(Fact::Copied { device });
-        host.process.resume();
+        process.resume();
         rig.end(Fault::Paused(device));
         if rig.trace.targets().contains(&device) {
             let stolen = spawn_blocking(move || StolenHome::copy(&backup.home(), None)).await??;
-            self.thieves.lock().spawn(thief::attack(rig.clone(), device, stolen));
+            self.onlookers.lock().spawn(thief::attack(rig.clone(), device, stolen));
         }
         Ok(())
     }
@@ -288,14 +338,19 @@ impl Player {
         let relays: Vec<_> = join_all(rig.devices().map(ask)).await.into_iter().flatten().collect();
         eprintln!("Killing the relays {relays:?}");
         let silence = async |device| {
-            let alone = rig.host(device)?.devices.len() == 1;
+            let alone = rig.daemon(device).is_some() || rig.host(device)?.devices.len() == 1;
             if alone {
                 self.kill(device).await?
             } else {
-                self.set_online(device, false)?
+                self.set_online(device, false)
             }
             sleep(Duration::from_secs_f64(seconds)).await;
-            if alone { self.restart(device).await } else { self.set_online(device, true) }
+            if alone {
+                self.restart(device).await?
+            } else {
+                self.set_online(device, true)
+            }
+            anyhow::Ok(())
         };
         try_join_all(relays.into_iter().map(silence)).await.map(drop)
     }

@@ -6,7 +6,11 @@ use anyhow::{Context, Result};
 use cranny_platform::usage;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, ChildStdin, ChildStdout, Command},
+    sync::mpsc,
+};
 
 /// How long SIGSTOP is given to reach every thread.
 const STOP_TAKES: Duration = Duration::from_millis(30);
@@ -24,6 +28,17 @@ pub(super) struct Process {
 pub(super) struct Usage {
     pub cpu_s: f64,
     pub memory_mb: f64,
+}
+
+/// Writes what it is sent to a child's input, which closes when the sender is dropped.
+pub(super) fn feed(mut input: ChildStdin) -> mpsc::UnboundedSender<String> {
+    let (sender, mut lines) = mpsc::unbounded_channel::<String>();
+    tokio::spawn(async move {
+        while let Some(line) = lines.recv().await
+            && input.write_all(line.as_bytes()).await.is_ok()
+        {}
+    });
+    sender
 }
 
 impl Process {

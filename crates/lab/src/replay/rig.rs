@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use cranny_store::server::Trouble;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -20,12 +21,15 @@ use tokio::sync::watch;
 use super::{
     Options,
     hosts::{HostProcess, Notes},
+    process::Process,
+    program::Daemon,
     share::Meeting,
+    sight::Sight,
     stores::Store,
 };
 use crate::{
     host::protocol::{Config, Disk, Request},
-    record::{Fact, Fault, Part},
+    record::{Fact, Fault, Manner, Part, Who},
     trace::{DeviceNo, Op, StoreNo, Trace},
 };
 
@@ -57,6 +61,10 @@ pub(super) struct Rig {
     pub notes: watch::Sender<Notes>,
     /// The devices whose revocation has been asked for, each with who asked.
     pub revoked: Mutex<BTreeMap<DeviceNo, DeviceNo>>,
+    /// The last `cranny run` of each device, if the devices run the real program.
+    pub daemons: Mutex<BTreeMap<DeviceNo, Arc<Daemon>>>,
+    /// What was last seen in each folder. Whoever changes a folder, or dates a look at it, holds this.
+    pub sights: BTreeMap<DeviceNo, tokio::sync::Mutex<Sight>>,
     program: PathBuf,
     hosts: Mutex<BTreeMap<DeviceNo, Arc<HostProcess>>>,
     hosts_started: AtomicU32,
@@ -70,11 +78,17 @@ impl Rig {
             fs::create_dir(root.join(part))?;
         }
         let own_stores = if options.stores.is_empty() { trace.setup.stores } else { 0 };
-        let store = |number| Store::new(&program, &root.join("stores"), number, &trace.setup);
+        let store = |number| {
+            Store::new(&program, &root.join("stores"), number, &trace.setup)
+                .log_records(options.program.is_some())
+        };
+        let owners = options.share.owners(&trace);
         Ok(Self {
             record: Part::open(&root.join("record/replay.jsonl"))?,
             meeting: Meeting::new(options.share, options.meet.as_deref())?,
-            owners: options.share.owners(&trace),
+            sights: owners.iter().flatten().map(|device| (*device, <_>::default())).collect(),
+            owners,
+            daemons: Mutex::default(),
             stores: (0..own_stores).map(store).collect(),
             notes: watch::Sender::default(),
             revoked: Mutex::default(),
@@ -89,10 +103,15 @@ impl Rig {
     }
 
     /// Starts the stores, and a host for every device.
-    pub async fn start(&self) -> Result<()> {
+    pub async fn start(self: &Arc<Self>) -> Result<()> {
         try_join_all(self.stores.iter().map(Store::start)).await?;
         let spares = self.devices().filter(|device| *device >= self.trace.setup.first_devices());
         spares.for_each(|device| self.begin(Fault::Outside(device)));
+        if self.options.program.is_some() {
+            self.record.add(Fact::RanProgram);
+            let start = |device| self.start_daemon(device);
+            return try_join_all(self.devices().map(start)).await.map(drop);
+        }
         let signalled = self.trace.events.iter().filter(|event| event.op.signals_device());
         let apart = signalled.filter_map(|event| event.op.device());
         let apart: BTreeSet<_> = apart.chain(self.trace.setup.measure.iter().copied()).collect();
@@ -113,8 +132,17 @@ impl Rig {
         try_join_all(groups.map(|devices| self.start_host(devices))).await.map(drop)
     }
 
-    /// Starts a process for these devices.
+    /// Starts a process for these devices, and runs them.
     pub async fn start_host(&self, devices: Vec<DeviceNo>) -> Result<()> {
+        let host = self.spawn_host(devices)?;
+        let start = |&device: &DeviceNo| {
+            host.call::<()>(device, Request::Start { online: !self.has(Fault::Offline(device)) })
+        };
+        try_join_all(host.devices.iter().map(start)).await.map(drop)
+    }
+
+    /// Starts a process that takes the requests for these devices.
+    pub fn spawn_host(&self, devices: Vec<DeviceNo>) -> Result<Arc<HostProcess>> {
         let Trace { setup, events } = &self.trace;
         let writes = events.iter().filter(|event| matches!(event.op, Op::Write { .. })).count();
         let revokers = self.trace.revocations().map(|(by, _)| by);
@@ -128,19 +156,18 @@ impl Rig {
             sample: setup.devices as usize * writes <= SAMPLED_MAX
                 && setup.measure.is_empty()
                 && devices.len() == 1,
-            targets: self.trace.targets(),
+            // What the real program has not said of a revocation, nobody was told.
+            targets: if self.options.program.is_some() { [].into() } else { self.trace.targets() },
             revokers: revokers.chain(setup.admins.iter().copied()).collect(),
         };
         let host = HostProcess::spawn(&self.program, &config, devices, self.notes.clone())?;
         self.hosts.lock().extend(host.devices.iter().map(|device| (*device, host.clone())));
-        let start = |&device: &DeviceNo| {
-            host.call::<()>(device, Request::Start { online: !self.has(Fault::Offline(device)) })
-        };
-        try_join_all(host.devices.iter().map(start)).await.map(drop)
+        Ok(host)
     }
 
     /// Ends every process.
     pub async fn stop(&self) {
+        self.stop_daemons().await;
         let hosts = self.hosts();
         join_all(hosts.iter().map(|host| host.process.kill())).await;
         join_all(self.stores.iter().map(Store::kill)).await;
@@ -158,13 +185,43 @@ impl Rig {
         firsts.map(|(_, host)| host.clone()).filter(|host| !host.process.was_killed()).collect()
     }
 
+    /// Each running process once, with its devices.
+    pub fn processes(&self) -> Vec<(Vec<DeviceNo>, Arc<Process>)> {
+        let daemons = self.daemons.lock().clone().into_iter();
+        let daemons = daemons.map(|(device, daemon)| (vec![device], daemon.process.clone()));
+        let hosts = self.hosts().into_iter().map(|it| (it.devices.clone(), it.process.clone()));
+        daemons.chain(hosts).collect()
+    }
+
     /// The process that a device runs in, or last ran in.
+    pub fn process(&self, device: DeviceNo) -> Result<Arc<Process>> {
+        match self.daemon(device) {
+            Some(daemon) => Ok(daemon.process.clone()),
+            None => Ok(self.host(device)?.process.clone()),
+        }
+    }
+
+    /// The host that a device runs in, or last ran in.
     pub fn host(&self, device: DeviceNo) -> Result<Arc<HostProcess>> {
         self.hosts.lock().get(&device).cloned().context("the device belongs to another share")
     }
 
-    pub async fn call<T: DeserializeOwned>(&self, device: DeviceNo, request: Request) -> Result<T> {
-        self.host(device)?.call(device, request).await
+    pub async fn call<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        device: DeviceNo,
+        request: Request,
+    ) -> Result<T> {
+        match self.daemon(device) {
+            Some(daemon) => Ok(serde_json::from_value(self.command(&daemon, request).await?)?),
+            None => self.host(device)?.call(device, request).await,
+        }
+    }
+
+    /// Sends a device's host a request whose answer does not matter. The real program needs none.
+    pub fn tell(&self, device: DeviceNo, request: Request) {
+        if let Ok(host) = self.host(device) {
+            host.tell(device, request);
+        }
     }
 
     pub fn store(&self, store: StoreNo) -> Result<&Store> {
@@ -184,15 +241,22 @@ impl Rig {
         self.faults.lock().contains_key(&fault)
     }
 
-    /// Notes that a fault begins. Only pauses stack.
+    /// Notes that a fault begins. Only those that last a set time stack.
     pub fn begin(&self, fault: Fault) {
         let mut faults = self.faults.lock();
         let holds = faults.entry(fault).or_default();
         if *holds == 0 {
             self.record.add(Fact::Fault { fault, on: true });
         }
-        let stacks = matches!(fault, Fault::Paused(_) | Fault::StorePaused(_));
+        let stacks = matches!(
+            fault,
+            Fault::Paused(_)
+                | Fault::StorePaused(_)
+                | Fault::StoreTroubled(..)
+                | Fault::StoreDeferred(..)
+        );
         *holds = if stacks { *holds + 1 } else { 1 };
+        self.trouble_stores(fault, &faults);
     }
 
     /// Notes that a fault ends.
@@ -203,7 +267,38 @@ impl Rig {
         if *holds == 0 {
             faults.remove(&fault);
             self.record.add(Fact::Fault { fault, on: false });
+            self.trouble_stores(fault, &faults);
         }
+    }
+
+    /// Tells the stores which requests to turn away, now that `changed` has begun or ended.
+    fn trouble_stores(&self, changed: Fault, faults: &BTreeMap<Fault, u32>) {
+        for (number, store) in (0..).zip(&self.stores) {
+            let trouble = |fault: &Fault| self.trouble(*fault, number);
+            if trouble(&changed).is_some() {
+                store.set_troubles(faults.keys().filter_map(trouble).collect());
+            }
+        }
+    }
+
+    /// What a store has to do to bring a fault about.
+    fn trouble(&self, fault: Fault, store: StoreNo) -> Option<Trouble> {
+        let (manner, devices) = match fault {
+            Fault::Offline(device) if self.options.program.is_some() => {
+                (Manner::HangUp, vec![device])
+            }
+            Fault::StoreTroubled(at, ..) if at != store => return None,
+            // A thief who is turned away proves nothing, and would use up the devices' ration.
+            Fault::StoreTroubled(_, manner @ Manner::Rationed(_), None) => {
+                (manner, self.devices().collect())
+            }
+            Fault::StoreTroubled(_, manner, device) => (manner, Vec::from_iter(device)),
+            _ => return None,
+        };
+        Some(Trouble {
+            manner,
+            who: devices.into_iter().map(|no| Who::Device(no).label()).collect(),
+        })
     }
 
     /// Whether a device has entered, and is running, online and not revoked.

@@ -98,6 +98,9 @@ impl Rig {
     ) -> Result<Option<String>> {
         let mut asked: Vec<_> = devices.filter(|device| self.is_in_service(*device)).collect();
         asked.sort_unstable();
+        if let Some(obstacle) = self.programs_obstacle(&asked).await {
+            return Ok(Some(obstacle));
+        }
         let hosts = self.hosts();
         let answers = hosts.iter().map(|host| {
             let devices = host.devices.iter().filter(|device| asked.binary_search(device).is_ok());

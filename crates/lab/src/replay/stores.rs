@@ -9,15 +9,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cranny_store::server::Faults;
+use cranny_store::server::{Faults, Trouble};
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    process::{ChildStdin, Command},
+    process::Command,
+    sync::mpsc::UnboundedSender,
 };
 
-use super::process::Process;
-use crate::trace::{Setup, StoreNo};
+use super::process::{Process, feed};
+use crate::trace::{HOMES, Setup, StoreNo};
 
 /// Home stores answer every device, so they get more threads than the rest.
 const HOME_THREADS: u32 = 4;
@@ -26,10 +28,13 @@ const HOME_THREADS: u32 = 4;
 pub(crate) struct Store {
     program: PathBuf,
     dir: PathBuf,
-    options: Vec<String>,
+    threads: u32,
+    /// How the trace has it behave, troubles apart.
+    usual: Faults,
+    faults: Mutex<Faults>,
     address: Mutex<SocketAddr>,
     /// The store ends when its input closes.
-    running: Mutex<Option<(Arc<Process>, ChildStdin)>>,
+    running: Mutex<Option<(Arc<Process>, UnboundedSender<String>)>>,
 }
 
 impl Store {
@@ -45,10 +50,9 @@ impl Store {
             late_put_chance: setup.late_put_chance,
             throttle_chance: setup.throttle_chance,
             seed: Some(number.into()),
+            faults_on_stdin: true,
             ..usual
         };
-        let mut options = faults.to_args();
-        options.push(format!("--threads={}", if number < 3 { HOME_THREADS } else { 1 }));
         // Clients connect from 127.0.0.1. On that address, one of them could take the port of a
         // store that is down.
         let ip =
@@ -56,7 +60,9 @@ impl Store {
         Self {
             program: program.to_owned(),
             dir: root.join(number.to_string()),
-            options,
+            threads: if number < HOMES { HOME_THREADS } else { 1 },
+            usual: faults.clone(),
+            faults: Mutex::new(faults),
             address: Mutex::new((ip, 0).into()),
             running: Mutex::new(None),
         }
@@ -65,6 +71,32 @@ impl Store {
     /// Has it listen at `address`.
     pub fn at(self, address: SocketAddr) -> Self {
         Self { address: Mutex::new(address), ..self }
+    }
+
+    /// Has its log keep the records that are put.
+    pub(super) fn log_records(mut self, keeps: bool) -> Self {
+        self.usual.log_records = keeps;
+        self.faults.get_mut().log_records = keeps;
+        self
+    }
+
+    /// Has it answer at once and without fail, or ends that.
+    pub(super) fn set_flawless(&self, flawless: bool) {
+        let Faults { log_records, faults_on_stdin, .. } = self.usual;
+        let none = Faults { log_records, faults_on_stdin, ..Faults::default() };
+        self.change(|faults| *faults = if flawless { none } else { self.usual.clone() });
+    }
+
+    pub(super) fn set_troubles(&self, troubles: Vec<Trouble>) {
+        self.change(|faults| faults.troubles = troubles);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Faults)) {
+        let mut faults = self.faults.lock();
+        change(&mut faults);
+        if let Some((_, input)) = &*self.running.lock() {
+            _ = input.send(format!("{}\n", json!(faults.to_args())));
+        }
     }
 
     pub fn url(&self) -> String {
@@ -91,9 +123,11 @@ impl Store {
             return Ok(());
         }
         fs::create_dir_all(&self.dir)?;
+        let faults = self.faults.lock().clone();
         let mut command = Command::new(&self.program);
         command.args(["store", "--exit-with-stdin", "--listen", &self.address.lock().to_string()]);
-        command.arg("--dir").arg(&self.dir).arg("--log").arg(self.log()).args(&self.options);
+        command.arg("--dir").arg(&self.dir).arg("--log").arg(self.log()).args(faults.to_args());
+        command.arg(format!("--threads={}", self.threads));
         let errors = self.dir.with_extension("err");
         let (process, input, output) = Process::spawn(&mut command, &errors)?;
         let url = BufReader::new(output).lines().next_line().await?;
@@ -101,7 +135,9 @@ impl Store {
             format!("a store did not start: {}", fs::read_to_string(errors).unwrap_or_default())
         })?;
         *self.address.lock() = url.trim_start_matches("http://").trim_end_matches('/').parse()?;
-        *self.running.lock() = Some((Arc::new(process), input));
+        *self.running.lock() = Some((Arc::new(process), feed(input)));
+        // They may have changed while it started.
+        self.change(|_| {});
         Ok(())
     }
 

@@ -62,15 +62,37 @@ impl User {
         }
     }
 
+    /// Opens a file as a program does that may write to it.
+    pub fn hold_open(&self, path: &DocPath) -> Option<File> {
+        File::options().read(true).write(true).open(self.place(path)).ok()
+    }
+
     /// Every file in the folder.
     pub fn files(&self) -> Result<Vec<(DocPath, Id)>> {
+        let mut files = Vec::new();
+        for (path, _) in self.list()? {
+            files.extend(self.read(&path)?.map(|content| (path, content)));
+        }
+        Ok(files)
+    }
+
+    /// What a file holds, if it is there.
+    pub fn read(&self, path: &DocPath) -> io::Result<Option<Id>> {
+        self.content(&self.place(path))
+    }
+
+    /// The names in the folder, each with what the disk says of it.
+    pub fn list(&self) -> Result<Vec<(DocPath, fs::Metadata)>> {
         let (folder, mut files) = (self.disk.folder(), Vec::new());
         for entry in WalkDir::new(&folder) {
-            let entry = entry?;
+            let (metadata, entry) = match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
+                Err(error) if error.io_error().is_some_and(is_absence) => continue,
+                found => found?,
+            };
             // The client's own files have names that no document can have.
             let path = DocPath::new(&entry.path().strip_prefix(&folder)?.to_string_lossy());
-            if let (Ok(path), true) = (path, entry.file_type().is_file()) {
-                files.extend(self.content(entry.path())?.map(|content| (path, content)));
+            if let (Ok(path), true) = (path, metadata.is_file()) {
+                files.push((path, metadata));
             }
         }
         Ok(files)

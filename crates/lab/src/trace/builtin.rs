@@ -6,7 +6,7 @@ use rand::RngExt;
 use super::{
     DeviceNo, Op, Trace, changes,
     load::{Builder, Shape, archived},
-    storm, upkeep,
+    storm, troubles, upkeep,
 };
 
 /// Prints a built-in workload
@@ -45,6 +45,16 @@ pub enum Name {
     ChangeStores,
     /// Every admin is lost, and the recovery kit takes over while devices and stores fail.
     Recovery,
+    /// One store after another takes requests and never answers, through two revocations.
+    SilentStores,
+    /// Stores answer 503 with `Retry-After`, to all or to one writer, through two revocations.
+    BusyStores,
+    /// Eight devices share one store that serves ten requests a second, and one is revoked.
+    RationedStore,
+    /// Stores run out of room, and a device is revoked while all of them are full.
+    FullStores,
+    /// A few devices edit the same files, some of them large or held open, on a slow link.
+    SameFiles,
     /// 2,000 devices, 500 of them writing, and five revocations.
     Storm,
     /// The storm, with a home store killed.
@@ -108,6 +118,20 @@ const SMALL: Shape = Shape {
     ..storm::SHAPE
 };
 
+const TROUBLED: Shape = Shape { seconds: 200.0, ..SMALL };
+
+const FEW: Shape = Shape {
+    devices: 6,
+    stores: 3,
+    admins: 1,
+    documents: 40,
+    megabytes: 1,
+    writers: 5,
+    rate: 3.0,
+    seconds: 150.0,
+    ..SMALL
+};
+
 const HUNDREDS: Shape =
     Shape { devices: 200, documents: 2000, megabytes: 100, writers: 200, rate: 30.0, ..SMALL };
 
@@ -135,6 +159,16 @@ impl Name {
             }
             Self::Recovery => {
                 (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, changes::recovery)
+            }
+            Self::SilentStores => (TROUBLED, 6, troubles::silent_stores),
+            Self::BusyStores => (TROUBLED, 8, troubles::busy_stores),
+            Self::RationedStore => {
+                let shape = Shape { devices: 8, stores: 1, rate: 0.2, documents: 20, ..FEW };
+                (shape, 4, troubles::rationed_store)
+            }
+            Self::FullStores => (TROUBLED, 6, troubles::full_stores),
+            Self::SameFiles => {
+                (Shape { latency_ms: [150.0, 1500.0], ..FEW }, 4, troubles::same_files)
             }
             Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),

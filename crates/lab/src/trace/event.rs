@@ -33,6 +33,8 @@ pub enum Op {
     Delete { device: DeviceNo, path: DocPath },
     /// Reads a file, fetching it on demand.
     Read { device: DeviceNo, path: DocPath },
+    /// Keeps a file open for writing, as an editor or a database does, and writes nothing.
+    HoldOpen { device: DeviceNo, path: DocPath, seconds: f64 },
     /// Cuts a device off from the stores. Its user keeps working.
     Offline { device: DeviceNo },
     /// Ends [`Op::Offline`].
@@ -88,6 +90,20 @@ pub enum Op {
     StoreSnapshot { store: StoreNo },
     /// Puts the copy back while the store is down.
     StoreRestore { store: StoreNo },
+    /// A store takes requests and never answers them.
+    StoreSilent { store: StoreNo, seconds: f64 },
+    /// A store answers 503 with `Retry-After`: to one device, or else to all.
+    StoreBusy {
+        store: StoreNo,
+        seconds: f64,
+        retry_after_s: u32,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        device: Option<DeviceNo>,
+    },
+    /// A store serves the devices `rate` requests a second in all, and answers 429 to the rest.
+    StoreRationed { store: StoreNo, seconds: f64, rate: u32 },
+    /// A store answers 507 to every put.
+    StoreFull { store: StoreNo, seconds: f64 },
     /// Kills for a time every device that is relaying news just then. One that shares its process
     /// is cut off from the stores instead, which no other device can tell apart.
     KillRelays { seconds: f64 },
@@ -102,7 +118,15 @@ impl Event {
             Op::Pause { device, store, .. } if device.is_some() == store.is_some() => {
                 bail!("a pause names either a device or a store")
             }
+            Op::StoreBusy { seconds, device, .. } => {
+                check_seconds(seconds)?;
+                device.map_or(Ok(()), |device| setup.check_device(device))?;
+            }
             Op::Pause { seconds, .. }
+            | Op::HoldOpen { seconds, .. }
+            | Op::StoreSilent { seconds, .. }
+            | Op::StoreRationed { seconds, .. }
+            | Op::StoreFull { seconds, .. }
             | Op::KillRelays { seconds }
             | Op::StoreRemove { seconds, .. } => check_seconds(seconds)?,
             Op::Join { device, .. } | Op::Recover { device } if device < setup.first_devices() => {
@@ -129,6 +153,7 @@ impl Op {
             | Self::Rename { device, .. }
             | Self::Delete { device, .. }
             | Self::Read { device, .. }
+            | Self::HoldOpen { device, .. }
             | Self::Offline { device }
             | Self::Online { device }
             | Self::Kill { device }
@@ -158,6 +183,10 @@ impl Op {
             | Self::StoreUp { store }
             | Self::StoreWipe { store }
             | Self::StoreSnapshot { store }
+            | Self::StoreSilent { store, .. }
+            | Self::StoreBusy { store, .. }
+            | Self::StoreRationed { store, .. }
+            | Self::StoreFull { store, .. }
             | Self::StoreAdd { store, .. }
             | Self::StoreRemove { store, .. }
             | Self::StoreDestroyed { store, .. }

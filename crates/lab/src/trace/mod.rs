@@ -5,6 +5,7 @@ mod changes;
 mod event;
 mod load;
 mod storm;
+mod troubles;
 mod upkeep;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
     io::{self, BufRead, BufReader, BufWriter, Write},
     path::Path,
     process::ExitCode,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +31,9 @@ pub type StoreNo = u32;
 
 /// A space has this many home stores, if it has as many stores.
 pub const HOMES: u32 = 3;
+
+/// The read lease of a trace that sets none.
+const LEASE: Duration = Duration::from_secs(2);
 
 /// The longest time that a trace may name, in seconds. It keeps every time a valid `Duration`.
 const SECONDS_MAX: f64 = 1e7;
@@ -166,6 +171,11 @@ impl Setup {
         self.admins.first().copied().unwrap_or(0)
     }
 
+    /// The read lease.
+    pub fn lease(&self) -> Duration {
+        self.lease_s.map_or(LEASE, Duration::from_secs_f64)
+    }
+
     /// The stores that the space starts with.
     pub fn first_stores(&self) -> u32 {
         self.stores - self.spare_stores
@@ -198,6 +208,11 @@ impl Setup {
     pub fn followed(&self, device: DeviceNo) -> Option<Vec<DocPath>> {
         let folders = self.follow.get(&device)?.iter();
         Some(folders.filter_map(|folder| folder_path(folder).ok()).collect())
+    }
+
+    /// Whether a device keeps the file at `path`.
+    pub fn follows(&self, device: DeviceNo, path: &DocPath) -> bool {
+        self.followed(device).is_none_or(|folders| folders.iter().any(|one| path.is_within(one)))
     }
 
     fn check(&self) -> Result<()> {

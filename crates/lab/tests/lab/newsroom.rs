@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 const STALENESS: Duration = Duration::from_secs(1);
 
 /// The product, which `cargo test --workspace` builds beside the lab.
-static CRANNY: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static CRANNY: LazyLock<PathBuf> = LazyLock::new(|| {
     let program = Path::new(LAB).with_file_name("cranny");
     assert!(program.exists(), "run `cargo build -p cranny` first, or `cargo test --workspace`");
     program

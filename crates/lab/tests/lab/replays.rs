@@ -8,7 +8,7 @@ use cranny_lab::{
 };
 use tempfile::TempDir;
 
-use crate::newsroom::LAB;
+use crate::newsroom::{CRANNY, LAB};
 
 /// Runs the lab, and gives whether it succeeded and its report.
 fn lab(dir: &TempDir, args: &[&str]) -> (bool, Report) {
@@ -34,4 +34,24 @@ fn every_operation_replays_and_the_doctored_record_fails() {
     record::write(&dir.path().join("doctored"), &entries).unwrap();
     let (held, report) = lab(&dir, &["check", "doctored"]);
     assert!(!held && report.false_done > 0, "{report:?}");
+}
+
+#[test]
+fn every_operation_replays_on_the_real_program_and_the_doctored_record_fails() {
+    let dir = TempDir::new().unwrap();
+    // Where every device follows everything, the folders show when all have settled.
+    let trace = include_str!("every-operation.jsonl").replace(r#""1": ["desk/"], "2": []"#, "");
+    fs::write(dir.path().join("trace"), trace).unwrap();
+    let args = ["replay", "trace", "--record", "record", "--program", CRANNY.to_str().unwrap()];
+    let (held, report) = lab(&dir, &args);
+    assert!(held, "{report:?}");
+    assert!(report.saved >= 10 && report.arrivals > 0 && report.statuses > 0, "{report:?}");
+    assert_eq!((report.cracks, report.pending), (4, 0));
+    assert!(report.audited > 0 && report.visits >= 2 && report.compactions == 1, "{report:?}");
+
+    let mut entries = record::read(&[dir.path().join("record")]).unwrap();
+    entries.retain(|entry| !matches!(entry.fact, Fact::Landed { .. }));
+    record::write(&dir.path().join("doctored"), &entries).unwrap();
+    let (held, report) = lab(&dir, &["check", "doctored"]);
+    assert!(!held && report.false_safe > 0, "{report:?}");
 }

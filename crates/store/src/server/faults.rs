@@ -2,9 +2,12 @@
 
 use std::{f64::consts::TAU, net::IpAddr, time::Duration};
 
-use clap::ValueEnum;
+use clap::{Args, FromArgMatches, ValueEnum};
 use humantime::{format_duration, parse_duration};
 use rand::{Rng, RngExt};
+use serde_json::json;
+
+use super::{Manner, Trouble};
 
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326;
@@ -70,6 +73,16 @@ pub struct Faults {
     /// Keep deleted objects, and bring one back on `POST /PREFIX/NAME?undelete`
     #[arg(long)]
     pub undelete: bool,
+    /// Turn requests away, as in '{"manner": "silent", "who": ["laptop"]}'; repeats. The manners
+    /// are "hang_up", "silent", "full", {"busy": SECONDS} and {"rationed": REQUESTS}
+    #[arg(long = "trouble", value_name = "JSON", value_parser = Trouble::parse)]
+    pub troubles: Vec<Trouble>,
+    /// Keep the encrypted bytes of each put in the log, unless it is labelled as content or a move
+    #[arg(long)]
+    pub log_records: bool,
+    /// Read standard input, where each line is a JSON list of these options that replaces them all
+    #[arg(long)]
+    pub faults_on_stdin: bool,
     /// Seeds the random choices [default: random]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -88,9 +101,7 @@ pub enum StaleKind {
 
 impl Default for Faults {
     fn default() -> Self {
-        use clap::{Args, FromArgMatches};
-        let matches = Self::augment_args(clap::Command::new("store")).get_matches_from(["store"]);
-        Self::from_arg_matches(&matches).expect("every fault has a default")
+        Self::from_args(Vec::new()).expect("every fault has a default")
     }
 }
 
@@ -122,6 +133,8 @@ impl Faults {
             ("forbid-absent", self.forbid_absent),
             ("listing", self.listing),
             ("undelete", self.undelete),
+            ("log-records", self.log_records),
+            ("faults-on-stdin", self.faults_on_stdin),
         ];
         let values =
             values.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
@@ -129,7 +142,20 @@ impl Faults {
         let distance =
             |(ip, delay): &(_, _)| format!("--distance={ip}={}", format_duration(*delay));
         let distances = self.distances.iter().map(distance);
-        values.chain(switches.map(|(flag, _)| format!("--{flag}"))).chain(distances).collect()
+        let troubles = self.troubles.iter().map(|one| format!("--trouble={}", json!(one)));
+        let switches = switches.map(|(flag, _)| format!("--{flag}"));
+        values.chain(switches).chain(distances).chain(troubles).collect()
+    }
+
+    /// Reverses [`Self::to_args`].
+    pub(super) fn from_args(args: Vec<String>) -> Result<Self, clap::Error> {
+        let command = Self::augment_args(clap::Command::new("store").no_binary_name(true));
+        Self::from_arg_matches(&command.try_get_matches_from(args)?)
+    }
+
+    /// The manners of the troubles that strike the client with this label.
+    pub(super) fn manners(&self, who: &str) -> impl Iterator<Item = Manner> {
+        self.troubles.iter().filter(move |one| one.strikes(who)).map(|one| one.manner)
     }
 
     /// The fixed delay of each request from `client`.
@@ -175,7 +201,6 @@ fn parse_distance(text: &str) -> Result<(IpAddr, Duration), &'static str> {
 
 #[cfg(test)]
 mod tests {
-    use clap::{Args, FromArgMatches};
     use rand::{SeedableRng, rngs::SmallRng};
 
     use super::*;
@@ -221,10 +246,9 @@ mod tests {
             rate_limit: Some(9),
             distances: vec![([10, 0, 0, 2].into(), Duration::from_millis(1080))],
             undelete: true,
+            troubles: vec![Trouble { manner: Manner::Busy(9), who: ["d 1".into()].into() }],
             ..slow()
         };
-        let command = Faults::augment_args(clap::Command::new("store").no_binary_name(true));
-        let matches = command.get_matches_from(faults.to_args());
-        assert_eq!(Faults::from_arg_matches(&matches).unwrap(), faults);
+        assert_eq!(Faults::from_args(faults.to_args()).unwrap(), faults);
     }
 }

@@ -7,6 +7,7 @@ use std::{
     time::SystemTime,
 };
 
+use data_encoding::BASE64;
 use serde::{Deserialize, Serialize};
 
 /// One request. Times are wall-clock microseconds since 1970.
@@ -32,6 +33,9 @@ pub struct LogLine {
     pub bytes: u64,
     /// Whether a get was answered with a past state.
     pub stale: bool,
+    /// The bytes of a put in Base64, if the log keeps them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<String>,
 }
 
 /// What a request asked for.
@@ -53,6 +57,11 @@ pub enum Op {
 pub(super) struct Log(File);
 
 impl LogLine {
+    /// The bytes that were put, if the log kept them.
+    pub fn bytes_put(&self) -> Option<Vec<u8>> {
+        BASE64.decode(self.body.as_ref()?.as_bytes()).ok()
+    }
+
     /// Reads a whole log. A last line that is still being written is left out.
     pub fn read_all(path: &Path) -> io::Result<Vec<Self>> {
         let text = fs::read_to_string(path)?;

@@ -5,6 +5,7 @@ mod log;
 mod objects;
 mod service;
 mod stale;
+mod trouble;
 
 use std::{
     convert::Infallible,
@@ -29,6 +30,7 @@ use tokio::{
 pub use faults::{Faults, StaleKind};
 pub use log::{LogLine, Op};
 use service::Service;
+pub use trouble::{Manner, Trouble};
 
 /// Thousands of devices may reconnect at once. The system caps this further.
 const BACKLOG: u32 = 8192;
@@ -171,31 +173,37 @@ pub fn run(options: Options, faults: Faults) -> io::Result<()> {
         .enable_all()
         .build()?;
     runtime.block_on(async {
-        let told_to_stop = stop_request(options.exit_with_stdin)?;
+        let signalled = process::stop_requested()?;
+        let (exits_with_stdin, takes_faults) = (options.exit_with_stdin, faults.faults_on_stdin);
         let server = Server::start(options, faults).await?;
+        let (closed, on_close) = oneshot::channel();
+        if exits_with_stdin || takes_faults {
+            let service = server.service.clone();
+            std::thread::spawn(move || {
+                follow_stdin(takes_faults.then_some(&service));
+                let _ = closed.send(());
+            });
+        }
         println!("{}", server.url());
-        told_to_stop.await;
+        tokio::select! {
+            () = signalled => {}
+            Ok(()) = on_close, if exits_with_stdin => {}
+        }
         server.stop().await;
         Ok(())
     })
 }
 
-/// Finishes on SIGINT or SIGTERM and, if asked, when standard input closes.
-fn stop_request(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
-    let signalled = process::stop_requested()?;
-    let (closed, on_close) = oneshot::channel();
-    if with_stdin {
-        std::thread::spawn(move || {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            let _ = closed.send(());
-        });
-    }
-    Ok(async move {
-        tokio::select! {
-            () = signalled => {}
-            Ok(()) = on_close => {}
+/// Reads standard input to its end, and gives `service` the faults on each line.
+fn follow_stdin(service: Option<&Service>) {
+    let Some(service) = service else { return drop(io::copy(&mut io::stdin(), &mut io::sink())) };
+    for line in io::stdin().lines().map_while(Result::ok) {
+        match serde_json::from_str(&line).map(Faults::from_args) {
+            Ok(Ok(faults)) => service.set_faults(faults),
+            Ok(Err(error)) => eprintln!("{error}"),
+            Err(error) => eprintln!("error: a line of faults must be a JSON list: {error}"),
         }
-    })
+    }
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

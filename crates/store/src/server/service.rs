@@ -10,6 +10,7 @@ use std::{
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
 use cranny_format::limits::RECORD_BYTES_MAX;
+use data_encoding::BASE64;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
     HeaderMap, Method, Request, Response, StatusCode,
@@ -21,7 +22,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
-    Faults, LogLine, Op, Options, about,
+    Faults, LogLine, Manner, Op, Options, about,
     log::{Log, now_us},
     objects::Objects,
 };
@@ -35,6 +36,9 @@ const OBJECT_BYTES_MAX: usize = RECORD_BYTES_MAX + (1 << 20);
 
 /// The longest prefix and name together. It keeps every part within a file name's limit.
 const KEY_BYTES_MAX: usize = 255;
+
+/// How long a silent store keeps a connection. It outlasts any client's patience.
+const SILENCE: Duration = Duration::from_secs(120);
 
 /// Headers that ask for more than the protocol offers. Ignoring one would mislead its sender.
 const REFUSED_HEADERS: [HeaderName; 7] = [
@@ -101,12 +105,18 @@ impl Service {
         let mut line = describe(&head);
         let faults = self.faults.read().clone();
         let delay = (faults.delay(&mut *self.rng.lock()) + faults.distance(client)) / 2;
-        let answer = if faults.is_out(self.started.elapsed()) {
+        let retry_after = faults.manners(&line.who).find_map(|manner| match manner {
+            Manner::Busy(seconds) => Some(seconds),
+            _ => None,
+        });
+        let breakage = self.breakage(&line.who);
+        let answer = if faults.is_out(self.started.elapsed()) || breakage.is_some() {
             None
         } else {
             let body = self.admit(&head, body).await;
             pause(delay).await;
             match body {
+                Ok(_) if retry_after.is_some() => bare(StatusCode::SERVICE_UNAVAILABLE),
                 Ok(body) => self.carry_out(&head, body, faults, &mut line).await,
                 Err(status) => bare(status),
             }
@@ -114,9 +124,24 @@ impl Service {
         line.status = answer.as_ref().map_or(0, |(status, _)| status.as_u16());
         // The line is written first, so that nothing is ever served unrecorded.
         self.record(&mut line, delay)?;
+        if answer.is_some() {
+            pause(delay).await;
+        }
+        // A connection that breaks after the store has acted loses the answer.
+        let breakage = breakage.or(self.breakage(&line.who));
+        if breakage == Some(Manner::Silent) {
+            pause(SILENCE).await;
+        }
+        let answer = answer.filter(|_| breakage.is_none());
         let (status, body) = answer.ok_or(io::ErrorKind::ConnectionAborted)?;
-        pause(delay).await;
-        Ok(respond(status, body))
+        let mut response = respond(status, body);
+        response.headers_mut().extend(retry_after.map(|wait| (header::RETRY_AFTER, wait.into())));
+        Ok(response)
+    }
+
+    /// How this client's connections are broken just now, if they are.
+    fn breakage(&self, who: &str) -> Option<Manner> {
+        self.faults.read().manners(who).find(|it| matches!(it, Manner::HangUp | Manner::Silent))
     }
 
     /// Checks the token and the headers, and receives the body.
@@ -150,7 +175,7 @@ impl Service {
         faults: Arc<Faults>,
         line: &mut LogLine,
     ) -> Answer {
-        if let Some(status) = self.throttle(&faults) {
+        if let Some(status) = self.throttle(&faults, &line.who) {
             return bare(status);
         }
         let (this, key) = (self.clone(), line.name.clone());
@@ -184,8 +209,12 @@ impl Service {
         })
     }
 
-    fn throttle(&self, faults: &Faults) -> Option<StatusCode> {
-        if let Some(limit) = faults.rate_limit {
+    fn throttle(&self, faults: &Faults, who: &str) -> Option<StatusCode> {
+        let rations = faults.manners(who).filter_map(|manner| match manner {
+            Manner::Rationed(limit) => Some(limit),
+            _ => None,
+        });
+        if let Some(limit) = rations.chain(faults.rate_limit).min() {
             let (second, mut rate) = (self.started.elapsed().as_secs(), self.rate.lock());
             *rate = (second, if rate.0 == second { rate.1.saturating_add(1) } else { 1 });
             if rate.1 > limit {
@@ -220,6 +249,12 @@ impl Service {
         line.bytes = body.len() as u64;
         if self.objects.past().lock().was_put_within(&line.name, Instant::now(), faults.write_gap) {
             return Ok(bare(StatusCode::TOO_MANY_REQUESTS));
+        }
+        if faults.manners(&line.who).any(|manner| manner == Manner::Full) {
+            return Ok(bare(StatusCode::INSUFFICIENT_STORAGE));
+        }
+        if faults.log_records && !["content", "move"].contains(&line.traffic.as_str()) {
+            line.body = Some(BASE64.encode(&body));
         }
         let lateness = self.happens(faults.late_put_chance).then_some(faults.late_put_delay);
         let (this, key) = (self.clone(), line.name.clone());
@@ -267,6 +302,7 @@ fn describe(head: &Parts) -> LogLine {
         status: 0,
         bytes: 0,
         stale: false,
+        body: None,
     }
 }
 

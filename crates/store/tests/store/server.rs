@@ -9,7 +9,7 @@ use cranny_engine::{
 };
 use cranny_store::{
     Connector,
-    server::{Faults, Op, Options, Server},
+    server::{Faults, Manner, Op, Options, Server, Trouble},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -20,14 +20,20 @@ use crate::support::{NAME, StandIn, TOKEN, until};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// Sends a request as written, and gives the status and the body.
-async fn ask(store: &StandIn, line: &str, headers: &str) -> (u16, String) {
+/// Sends a request as written, and gives the whole reply.
+async fn exchange(store: &StandIn, line: &str, headers: &str) -> String {
     let mut stream = TcpStream::connect(store.server.address()).await.unwrap();
     let token = format!("authorization: Bearer {TOKEN}\r\n");
     let request = format!("{line} HTTP/1.1\r\nconnection: close\r\n{headers}{token}\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut reply = String::new();
     stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}
+
+/// The same, but it gives the status and the body.
+async fn ask(store: &StandIn, line: &str, headers: &str) -> (u16, String) {
+    let reply = exchange(store, line, headers).await;
     (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.to_owned())
 }
 
@@ -53,6 +59,28 @@ async fn it_offers_three_verbs_and_nothing_more() {
         ("POST /p/a?undelete", "", 405),
     ] {
         assert_eq!(ask(&store, line, headers).await, (status, String::new()), "{line} {headers}");
+    }
+}
+
+#[tokio::test]
+async fn a_trouble_strikes_only_the_clients_that_it_names() {
+    let store = StandIn::start(Faults::default()).await;
+    let (struck, spared) = ("cranny-lab: a control\r\n", "cranny-lab: b control\r\n");
+    for (manner, reply) in [
+        (Manner::Busy(7), Some(&["503", "retry-after: 7"][..])),
+        (Manner::Rationed(0), Some(&["429"])),
+        (Manner::Full, Some(&["507"])),
+        (Manner::HangUp, Some(&[])),
+        (Manner::Silent, None),
+    ] {
+        let troubles = vec![Trouble { manner, who: ["a".to_owned()].into() }];
+        store.server.set_faults(Faults { troubles, ..Faults::default() });
+        let patience = if reply.is_some() { HOUR } else { Duration::from_millis(300) };
+        let got = tokio::time::timeout(patience, exchange(&store, "PUT /p/a", struck)).await.ok();
+        assert_eq!(got.as_ref().map(String::is_empty), reply.map(<[_]>::is_empty), "{manner:?}");
+        let says = |word: &&str| got.as_ref().is_some_and(|got| got.contains(word));
+        assert!(reply.unwrap_or_default().iter().all(says), "{got:?}");
+        assert_eq!(ask(&store, "GET /p/a", spared).await.0, 404, "{manner:?}");
     }
 }
 
