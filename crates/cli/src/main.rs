@@ -72,7 +72,7 @@ fn main() -> ExitCode {
     let Cli { command, globals } = Cli::parse();
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),
-        Command::Hosted(command) => relay::attend(&globals, command.manner()),
+        Command::Hosted(command) => relay::attend(&globals, &command),
     };
     outcome.map_or_else(|failure| failure.report(), |()| ExitCode::SUCCESS)
 }

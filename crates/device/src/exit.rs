@@ -30,6 +30,13 @@ impl Device {
             earlier = destroyed?;
             self.withdraw_offers(anchor.space).await?;
         }
+        self.abandon(id).await?;
+        Ok(earlier)
+    }
+
+    /// The local half of [`Self::leave`], which needs no store. By itself it leaves the pickups, so a
+    /// remnant of the device file opens the space until the device is revoked.
+    pub async fn abandon(&self, id: SlotId) -> Result<()> {
         self.forget(id).await?;
         self.home().update(|file| {
             // A credential says where the space was kept, and opens its stores.
@@ -37,8 +44,7 @@ impl Device {
                 file.own_credentials.clear();
                 file.requests.clear();
             }
-        })?;
-        Ok(earlier)
+        })
     }
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that

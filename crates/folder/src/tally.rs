@@ -34,12 +34,7 @@ pub type Fingerprint = [u8; 8];
 /// counts is taken. The result is zero only if nothing changed.
 pub fn count_unsaved(root: &Path) -> Result<u64> {
     let tree = Tree::open(root, None, 0)?;
-    let mut saved = HashSet::new();
-    for fingerprint in read(root) {
-        if !saved.remove(&fingerprint) {
-            saved.insert(fingerprint);
-        }
-    }
+    let saved = saved(root);
     let (same, other) = (AtomicUsize::new(0), AtomicUsize::new(0));
     tree.walk(None, &Ignores::load(root)?, &|path, local| {
         if let Local::File(stamp) = local {
@@ -48,6 +43,17 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
         }
     })?;
     Ok(other.into_inner().max(saved.len().saturating_sub(same.into_inner())) as u64)
+}
+
+/// The fingerprints of the files that were saved.
+pub(crate) fn saved(root: &Path) -> HashSet<Fingerprint> {
+    let mut saved = HashSet::new();
+    for fingerprint in read(root) {
+        if !saved.remove(&fingerprint) {
+            saved.insert(fingerprint);
+        }
+    }
+    saved
 }
 
 pub(crate) fn fingerprint(path: &DocPath, stamp: &Stamp) -> Fingerprint {

@@ -1,17 +1,27 @@
 //! Emptying a folder before a journey, once the stores are known to hold all of it.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use cranny_engine::{Fetch, Sink};
 use cranny_format::DocPath;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Folder, Result, SkipReason,
-    disk::{CLIENT_DIRECTORY, FileSource, Tree},
+    disk::{CLIENT_DIRECTORY, FileSource, Local, Tree},
+    ignores::Ignores,
     index::Record,
     job::Meter,
     limits::ROUND_PATHS_MAX,
+    tally,
     workers::{map_all, offload},
 };
 
@@ -73,15 +83,11 @@ impl Folder {
         let shared = self.0.clone();
         offload(&*self.0.runtime, move || {
             shared.discard_displaced(None);
-            let (tree, root) = (shared.open_tree()?, &shared.root);
-            let mut left = Vec::new();
-            fs::remove_dir_all(root.join(CLIENT_DIRECTORY))
-                .and_then(|()| remove_empty_folders(root, "", &mut left))
-                .map_err(|error| Error::io(root, error))?;
+            let tree = shared.open_tree()?;
+            let left = remove_remains(&shared.root)?;
             if Tree::CAN_FLUSH_DISK {
                 tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
             }
-            left.sort();
             Ok(Cleared { removed, left })
         })
         .await
@@ -119,6 +125,40 @@ impl Folder {
         };
         map_all(files, reread).into_iter().collect()
     }
+}
+
+/// Removes the files that are as they were last saved, and the client's directory, from a folder that
+/// no space syncs any longer. It needs no key and no store, and so checks no stored copy.
+pub fn clear_unchecked(root: &Path) -> Result<Cleared> {
+    let (tree, saved, removed) =
+        (Tree::open(root, None, 0)?, tally::saved(root), AtomicU64::new(0));
+    let files = Mutex::new(Vec::new());
+    tree.walk(None, &Ignores::load(root)?, &|path, local| {
+        if let Local::File(stamp) = local
+            && saved.contains(&tally::fingerprint(path, &stamp))
+        {
+            files.lock().push((path.clone(), stamp));
+        }
+    })?;
+    map_all(&files.into_inner(), |(path, stamp)| {
+        // One that has changed since, or that cannot be removed, is listed as left.
+        if tree.look(path) == Local::File(*stamp)
+            && fs::remove_file(root.join(path.as_str())).is_ok()
+        {
+            removed.fetch_add(1, Relaxed);
+        }
+    });
+    Ok(Cleared { removed: removed.into_inner(), left: remove_remains(root)? })
+}
+
+/// Removes the client's directory and every empty folder, and lists what is left.
+fn remove_remains(root: &Path) -> Result<Vec<String>> {
+    let mut left = Vec::new();
+    fs::remove_dir_all(root.join(CLIENT_DIRECTORY))
+        .and_then(|()| remove_empty_folders(root, "", &mut left))
+        .map_err(|error| Error::io(root, error))?;
+    left.sort();
+    Ok(left)
 }
 
 impl SkipReason {

@@ -2,7 +2,7 @@
 
 use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Finishes when the user or the system asks the program to stop.
@@ -48,4 +48,17 @@ pub fn raise_file_limit() {
 /// How many files and sockets this process may have open.
 pub fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Whether a process is stopped, as by Ctrl-Z. Where the system does not say, it is not.
+pub fn is_suspended(process: i32) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
+    // The state follows the program's name, which may hold anything.
+    stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['T', 't']))
+}
+
+/// Lets a stopped process go on.
+pub fn resume(process: i32) -> io::Result<()> {
+    let process = Pid::from_raw(process.max(0)).ok_or(io::ErrorKind::InvalidInput)?;
+    Ok(kill_process(process, Signal::CONT)?)
 }

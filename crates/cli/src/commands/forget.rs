@@ -25,12 +25,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slot.is_in_use() && !args.force {
         let session = cx.session(slot.folder()).await?;
         cx.catch_up(&session).await?;
-        super::travel::check_can_leave(cx, &session, false).await?;
+        super::travel::check_requests(&slot, false, cx)?;
+        super::travel::check_can_leave(cx, &session).await?;
+        session.space.secure_own_log().await?;
         cx.confirm(&format!("Stop syncing {folder}? Coming back takes a new invite.")).await?;
     }
     match cx.retry(|| cx.device().leave(slot.id)).await {
         Err(failure) if args.force => {
-            cx.device().forget(slot.id).await?;
+            cx.device().abandon(slot.id).await?;
             cx.warn(format!(
                 "Its keys stay in the stores until it is revoked: {}.",
                 words::safe(failure)

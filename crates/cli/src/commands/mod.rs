@@ -26,6 +26,13 @@ impl Manner {
     }
 }
 
+impl Hosted {
+    /// Whether every moment that it waits is a thief's gain.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Revoke(_) | Self::Lock(_) | Self::Unshare(_))
+    }
+}
+
 /// Every command.
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -39,7 +39,11 @@ impl Context {
         }
     }
 
-    async fn is_told_yes(&self, question: &str) -> Result<bool> {
+    /// Whether someone at a terminal says yes. No option answers for them.
+    pub async fn is_told_yes(&self, question: &str) -> Result<bool> {
+        if !self.is_interactive() {
+            return Ok(false);
+        }
         let answer = self.prompt(&format!("{question} [y/N]")).await?.to_lowercase();
         Ok(answer == "y" || answer == "yes")
     }

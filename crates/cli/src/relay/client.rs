@@ -9,6 +9,7 @@ use std::{
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
+    sync::Notify,
     task::spawn_blocking,
     time::{Instant, timeout_at},
 };
@@ -75,9 +76,11 @@ impl Client {
     }
 
     /// Has a host run the command. `None` means that the host left, and another should be asked.
+    /// `has_started` is rung when the host begins it.
     pub async fn converse(
         &mut self,
         stream: impl AsyncRead + AsyncWrite,
+        has_started: &Notify,
     ) -> Option<Result<(), Failure>> {
         let (from_host, mut to_host) = tokio::io::split(stream);
         let mut from_host = BufReader::new(from_host);
@@ -88,7 +91,10 @@ impl Client {
         while let Ok(frame) = receive(&mut from_host).await {
             match frame {
                 Frame::End(outcome) => return Some(outcome.and(self.finish_printing())),
-                Frame::Started => started = true,
+                Frame::Started => {
+                    started = true;
+                    has_started.notify_one();
+                }
                 Frame::Ask(question) => {
                     // Without an answer, the host ends the command at the same timeout.
                     if let Some(answer) = self.answer(question).await {

@@ -8,6 +8,7 @@
 mod client;
 mod host;
 mod protocol;
+mod stall;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -16,12 +17,17 @@ use cranny_platform::{memory, process, socket};
 use cranny_store::Connector;
 use tokio::sync::Notify;
 
-use self::{client::Client, host::Host};
+use self::{client::Client, host::Host, stall::Vigil};
 pub use self::{
     host::Shared,
     protocol::{Answer, Frame, Invocation, Question},
 };
-use crate::{Globals, commands::Manner, failure::Failure, latch::Latch};
+use crate::{
+    Globals,
+    commands::{Hosted, Manner},
+    failure::Failure,
+    latch::Latch,
+};
 
 /// The wait while a host is starting or leaving.
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
@@ -31,7 +37,9 @@ const HANDOVER_POLL: Duration = Duration::from_millis(20);
 const WORKER_THREADS_MAX: usize = 8;
 
 /// Sees this process's command through to its end.
-pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
+pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
+    let manner = command.manner();
+    let vigil = Vigil { is_urgent: command.is_urgent(), has_deadline: globals.timeout.is_some() };
     let home = globals.home()?;
     let swap = memory::guard().map_err(Failure::error)?;
     process::raise_file_limit();
@@ -48,12 +56,12 @@ pub fn attend(globals: &Globals, manner: Manner) -> Result<(), Failure> {
         let restart = Arc::new(Notify::new());
         let start = |device| Host::start(device, swap, (manner == Manner::Daemon).then(|| restart.clone()));
         let outcome = tokio::select! {
-            outcome = converse(&mut client, &home, &mut host, start) => outcome,
+            outcome = converse(&mut client, &home, &mut host, vigil, start) => outcome,
             () = restart.notified() => {
                 let error = process::restart(|next| next.env_remove("CRANNY_PASSPHRASE"));
                 Err(Failure::error(format!("cannot start afresh after locking: {error}")))
             }
-            () = limit => Err(Failure::unfinished("the process that holds this device did not answer")),
+            () = limit => Err(vigil.no_answer(None)),
             () = stop => match manner {
                 Manner::Daemon => Ok(()),
                 _ => Err(Failure::unfinished("interrupted").hint("Nothing is lost. Run it again to go on.")),
@@ -81,6 +89,7 @@ async fn converse(
     client: &mut Client,
     home: &Path,
     own_host: &mut Option<Host>,
+    vigil: Vigil,
     start: impl Fn(Device) -> Host,
 ) -> Result<(), Failure> {
     let connector =
@@ -96,12 +105,22 @@ async fn converse(
                 let host = own_host.insert(start(device));
                 let crashed =
                     || Err(Failure::error("the command stopped on a bug in this program"));
-                return client.converse(host.connect()).await.unwrap_or_else(crashed);
+                return client
+                    .converse(host.connect(), &Notify::new())
+                    .await
+                    .unwrap_or_else(crashed);
             }
             Err(Error::Busy) => {
                 match socket::connect(home).await {
                     Ok(stream) => {
-                        if let Some(outcome) = client.converse(stream).await {
+                        let host = stream.peer_cred().ok().and_then(|peer| peer.pid());
+                        let started = Notify::new();
+                        let outcome = tokio::select! {
+                            biased;
+                            outcome = client.converse(stream, &started) => outcome,
+                            failure = vigil.watch(host, &started) => Some(Err(failure)),
+                        };
+                        if let Some(outcome) = outcome {
                             return outcome;
                         }
                     }

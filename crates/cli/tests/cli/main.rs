@@ -16,3 +16,4 @@ mod sleep;
 mod slips;
 mod stores;
 mod terminal;
+mod travel;

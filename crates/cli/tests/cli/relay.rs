@@ -68,3 +68,15 @@ fn times_are_in_the_users_zone_and_not_the_daemons() {
     assert!(since("2020-01-01T00:00:00Z").contains("since 2020-01-01 09:00:00"));
     assert!(since("2020-01-01T14:30").contains("since 2020-01-01 14:30:00"));
 }
+
+#[test]
+fn a_suspended_daemon_is_named_and_does_not_hold_up_a_revocation() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let daemon = desk.daemon();
+    daemon.signal(rustix::process::Signal::STOP);
+    assert!(desk.exits(75, "status --timeout 3s").err.contains("suspended"));
+    desk.ok("revoke laptop --until cut-off");
+    laptop.exits(77, "sync");
+}

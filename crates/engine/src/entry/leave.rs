@@ -13,7 +13,7 @@ use crate::{
 /// A reason for a device to stay in a space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
-    /// A revocation is not done, and may need this device.
+    /// A revocation is not done, and this device asked for it or is an admin.
     Revocation,
     /// Only the recovery kit could let this device back in with its present role.
     NoWayBack,
@@ -31,7 +31,13 @@ pub enum EarlierPickups {
 impl Space {
     /// Why this device should not leave, if anything stands in the way.
     pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
-        if self.status().revocations.iter().any(|revocation| revocation.stage < Stage::Done) {
+        let status = self.status();
+        // No other device is needed for one: a helper's pieces pass on.
+        let is_needed = |device| {
+            status.role == Role::Admin
+                || self.with(|state| state.local.intents.contains_key(device))
+        };
+        if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device)) {
             return Ok(Some(Hindrance::Revocation));
         }
         let devices = self.devices();
