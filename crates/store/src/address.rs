@@ -9,6 +9,9 @@ use url::{ParseError, Url};
 /// The staleness assumed of a store that nothing is known about.
 pub(crate) const STALENESS_DEFAULT: Duration = Duration::from_secs(5);
 
+/// The path under which Nextcloud and ownCloud serve files.
+pub(crate) const NEXTCLOUD_PATH: &str = "/remote.php/";
+
 /// Why a store URL or its credential cannot be used. It never repeats a secret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -45,8 +48,7 @@ pub(crate) enum Location {
 /// The id of the store at `url`. It is the same however the URL is spelled, and in every space.
 pub fn id_of(url: &str) -> Result<StoreId, AddressError> {
     let (url, _) = split_secret(url)?;
-    let hash = Hash::of(Address::parse(url.as_str())?.location.identity().as_bytes());
-    Ok(StoreId(std::array::from_fn(|index| hash.0[index])))
+    Ok(Address::parse(&url)?.location.id())
 }
 
 /// The directory that holds the store at `url`, if it is a `file://` store.
@@ -57,19 +59,47 @@ pub fn directory_of(url: &str) -> Option<PathBuf> {
     }
 }
 
-/// A URL without its user and password, and those as a credential if it had any.
-pub(crate) fn split_secret(text: &str) -> Result<(Url, Option<String>), AddressError> {
+/// A typed URL without its user and password, and those as a credential if it had any.
+pub(crate) fn split_secret(text: &str) -> Result<(String, Option<String>), AddressError> {
     let mut url = parse_url(text)?;
-    // A slash in a secret ends the host's name early, and the secret would be dialled or shown.
-    // WebDAV paths are spared, since they often hold a user's mail address.
-    if matches!(url.scheme(), "s3" | "http" | "https") && url.path().contains('@') {
+    if may_hide_secret(&url) {
         return Err(slash_in_secret());
     }
     let parts = [Some(url.username()), url.password()];
     let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
     let credential = has_secret(&url).then(|| parts.map(decode).collect::<Vec<_>>().join(":"));
+    // Where an `@` has to be typed as %40, both spellings must still name one store.
+    let mut plain = url.clone();
+    plain.set_path(&url.path().replace("%40", "@"));
+    if is_webdav(&url) && may_hide_secret(&plain) {
+        url = plain;
+    } else if credential.is_none() {
+        return Ok((text.to_owned(), None));
+    }
     let _ = (url.set_username(""), url.set_password(None));
-    Ok((url, credential))
+    Ok((url.into(), credential))
+}
+
+/// Whether the text before an `@` could be a secret. A `/` or `?` in one ends the host's name early,
+/// and the rest would be dialled, sent or shown.
+fn may_hide_secret(url: &Url) -> bool {
+    if url.query().is_some_and(|query| query.contains('@')) {
+        return true;
+    }
+    let Some((before, _)) = url.path().rsplit_once('@') else { return false };
+    // A WebDAV path often holds a mail address, which passes where no password could end in it.
+    let is_only_host = !url.authority().contains([':', '@'])
+        && !before.contains(':')
+        && url.host_str().is_some_and(|host| host.contains('.'))
+        && before.matches('/').count() > 1;
+    match url.scheme() {
+        "file" | "rclone" => false,
+        _ => !(is_webdav(url) && (is_only_host || before.contains(NEXTCLOUD_PATH))),
+    }
+}
+
+fn is_webdav(url: &Url) -> bool {
+    url.scheme().starts_with("webdav+")
 }
 
 impl Address {
@@ -118,6 +148,11 @@ impl Address {
 }
 
 impl Location {
+    pub fn id(&self) -> StoreId {
+        let hash = Hash::of(self.identity().as_bytes());
+        StoreId(std::array::from_fn(|index| hash.0[index]))
+    }
+
     /// The same text for stores that one failure takes down together.
     pub fn server(&self) -> String {
         match self {
@@ -201,7 +236,7 @@ fn decode(text: &str) -> String {
 }
 
 fn slash_in_secret() -> AddressError {
-    invalid("in a store's URL, write a secret's `/` as %2F, and a path's `@` as %40")
+    invalid("in a store's URL, write a secret's `/` as %2F and `?` as %3F, and a path's `@` as %40")
 }
 
 fn unknown_kind() -> AddressError {
@@ -237,7 +272,33 @@ mod tests {
             assert!(split_secret(url).unwrap_err().0.contains("%2F"), "{url}");
         }
         assert_eq!(split_secret("s3://key:hu%2Fsh@b/p").unwrap().1.unwrap(), "key:hu/sh");
-        assert!(Address::parse("webdav+https://dav.test/files/ana@paper.test").is_ok());
+    }
+
+    #[test]
+    fn no_way_of_breaking_a_url_with_a_secret_shows_it() {
+        let secrets =
+            ["2027/hush", "/hush", "2027?hush", "?hush=1", "a@b/hush", "1/a/hush", "1#hush"];
+        for scheme in ["http", "https", "s3", "webdav+http", "webdav+https"] {
+            let logins = secrets.iter().flat_map(|it| [format!("ana:{it}"), format!("a.b:{it}")]);
+            for login in logins.chain(["a/hush".into(), "a.b/hush".into(), "a/b/hush".into()]) {
+                let error = split_secret(&format!("{scheme}://{login}@store.test/x")).unwrap_err();
+                assert!(!error.0.contains("hush"), "{error}");
+            }
+        }
+        assert!(split_secret("s3://b?endpoint=http://key:1/hush@store.test").is_err());
+    }
+
+    #[test]
+    fn a_mail_address_can_be_part_of_a_webdav_path() {
+        for url in [
+            "webdav+https://dav.test/files/ana@paper.test",
+            "webdav+https://dav.test:8443/remote.php/dav/files/ana@paper.test",
+            "webdav+https://dav.test/remote.php/dav/files/ana%40paper.test",
+        ] {
+            assert_eq!(split_secret(url), Ok((url.to_owned(), None)));
+        }
+        let (url, _) = split_secret("webdav+https://dav.test:8443/ana%40paper.test").unwrap();
+        assert_eq!(url, "webdav+https://dav.test:8443/ana@paper.test");
     }
 
     #[test]

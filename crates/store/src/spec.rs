@@ -4,9 +4,7 @@ use std::env;
 
 use cranny_format::epoch::{StoreSpec, StoreState};
 
-use crate::address::{
-    Address, AddressError, Location, STALENESS_DEFAULT, id_of, invalid, split_secret,
-};
+use crate::address::{Address, AddressError, Location, STALENESS_DEFAULT, invalid, split_secret};
 
 /// Describes the store at `url`, taking its credential from the URL or else the environment.
 pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
@@ -19,8 +17,8 @@ pub fn spec_from_vars(
     var: impl Fn(&str) -> Option<String>,
 ) -> Result<StoreSpec, AddressError> {
     match split_secret(url)? {
-        (bare, Some(credential)) => spec(bare.as_str(), &credential),
-        (_, None) => spec(url, &credential_from_vars(url, var)?),
+        (url, Some(credential)) => spec(&url, &credential),
+        (url, None) => spec(&url, &credential_from_vars(&url, var)?),
     }
 }
 
@@ -34,7 +32,7 @@ pub fn spec(url: &str, credential: &str) -> Result<StoreSpec, AddressError> {
         return Err(invalid("the credential holds a line break or another control character"));
     }
     Ok(StoreSpec {
-        id: id_of(url)?,
+        id: location.id(),
         url: url.to_owned(),
         credential: credential.to_owned(),
         staleness: STALENESS_DEFAULT,

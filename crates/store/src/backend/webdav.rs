@@ -11,10 +11,10 @@ use super::{
     Answer, Backend, Failure, Powers, Verb, bearer,
     web::{self, Endpoint},
 };
-use crate::http::{Dialer, is_page};
-
-/// The path under which Nextcloud and ownCloud serve files. Their trash is open to the same login.
-const NEXTCLOUD_PATH: &str = "/remote.php/";
+use crate::{
+    address::NEXTCLOUD_PATH,
+    http::{Dialer, is_page},
+};
 
 pub(super) struct WebDav(Endpoint);
 
