@@ -9,6 +9,8 @@ use bytes::Bytes;
 use cranny_format::{Hash, Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
 use futures::future::BoxFuture;
 
+use crate::Lease;
+
 /// Everything outside the engine, for one space on one device.
 #[derive(Clone)]
 pub struct Env {
@@ -125,8 +127,20 @@ pub trait Connector: Send + Sync {
 /// that is how a lapsed read lease stops a device.
 #[async_trait]
 pub trait Store: Send + Sync {
-    /// Stores an object durably. It must never send the bytes again once they may have landed.
-    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError>;
+    /// Stores an object durably. It must never send the bytes again once they may have landed, and
+    /// must send none except at an instant when it [holds](Lease::hold) the lease.
+    async fn put_under(
+        &self,
+        lease: &Lease,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<(), StoreError>;
+
+    /// Stores an object that no revocation has to be rid of, such as a probe's.
+    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
+        self.put_under(&Lease::ENDLESS, name, bytes, traffic).await
+    }
 
     /// Fetches an object of at most `limit` bytes.
     ///
@@ -140,6 +154,22 @@ pub trait Store: Send + Sync {
 
     /// Removes an object, whether or not it is there.
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError>;
+
+    /// Tries whether the store allows more than those three. It fails where it is left in doubt.
+    async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+}
+
+/// Something that a store may allow beyond put, get and delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Power {
+    /// The credential can find out objects' names.
+    List,
+    /// Anyone can, with no credential.
+    ListOpenly,
+    /// The credential can read or bring back a deleted object.
+    Undelete,
 }
 
 /// What a request is for, most urgent first.

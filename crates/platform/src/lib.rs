@@ -9,6 +9,7 @@ pub mod clock;
 pub mod directory;
 pub mod files;
 pub mod memory;
+pub mod mounts;
 pub mod process;
 pub mod quirks;
 #[cfg(feature = "sleep")]

@@ -2,22 +2,24 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Store, StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Lease, Power, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    address::Address,
-    backend::{Answer, Backend, Failure, Retry, Verb},
-    pacing::{Pacer, jitter},
-    trouble::{timed_out, too_large},
+    address::{Address, Location},
+    backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
+    logins::Logins,
+    pacing::{Pacer, Slot, jitter},
+    trouble::{timed_out, too_large, unreachable},
     witness::Witness,
 };
 
@@ -37,10 +39,19 @@ const GETS_PER_HEDGE: u32 = 20;
 /// How many hedges can be saved up.
 const HEDGES_SAVED_MAX: u32 = 4;
 
+/// How long a put that waits for its lease keeps others from its place in the window.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
+
+/// How many of a power's trials run at once.
+const TRIALS_AT_ONCE: usize = 4;
+
 pub(crate) struct Client {
     backend: Box<dyn Backend>,
     pacer: Pacer,
+    logins: Logins,
     witness: Witness,
+    /// Whether the store was last seen to answer "forbidden" for a name that has no object.
+    forbids_absent: AtomicBool,
     settle: Option<Duration>,
     /// How long gets take, for each kind of traffic.
     get_times: [Mutex<Estimate>; 4],
@@ -58,7 +69,9 @@ impl Client {
         Self {
             backend,
             pacer: Pacer::new(address.rate),
+            logins: Logins::new(matches!(address.location, Location::WebDav(_))),
             witness: Witness::default(),
+            forbids_absent: AtomicBool::new(false),
             settle: address.settle,
             get_times: Default::default(),
             hedge_credit: AtomicU32::new(GETS_PER_HEDGE),
@@ -78,27 +91,60 @@ impl Client {
 
     /// Carries out a request, and returns only an answer that is known to be the store's.
     async fn confirmed(&self, name: Name, verb: Verb, traffic: Traffic) -> Outcome {
-        let answer = self.persist(&name.to_string(), verb, traffic).await?;
-        if answer.is_doubtful {
-            let ask = |key, verb| self.persist(key, verb, traffic);
-            Box::pin(self.witness.confirm(traffic, ask)).await?;
+        let (key, is_delete) = (name.to_string(), matches!(verb, Verb::Delete));
+        let mut answer = self.ask(&key, verb, traffic).await?;
+        if is_delete && answer.doubt.is_some() {
+            // Some servers say "not found" to a delete that merely failed.
+            answer = match Box::pin(self.ask(&key, Verb::Get { limit: 0 }, traffic)).await {
+                Err(error) if error != too_large() => return Err(error),
+                Ok(answer) if answer.object.is_none() => answer,
+                _ => return Err(unreachable("it still serves an object that it was to delete")),
+            };
+        }
+        if let Some(doubt) = answer.doubt {
+            Box::pin(self.dispel(doubt, traffic)).await?;
         }
         Ok(answer.object)
     }
 
-    /// Sends a request until it is answered, or may not or should not be sent again.
-    async fn persist(&self, key: &str, verb: Verb, traffic: Traffic) -> Result<Answer, StoreError> {
+    /// Succeeds if the doubtful answer that has just come means what it says.
+    async fn dispel(&self, doubt: Doubt, traffic: Traffic) -> Result<(), StoreError> {
+        self.witness.confirm(traffic, |key, verb| self.ask(key, verb, traffic)).await?;
+        if doubt == Doubt::Forbidden && !self.forbids_absent.load(Relaxed) {
+            let unused = self.ask(&random_key(), Verb::Get { limit: 4 << 10 }, traffic).await?;
+            if unused.object.is_none() && unused.doubt.is_none() {
+                let message = "it holds an object that it does not let the credential read".into();
+                return Err(StoreError { kind: StoreErrorKind::Refused, message });
+            }
+            self.forbids_absent.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn ask(&self, key: &str, verb: Verb, traffic: Traffic) -> Result<Answer, StoreError> {
+        let is_harmless = !matches!(verb, Verb::Put(..));
+        self.persist(traffic, is_harmless, |patience| self.attempt(key, &verb, traffic, patience))
+            .await
+    }
+
+    /// Makes attempts until one is answered, or no other may or should be made.
+    async fn persist<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        traffic: Traffic,
+        is_harmless: bool,
+        attempt: impl Fn(Duration) -> F,
+    ) -> Result<T, StoreError> {
         // A lease is useless if it comes late, while a transfer is worth waiting for.
         let patience = Duration::from_secs(if traffic <= Traffic::Control { 3 } else { 30 });
         let (mut first_failure, mut back_off, mut retries) = (None, BACK_OFF_MIN, 0);
         loop {
-            let failure = match self.attempt(key, &verb, traffic, patience).await {
+            let failure = match attempt(patience).await {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
             let wait = match failure.retry {
                 Retry::After(wait) => wait.max(back_off),
-                Retry::IfHarmless if self.is_worth_repeating(&verb, retries) => {
+                Retry::IfHarmless if is_harmless && self.is_worth_repeating(retries) => {
                     retries += 1;
                     back_off
                 }
@@ -112,9 +158,9 @@ impl Client {
         }
     }
 
-    fn is_worth_repeating(&self, verb: &Verb, retries: u32) -> bool {
+    fn is_worth_repeating(&self, retries: u32) -> bool {
         let is_down = self.failures_in_a_row.load(Relaxed) > 3;
-        !matches!(verb, Verb::Put(_)) && retries < RETRIES_MAX && !is_down
+        retries < RETRIES_MAX && !is_down
     }
 
     async fn attempt(
@@ -125,36 +171,72 @@ impl Client {
         patience: Duration,
     ) -> Result<Answer, Failure> {
         let (sent, wanted) = match verb {
-            Verb::Put(bytes) => (bytes.len(), 0),
+            Verb::Put(bytes, _) => (bytes.len(), 0),
             Verb::Get { limit } => (0, *limit),
             Verb::Delete => (0, 0),
         };
         let slot =
             self.pacer.admit(traffic, sent + wanted, patience).await.map_err(Failure::last)?;
-        let outcome = self.backend.send(key, verb, traffic).await;
+        let sent_at = self.logins.admit().map_err(Failure::last)?;
+        let outcome = match verb {
+            Verb::Put(_, lease) => self.send_put(key, verb, lease, &slot, traffic).await,
+            _ => self.backend.send(key, verb, traffic).await,
+        };
+        self.logins.note(sent_at, outcome.as_ref().err());
         match &outcome {
             Ok(answer) => {
                 if matches!(verb, Verb::Get { .. }) {
                     self.get_times[traffic as usize].lock().add(slot.elapsed());
+                    if answer.object.is_none() && answer.doubt.is_none() {
+                        self.forbids_absent.store(false, Relaxed);
+                    }
                 }
                 self.failures_in_a_row.store(0, Relaxed);
                 slot.succeed(answer.object.as_ref().map_or(sent, Bytes::len));
             }
-            Err(failure) if failure.error.kind == StoreErrorKind::Throttled => {
-                self.throttlings.fetch_add(1, Relaxed);
-                if let Some(pause) = failure.pause {
-                    self.pacer.pause(pause);
-                }
-                slot.strain();
-            }
-            Err(failure) => {
-                self.failures_in_a_row.fetch_add(1, Relaxed);
-                if failure.error == timed_out() {
-                    slot.time_out(traffic);
-                }
-            }
+            Err(failure) => self.note_failure(failure, slot, traffic),
         }
         outcome
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        verb: &Verb,
+        lease: &Lease,
+        slot: &Slot<'_>,
+        traffic: Traffic,
+    ) -> Result<Answer, Failure> {
+        let mut put = pin!(async {
+            lease.hold().await;
+            self.backend.send(key, verb, traffic).await
+        });
+        // A renewal is made of control requests, which must not queue behind the puts that need it.
+        let stalled = async {
+            lease.awaited().await;
+            sleep(RENEWAL_PATIENCE).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = &mut put => return outcome,
+            () = stalled, if traffic <= Traffic::Control => {}
+        }
+        let _loan = slot.lend();
+        put.await
+    }
+
+    fn note_failure(&self, failure: &Failure, slot: Slot, traffic: Traffic) {
+        let is_throttled = failure.error.kind == StoreErrorKind::Throttled;
+        let count = if is_throttled { &self.throttlings } else { &self.failures_in_a_row };
+        count.fetch_add(1, Relaxed);
+        if let Some(pause) = failure.pause {
+            self.pacer.pause(pause);
+        }
+        if is_throttled || failure.pause.is_some() {
+            slot.strain();
+        } else if failure.error == timed_out() {
+            slot.time_out(traffic);
+        }
     }
 
     /// Finishes when a get has taken unusually long and a second may be sent.
@@ -175,8 +257,14 @@ type Outcome = Result<Option<Bytes>, StoreError>;
 
 #[async_trait]
 impl Store for Client {
-    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
-        self.confirmed(name, Verb::Put(bytes), traffic).await.map(drop)
+    async fn put_under(
+        &self,
+        lease: &Lease,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<(), StoreError> {
+        self.confirmed(name, Verb::Put(bytes, lease.clone()), traffic).await.map(drop)
     }
 
     async fn get(&self, name: Name, limit: usize, traffic: Traffic) -> Outcome {
@@ -207,6 +295,27 @@ impl Store for Client {
             self.confirmed(name, Verb::Delete, traffic).await?;
         }
         Ok(())
+    }
+
+    async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
+        let trials = self.backend.trials(power);
+        let runs = Vec::from_iter(trials.iter().map(|trial| {
+            self.persist(traffic, true, move |patience| async move {
+                self.logins.admit().map_err(Failure::last)?;
+                let slot = self.pacer.admit(traffic, 0, patience).await.map_err(Failure::last)?;
+                trial().await.inspect_err(|failure| self.note_failure(failure, slot, traffic))
+            })
+        }));
+        let (mut runs, mut outcome) =
+            (stream::iter(runs).buffer_unordered(TRIALS_AT_ONCE), Ok(false));
+        while let Some(run) = runs.next().await {
+            match run {
+                Ok(true) => return Ok(true),
+                Ok(false) => {}
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
     }
 }
 

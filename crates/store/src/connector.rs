@@ -1,14 +1,20 @@
 //! Makes one device's store clients.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Store, StoreError, Traffic};
+use cranny_engine::{Lease, Power, Store, StoreError, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use parking_lot::Mutex;
 
-use crate::{address::Address, backend, client::Client, http::Dialer, trouble::unreachable};
+use crate::{
+    address::{Address, Location},
+    backend,
+    client::Client,
+    http::Dialer,
+    trouble::unreachable,
+};
 
 /// A device that has just started asks for about this many log entries at once.
 const SPARE_CONNECTIONS: usize = 20;
@@ -19,9 +25,12 @@ const SPARE_CONNECTIONS: usize = 20;
 pub struct Connector {
     dialer: Arc<Dialer>,
     label: Option<String>,
-    /// By URL and credential, so that spaces on one store share its connections and limits.
-    clients: Mutex<HashMap<(String, String), Arc<Client>>>,
+    /// Spaces on one store share its connections and limits.
+    clients: Mutex<HashMap<Key, Arc<Client>>>,
 }
+
+/// A URL, a credential, and for a directory the bound that its mount must keep.
+type Key = (String, String, Duration);
 
 /// A store whose URL cannot be used.
 struct Unusable(StoreError);
@@ -61,14 +70,17 @@ impl Connector {
         Self { dialer: Arc::new(dialer), label: None, clients: Mutex::default() }
     }
 
-    pub(crate) fn client(&self, url: &str, credential: &str) -> Result<Arc<Client>, StoreError> {
-        let (key, mut clients) = ((url.to_owned(), credential.to_owned()), self.clients.lock());
+    pub(crate) fn client(&self, spec: &StoreSpec) -> Result<Arc<Client>, StoreError> {
+        let address = Address::parse(&spec.url).map_err(|error| unreachable(error.to_string()))?;
+        let is_directory = matches!(address.location, Location::File(_));
+        let staleness = if is_directory { spec.staleness } else { Duration::ZERO };
+        let key = (spec.url.clone(), spec.credential.clone(), staleness);
+        let mut clients = self.clients.lock();
         if let Some(client) = clients.get(&key) {
             return Ok(client.clone());
         }
-        let address = Address::parse(url).map_err(|error| unreachable(error.to_string()))?;
-        let backend =
-            backend::open(&address.location, credential, self.label.as_deref(), &self.dialer)?;
+        let (location, label) = (&address.location, self.label.as_deref());
+        let backend = backend::open(location, &spec.credential, staleness, label, &self.dialer)?;
         Ok(clients.entry(key).or_insert(Arc::new(Client::new(backend, &address))).clone())
     }
 }
@@ -81,7 +93,7 @@ impl Default for Connector {
 
 impl cranny_engine::Connector for Connector {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        match self.client(&spec.url, &spec.credential) {
+        match self.client(spec) {
             Ok(client) => client,
             Err(error) => Arc::new(Unusable(error)),
         }
@@ -90,11 +102,15 @@ impl cranny_engine::Connector for Connector {
 
 #[async_trait]
 impl Store for Unusable {
-    async fn put(&self, _: Name, _: Bytes, _: Traffic) -> Result<(), StoreError> {
+    async fn put_under(&self, _: &Lease, _: Name, _: Bytes, _: Traffic) -> Result<(), StoreError> {
         Err(self.0.clone())
     }
 
     async fn get(&self, _: Name, _: usize, _: Traffic) -> Result<Option<Bytes>, StoreError> {
+        Err(self.0.clone())
+    }
+
+    async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
         Err(self.0.clone())
     }
 

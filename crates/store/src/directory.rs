@@ -94,10 +94,23 @@ impl Directory {
     }
 
     /// Gives staged bytes their name. The name is durable after [`Self::flush`].
-    pub fn place(&self, mut staged: Staged, key: &str) -> io::Result<()> {
+    pub fn place(&self, staged: Staged, key: &str) -> io::Result<()> {
+        self.place_if(staged, key, || true).map(drop)
+    }
+
+    /// Does as [`Self::place`] if `may` still holds when its turn comes, or gives the bytes back.
+    pub fn place_if(
+        &self,
+        mut staged: Staged,
+        key: &str,
+        may: impl FnOnce() -> bool,
+    ) -> io::Result<Option<Staged>> {
         let from = staged.0.as_ref().expect("staged bytes are placed once");
         let to = self.root.join(key);
         let _turn = self.naming.lock();
+        if !may() {
+            return Ok(Some(staged));
+        }
         match fs::rename(from, &to) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.make_folder(&self.folder_of(key))?;
@@ -106,7 +119,7 @@ impl Directory {
             renamed => renamed?,
         }
         staged.0 = None;
-        Ok(())
+        Ok(None)
     }
 
     /// Removes a name, and says whether it was there. This is durable after [`Self::flush`].

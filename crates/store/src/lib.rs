@@ -5,6 +5,7 @@
 //! | layer | job |
 //! |---|---|
 //! | `client` | retries what is safe to retry, and hedges slow reads |
+//! | `logins` | keeps a refused credential from being tried too often |
 //! | `pacing` | concurrency windows, rate limits and `Retry-After` |
 //! | `backend` | one attempt in one protocol; decides which answers are the store's own |
 //! | `http` | connections, TLS, proxies and timeouts |
@@ -33,6 +34,7 @@ mod client;
 mod connector;
 mod directory;
 mod http;
+mod logins;
 mod pacing;
 mod spec;
 mod trouble;

@@ -83,6 +83,9 @@ pub(crate) struct Slot<'a> {
     was_crowded: bool,
 }
 
+/// A slot that a window has beyond its size.
+pub(crate) struct Loan<'a>(&'a Window);
+
 impl Pacer {
     pub fn new(rate: Option<u32>) -> Self {
         let now = Instant::now();
@@ -178,6 +181,12 @@ impl Slot<'_> {
         self.taken_at.elapsed()
     }
 
+    /// Lets one more request in, until the result is dropped.
+    pub fn lend(&self) -> Loan<'_> {
+        self.window.release(&mut self.window.state.lock());
+        Loan(self.window)
+    }
+
     /// Notes that the store answered, and that `bytes` were moved.
     pub fn succeed(self, bytes: usize) {
         self.window.state.lock().is_stuck = false;
@@ -222,6 +231,13 @@ impl Slot<'_> {
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
         self.window.release(&mut self.window.state.lock());
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.excess += 1 - self.0.slots.forget_permits(1);
     }
 }
 

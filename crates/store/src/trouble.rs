@@ -23,6 +23,11 @@ pub(crate) fn too_large() -> StoreError {
     StoreError { kind: StoreErrorKind::TooLarge, message: "an object is too large".into() }
 }
 
+pub(crate) fn no_large_objects() -> StoreError {
+    let message = "it takes no objects this large (HTTP 413)".into();
+    StoreError { kind: StoreErrorKind::Full, message }
+}
+
 pub(crate) fn timed_out() -> StoreError {
     unreachable("no answer in time")
 }

@@ -5,7 +5,7 @@
 //! doubtful answer counts only if that object is served afterwards, to the same credential.
 
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Lease, StoreError, StoreErrorKind, Traffic};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
@@ -55,7 +55,7 @@ async fn check<F: Future<Output = Result<Answer, StoreError>>>(
         return Ok(());
     }
     // A new or wiped store lacks the object, and proves itself by keeping it.
-    ask(KEY, Verb::Put(CONTENT)).await?;
+    ask(KEY, Verb::Put(CONTENT, Lease::ENDLESS)).await?;
     match is_served().await? {
         true => Ok(()),
         false => Err(unreachable("it does not serve what it was just given")),

@@ -63,10 +63,20 @@ impl Minio {
 
     /// Makes the bucket keep old versions.
     pub fn keep_versions(&self) -> Result<()> {
+        self.set_versioning("Enabled")
+    }
+
+    /// Makes it keep no more.
+    pub fn suspend_versions(&self) -> Result<()> {
+        self.set_versioning("Suspended")
+    }
+
+    fn set_versioning(&self, status: &str) -> Result<()> {
         let (bucket, root) = bucket(&self.endpoint())?;
         let mut action = bucket.put_object(Some(&root), "");
         action.query_mut().insert("versioning", "");
-        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        let body =
+            format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
         agent().put(action.sign(SIGNED_FOR).as_str()).send(body)?;
         Ok(())
     }

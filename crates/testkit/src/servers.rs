@@ -31,6 +31,11 @@ pub struct Server {
 impl Server {
     /// nginx with PUT and DELETE, and no listing.
     pub fn nginx(dir: &Path) -> Result<Self> {
+        Self::nginx_with(dir, "http", "; client_max_body_size 0")
+    }
+
+    /// The same with the limit on the size of a request that nginx has by default.
+    pub fn nginx_limited(dir: &Path) -> Result<Self> {
         Self::nginx_with(dir, "http", "")
     }
 
@@ -51,11 +56,11 @@ impl Server {
         Self::nginx_with(
             dir,
             "https",
-            "ssl; ssl_certificate server.pem; ssl_certificate_key server.key",
+            "ssl; ssl_certificate server.pem; ssl_certificate_key server.key; client_max_body_size 0",
         )
     }
 
-    fn nginx_with(dir: &Path, scheme: &str, tls: &str) -> Result<Self> {
+    fn nginx_with(dir: &Path, scheme: &str, settings: &str) -> Result<Self> {
         let address = free_address()?;
         fs::create_dir_all(dir.join("data"))?;
         fs::write(dir.join("users"), format!("{USER}:{{PLAIN}}{PASSWORD}\n"))?;
@@ -64,8 +69,8 @@ impl Server {
         let config = format!(
             "daemon off; master_process off; pid nginx.pid; events {{ worker_connections 1000; }}
              http {{ access_log off; {scratch} server {{
-                 listen {address} {tls}; root data; auth_basic store; auth_basic_user_file users;
-                 dav_methods PUT DELETE; create_full_put_path on; client_max_body_size 0;
+                 listen {address} {settings}; root data; auth_basic store; auth_basic_user_file users;
+                 dav_methods PUT DELETE; create_full_put_path on;
              }} }}"
         );
         fs::write(dir.join("nginx.conf"), config)?;
@@ -80,6 +85,21 @@ impl Server {
         let mut rclone = rclone_serve("webdav", dir, address)?;
         rclone.args(["--user", USER, "--pass", PASSWORD]);
         Self::start(rclone, address, webdav_access("http", address))
+    }
+
+    /// `rclone serve sftp`, and a remote that reaches it, with its settings in `dir`.
+    pub fn rclone_sftp(dir: &Path) -> Result<Self> {
+        let address = free_address()?;
+        let mut rclone = rclone_serve("sftp", &dir.join("data"), address)?;
+        rclone.args(["--no-auth", "--cache-dir"]).arg(dir.join("keys"));
+        let (config, port) = (dir.join("rclone.conf"), address.port());
+        let login = "user = cranny\npass = AAAAAAAAAAAAAAAAAAAAAAAA\nshell_type = none";
+        fs::write(
+            &config,
+            format!("[nas]\ntype = sftp\nhost = 127.0.0.1\nport = {port}\n{login}\n"),
+        )?;
+        let vars = vec![("RCLONE_CONFIG", config.display().to_string())];
+        Self::start(rclone, address, Access { url: "rclone:nas:space".into(), vars })
     }
 
     /// `rclone serve s3`, which can list.

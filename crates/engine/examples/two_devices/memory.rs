@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{
-    Batch, Connector, Db, Disk, DiskError, Env, Row, Runtime, Store, StoreError, Traffic,
+    Batch, Connector, Db, Disk, DiskError, Env, Lease, Row, Runtime, Store, StoreError, Traffic,
 };
 use cranny_format::{Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
 use futures::future::BoxFuture;
@@ -66,7 +66,14 @@ impl Connector for MemoryStore {
 
 #[async_trait]
 impl Store for MemoryStore {
-    async fn put(&self, name: Name, bytes: Bytes, _: Traffic) -> Result<(), StoreError> {
+    async fn put_under(
+        &self,
+        lease: &Lease,
+        name: Name,
+        bytes: Bytes,
+        _: Traffic,
+    ) -> Result<(), StoreError> {
+        lease.hold().await;
         self.0.lock().insert(name, bytes);
         Ok(())
     }

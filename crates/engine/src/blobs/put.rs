@@ -111,6 +111,7 @@ impl Space {
                     return self.discard_tries(tried.into_values().collect()).map(|()| epoch);
                 }
                 Ok(false) => {}
+                Err(Error::Waiting(_)) if self.top().id() != epoch => {}
                 Err(error) => sit_out(error).await?,
             }
             tried.insert(epoch, self.blob_sites(&lease.epoch.stratum, blob));
@@ -241,7 +242,7 @@ impl Space {
             return Err(Error::Waiting("the keys changed during an upload"));
         }
         // A put that failed may have landed all the same.
-        let put = self.reach.put(store, name, bytes, traffic).await;
+        let put = self.reach.put(&self.cover(&lease), store, name, bytes, traffic).await;
         if put.is_err() {
             self.note_failed_put(&lease, name, vec![store]);
         }

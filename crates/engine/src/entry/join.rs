@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Env, Error, Result, Space, Traffic,
-    reach::{Need, Reach},
+    reach::{Cover, Need, Reach},
     state::local::Local,
     tables::Table,
 };
@@ -97,7 +97,7 @@ async fn send_request(
         let (place, request) =
             (invite.request(), request(keys, profile, &anchor, Some(invite.sponsor)));
         let sealed = place.seal(&request, &mut env.runtime.rng());
-        reach.put_quorum(&anchor.ticket.homes, place.name, sealed).await?;
+        reach.put_quorum(&Cover::READ_LEASE, &anchor.ticket.homes, place.name, sealed).await?;
         env.disk.save_anchor(&anchor)?;
     }
     Ok(anchor)
@@ -141,7 +141,7 @@ async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
         (invite.answer(), invite.homes.iter().map(|home| home.id).collect::<Vec<_>>());
     let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
-    let _ = space.reach.put_quorum(&homes, place.name, spent).await;
+    let _ = space.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, spent).await;
     // The request's last copy may have landed after its deletion.
     space.clock().sleep(space.reach.lease_length()).await;
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;

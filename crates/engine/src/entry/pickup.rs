@@ -17,7 +17,7 @@ use cranny_format::{
 
 use crate::{
     Result, Space, Traffic,
-    reach::{Need, Reach},
+    reach::{Cover, Need, Reach},
     state::State,
     tasks::concurrently,
     upkeep::{
@@ -74,9 +74,11 @@ pub(super) async fn make_pickup(
         };
         let unwrap_key = Secret::random(&mut rng);
         let shares = Share::split(root, homes.len(), &mut rng);
+        let cover = Cover::READ_LEASE;
         let puts = usable.iter().map(|&index| {
             let place = ticket.share(index, &unwrap_key);
             let put = reach.put(
+                &cover,
                 homes[index].id,
                 place.name,
                 place.seal(&shares[index], &mut rng),

@@ -1,5 +1,7 @@
 //! Putting a link's copy of its document.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 use cranny_format::{
     DocId, Hash, Name,
@@ -14,7 +16,7 @@ use crate::{
     Error, LinkStage, Result, Revision, Space, Traffic, VersionRef,
     blobs::Transfer,
     content::{self, Wanted},
-    reach::Need,
+    reach::{Cover, Need},
     save::Buffer,
     tasks::concurrently,
 };
@@ -147,11 +149,15 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
-        self.check_link_open(id, ticket).await?;
+        let (space, open) = (self.clone(), ticket.clone());
+        let cover = Cover::renewed(self.check_link_open(id, ticket).await?, move || {
+            let (space, ticket) = (space.clone(), open.clone());
+            async move { space.check_link_open(id, &ticket).await }
+        });
         let stores = self.link_stores(ticket);
         let puts = stores
             .iter()
-            .map(|store| self.reach.put(store.id, name, bytes.clone(), Traffic::Content));
+            .map(|store| self.reach.put(&cover, store.id, name, bytes.clone(), Traffic::Content));
         let mut results = concurrently(ticket.homes.len(), puts).await;
         if results.iter().any(Result::is_err) {
             self.doubt_link(id)?;
@@ -160,9 +166,10 @@ impl Space {
         results.into_iter().take(write_quorum(stores.len())).collect()
     }
 
-    /// Fails unless a look for the link's notice, sent within its lease, found none.
-    async fn check_link_open(&self, id: LinkId, ticket: &Ticket) -> Result<()> {
-        self.hold_clean_epoch().await?;
+    /// Fails unless a look for the link's notice, sent within its lease, found none. Says until when
+    /// the link's objects may be put.
+    async fn check_link_open(&self, id: LinkId, ticket: &Ticket) -> Result<Duration> {
+        let epoch = self.hold_clean_epoch().await?;
         let (sent, place) = (self.now(), ticket.notice());
         let open = |bytes| place.open::<Notice>(bytes).ok();
         let notice = self
@@ -178,8 +185,9 @@ impl Space {
             self.reach.rare("a link ended while it was being renewed");
             return Err(Error::Waiting("the link has just been ended"));
         }
-        match self.now() < sent + ticket.lease.max(self.reach.lease_length()) {
-            true => Ok(()),
+        let until = sent + ticket.lease.max(self.reach.lease_length());
+        match self.now() < until {
+            true => Ok(until.min(epoch.until)),
             false => Err(Error::Waiting("the link's stores answer too slowly")),
         }
     }

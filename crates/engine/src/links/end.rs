@@ -13,6 +13,7 @@ use super::Kept;
 use crate::{
     LinkStage, Result, Safeguard, Space, Traffic,
     logs::Draft,
+    reach::Cover,
     state::{State, Update},
     tasks::{concurrently, try_concurrently},
 };
@@ -98,9 +99,8 @@ impl Space {
         let pause = async |wait: Duration| self.clock().sleep_until(self.now() + wait).await;
 
         let (key, notice) = (ticket.link_key(), ticket.notice());
-        self.reach
-            .put_quorum(&ticket.homes, notice.name, notice.seal(&Notice, &mut self.rng()))
-            .await?;
+        let bytes = notice.seal(&Notice, &mut self.rng());
+        self.reach.put_quorum(&Cover::READ_LEASE, &ticket.homes, notice.name, bytes).await?;
         // The head goes at once from the stores that answer, since `open` starts there. It goes again
         // below, and only that counts.
         let _ = self.reach.delete_all(&stores, key.head().name, Traffic::Control).await;

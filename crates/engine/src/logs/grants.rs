@@ -21,7 +21,7 @@ use futures::FutureExt;
 use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
-    reach::{Found, Need, Reach},
+    reach::{Cover, Found, Need, Reach},
     state::{State, epochs::rotations, standing::Standing},
     tasks::try_concurrently,
 };
@@ -32,6 +32,8 @@ const LEADS_AT_ONCE: usize = 32;
 
 /// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
 const LOOKS_BEFORE_SLOW: u32 = 3;
+
+const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a write");
 
 /// A place where a grant may be.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,10 +131,14 @@ async fn put_commit_back(reach: &Reach, found: &Found<Epoch>, read_at: Duration)
         return Ok(());
     }
     reach.hold_lease().await?;
-    if reach.now() >= read_at + 2 * reach.lease_length() {
+    let until = read_at + 2 * reach.lease_length();
+    if reach.now() >= until {
         return Err(Error::Waiting("the look for new keys was interrupted"));
     }
-    reach.write_back(&stratum.homes, stratum.key.commit().name, found).await.map(drop)
+    reach
+        .write_back(&Cover::until(until), &stratum.homes, stratum.key.commit().name, found)
+        .await
+        .map(drop)
 }
 
 type Followed = (Lead, Option<Offer>, Option<Found<Epoch>>);
@@ -284,6 +290,21 @@ impl Space {
         Ok(self.hold_epoch().await?.epoch.id() == lease.epoch.id())
     }
 
+    /// Covers a put in the leased epoch for as long as that is the newest.
+    pub(crate) fn cover(&self, lease: &EpochLease) -> Cover {
+        if !self.keeps(Safeguard::EpochLease) {
+            return Cover::READ_LEASE;
+        }
+        let (space, epoch) = (self.clone(), lease.epoch.id());
+        Cover::renewed(lease.until, move || {
+            let space = space.clone();
+            async move {
+                let lease = space.hold_epoch().await?;
+                if lease.epoch.id() == epoch { Ok(lease.until) } else { Err(KEYS_CHANGED) }
+            }
+        })
+    }
+
     /// Starts a put only if its epoch is still the newest. The caller may have been paused since it
     /// took the lease, and what it put now could outlast a revocation.
     pub(crate) async fn while_current<T>(
@@ -294,7 +315,7 @@ impl Space {
         self.reach.hold_lease().await?;
         match self.landed_in_time(lease).await? {
             true => put.await,
-            false => Err(Error::Waiting("the keys changed during a write")),
+            false => Err(KEYS_CHANGED),
         }
     }
 

@@ -364,7 +364,8 @@ impl Space {
         if !found.values.is_empty() && self.keeps(Safeguard::WriteBack) {
             let lease = self.hold_epoch().await?;
             if lease.epoch.id() == epoch {
-                let put = self.reach.write_back(&stratum.homes, place.name, &found).await;
+                let cover = self.cover(&lease);
+                let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
                 self.sweep_rest_if_late(&lease, place.name, put).await?;
             }
         }

@@ -137,7 +137,7 @@ impl Space {
         self.reach.stop(Error::Cloned)
     }
 
-    /// No lease covers this put, so the note holds nothing that the epoch's key opens.
+    /// No lease on its own epoch covers this put, so the note holds nothing that the epoch's key opens.
     async fn put_rivals(&self, epoch: &Epoch, untold: fn(&State, &Epoch) -> Untold) -> Result<()> {
         let (place, stratum, mut rng) = (epoch.stratum.key.rivals(), &epoch.stratum, self.rng());
         let mut notes = Vec::new();
@@ -168,7 +168,7 @@ impl Space {
             Ok(())
         })?;
         let note = bundle(&Vec::from_iter(notes.into_iter().map(|(_, wrapped)| wrapped)));
-        self.while_current(&lease, self.reach.put_quorum(&stratum.homes, place.name, note)).await?;
+        self.reach.put_quorum(&self.cover(&lease), &stratum.homes, place.name, note).await?;
         self.put_ring(stratum).await
     }
 

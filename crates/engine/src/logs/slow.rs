@@ -10,6 +10,7 @@ use cranny_format::{epoch::EpochId, limits::SLOW_LEASE};
 
 use crate::{
     Result, Safeguard, Space,
+    reach::Cover,
     tasks::try_concurrently,
     upkeep::litter::{Litter, When},
 };
@@ -24,13 +25,14 @@ impl Space {
     pub(super) async fn raise_slow_flag(&self) -> Result<()> {
         let epoch = self.top();
         let (place, homes) = (epoch.stratum.key.slow_flag(), &epoch.stratum.homes);
-        // With no lease, the put may land after the epoch has been cleared.
+        // With no epoch lease, the put may land after the epoch has been cleared.
         self.update(|_, update| {
             let when = When::Emptied(epoch.id());
             Litter { name: place.name, stores: homes.clone(), when }.record(update);
             Ok(())
         })?;
-        self.reach.put_quorum(homes, place.name, place.seal(&(), &mut self.rng())).await?;
+        let flag = place.seal(&(), &mut self.rng());
+        self.reach.put_quorum(&Cover::READ_LEASE, homes, place.name, flag).await?;
         self.reach.rare("a slow link took the long epoch lease");
         let now = self.now();
         self.lookout.slow_flags.lock().entry(epoch.id()).or_insert(now);

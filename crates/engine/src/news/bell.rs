@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     logs::EpochLease,
-    reach::Need,
+    reach::{Cover, Need},
     state::State,
     upkeep::litter::{Litter, When},
 };
@@ -96,7 +96,8 @@ impl Space {
     /// Rings the bell of an epoch that this device does not write in.
     pub(crate) async fn put_ring(&self, stratum: &Stratum) -> Result<()> {
         let ring = Ring::superseded(&mut self.rng());
-        self.reach.put_quorum(&stratum.homes, stratum.key.bell().name, ring).await.map(drop)
+        let name = stratum.key.bell().name;
+        self.reach.put_quorum(&Cover::READ_LEASE, &stratum.homes, name, ring).await.map(drop)
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.

@@ -111,6 +111,13 @@ impl Reach {
         self.lease.lock().turn
     }
 
+    /// When the lease runs out, unless it is renewed.
+    pub(super) fn leased_until(&self) -> Duration {
+        let lease = self.lease.lock();
+        let is_needed = lease.anchor.is_some() && self.env.keeps(Safeguard::ReadLease);
+        if is_needed { lease.until } else { Duration::MAX }
+    }
+
     /// Returns once the lease is valid.
     pub async fn hold_lease(&self) -> Result<()> {
         self.under_lease(async { Ok(()) }).await
@@ -194,10 +201,11 @@ impl Reach {
         let anchor = self.anchor().ok_or(Error::PickupLost)?;
         let (ticket, place) = (&anchor.ticket, anchor.ticket.slow_flag());
         let flag = place.seal(&(), &mut self.runtime().rng());
-        let puts = ticket
-            .homes
-            .iter()
-            .map(|home| self.put(*home, place.name, flag.clone(), Traffic::Lease));
+        // The only put that no lease covers. It is what gets one, and it says nothing.
+        let puts = ticket.homes.iter().map(async |home| {
+            let put = self.client(*home)?.put(place.name, flag.clone(), Traffic::Lease).await;
+            self.record(*home, put)
+        });
         let outcomes = concurrently(ticket.homes.len(), puts).await;
         if outcomes.iter().flatten().count() < write_quorum(ticket.homes.len()) {
             return outcomes.into_iter().collect();

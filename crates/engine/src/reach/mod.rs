@@ -1,5 +1,6 @@
 //! A device's reach into the stores: single requests, quorums, and the read lease over both.
 
+mod cover;
 mod lease;
 mod quorum;
 
@@ -21,7 +22,10 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
-pub(crate) use self::quorum::{Found, Need, Rest};
+pub(crate) use self::{
+    cover::Cover,
+    quorum::{Found, Need, Rest},
+};
 use crate::{
     Env, Error, Event, Result, Runtime, Store, StoreError, StoreErrorKind, Traffic,
     tasks::{Signal, SingleFlight},
@@ -221,17 +225,6 @@ impl Reach {
             }
             result => self.record(store, result),
         }
-    }
-
-    /// Puts to one store. The caller has checked the read lease.
-    pub async fn put(
-        &self,
-        store: StoreId,
-        name: Name,
-        bytes: Bytes,
-        traffic: Traffic,
-    ) -> Result<()> {
-        self.record(store, self.client(store)?.put(name, bytes, traffic).await)
     }
 
     /// Deletes from one store.

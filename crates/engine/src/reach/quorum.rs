@@ -10,7 +10,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::sync::{OnceCell, oneshot};
 
-use super::Reach;
+use super::{Cover, Reach};
 use crate::{Error, Result, Traffic, tasks::concurrently};
 
 /// How many answers a read needs.
@@ -224,13 +224,20 @@ impl Reach {
     }
 
     /// Puts a control object on every home store, and returns once a quorum has it.
-    pub async fn put_quorum(&self, homes: &[StoreId], name: Name, bytes: Bytes) -> Result<Rest> {
-        self.put_until(homes, name, bytes, write_quorum(homes.len())).await
+    pub async fn put_quorum(
+        &self,
+        cover: &Cover,
+        homes: &[StoreId],
+        name: Name,
+        bytes: Bytes,
+    ) -> Result<Rest> {
+        self.put_until(cover, homes, name, bytes, write_quorum(homes.len())).await
     }
 
     /// Puts to each of `stores`, and returns once `needed` have it. The rest go on in the background.
     pub async fn put_until(
         &self,
+        cover: &Cover,
         stores: &[StoreId],
         name: Name,
         bytes: Bytes,
@@ -242,8 +249,9 @@ impl Reach {
         let size = bytes.len();
         let mut flight = FuturesUnordered::new();
         for store in stores {
-            let (reach, bytes) = (self.clone(), bytes.clone());
-            flight.push(async move { reach.put(store, name, bytes, Traffic::Control).await });
+            let (reach, cover, bytes) = (self.clone(), cover.clone(), bytes.clone());
+            flight
+                .push(async move { reach.put(&cover, store, name, bytes, Traffic::Control).await });
         }
         let (mut stored, mut failure) = (0, None);
         while stored < needed {
@@ -277,6 +285,7 @@ impl Reach {
     /// Copies an object that too few stores had to the rest, so that every later reader finds it.
     pub async fn write_back<T>(
         &self,
+        cover: &Cover,
         homes: &[StoreId],
         name: Name,
         found: &Found<T>,
@@ -287,7 +296,7 @@ impl Reach {
         if missing == 0 || self.existing(&others).is_empty() {
             return Ok(None);
         }
-        self.put_until(&others, name, found.bytes.clone(), missing).await.map(Some)
+        self.put_until(cover, &others, name, found.bytes.clone(), missing).await.map(Some)
     }
 
     /// Deletes a name from every one of `stores` that is not destroyed.

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     Result, Safeguard, Space, Traffic,
-    reach::Need,
+    reach::{Cover, Need},
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
     tasks::try_concurrently,
@@ -176,8 +176,8 @@ impl Space {
             write_quorum(ticket.homes.len()).min(homes.len())
         };
         let place = ticket.notice();
-        let notice =
-            self.reach.put_until(&homes, place.name, place.seal(&Notice, &mut self.rng()), needed);
+        let (cover, notice) = (Cover::READ_LEASE, place.seal(&Notice, &mut self.rng()));
+        let notice = self.reach.put_until(&cover, &homes, place.name, notice, needed);
         let deletions = async {
             let shares = ticket.homes.iter().enumerate().filter(|(_, home)| homes.contains(home));
             let mut flight = FuturesUnordered::new();

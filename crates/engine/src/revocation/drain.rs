@@ -174,7 +174,8 @@ impl Space {
         if lease.epoch.id() != epoch.id() {
             return Ok(false);
         }
-        let put = self.reach.put_until(homes, place.name, bytes, homes.len()).await;
+        let put =
+            self.reach.put_until(&self.cover(&lease), homes, place.name, bytes, homes.len()).await;
         self.sweep_if_late(&lease, place.name, homes.clone()).await.and(put)?;
         if epoch.issuer == self.me && self.with(|state| !state.local.grants_incomplete.is_empty()) {
             self.complete_grants().await?;

@@ -12,6 +12,7 @@ use cranny_format::{Name, StoreId, epoch::StoreSpec};
 use super::leeway::Leeway;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
+    reach::Cover,
     tasks::{concurrently, try_concurrently},
 };
 
@@ -84,9 +85,10 @@ impl Space {
         let mut rng = self.rng();
         let canaries: Copies =
             (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng))).collect();
+        let (cover, bytes) = (Cover::READ_LEASE, Bytes::from_static(&[0]));
         let puts = canaries
             .iter()
-            .map(|(store, name)| self.reach.put(*store, *name, Bytes::from_static(&[0]), traffic));
+            .map(|(store, name)| self.reach.put(&cover, *store, *name, bytes.clone(), traffic));
         try_concurrently(REQUESTS_AT_ONCE, puts).await?;
         // Reading them also puts them in any cache that stands before the store.
         let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;

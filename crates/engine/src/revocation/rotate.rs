@@ -2,7 +2,7 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -19,7 +19,7 @@ use super::gaps::Gap;
 use crate::{
     Error, Result, Space, Traffic,
     content::offload,
-    reach::{Need, Rest},
+    reach::{Cover, Need, Rest},
     state::{State, epochs::rotations, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
@@ -33,6 +33,8 @@ use crate::{
 const GRANTS_AT_ONCE: usize = 256;
 /// How long, beyond S, each admin leaves a rotation to the one before it in the queue.
 const TAKEOVER_STEP: Duration = Duration::from_secs(4);
+
+const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
 
 impl Space {
     /// Rotates if the space needs it and it is this admin's turn.
@@ -110,7 +112,8 @@ impl Space {
         let begun = self.revoker.draft.lock().clone();
         if let Some(draft) = begun.filter(|draft| number(draft) > made) {
             let place = self.keys.draft(number(&draft));
-            self.reach.put_quorum(&homes, place.name, place.seal(&draft, &mut self.rng())).await?;
+            let bytes = place.seal(&draft, &mut self.rng());
+            self.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, bytes).await?;
             return Ok(Some(draft));
         }
         let mut last = None;
@@ -159,9 +162,8 @@ impl Space {
         epoch.appointments.push(Signed::new(&epoch.appointment(), self.space, &self.keys));
         let place = self.keys.draft(epoch.rotations[&self.me]);
         *self.revoker.draft.lock() = Some(epoch.clone());
-        self.reach
-            .put_quorum(&self.top().stratum.homes, place.name, place.seal(&epoch, &mut self.rng()))
-            .await?;
+        let (top, bytes) = (self.top(), place.seal(&epoch, &mut self.rng()));
+        self.reach.put_quorum(&Cover::READ_LEASE, &top.stratum.homes, place.name, bytes).await?;
         self.issue(&epoch).await
     }
 
@@ -178,18 +180,11 @@ impl Space {
             return Err(Error::Waiting("a copy of this device has changed the keys meanwhile"));
         }
         let rests = self.at_work(Chore::Rotation(number), self.put_grants(epoch, false)).await?;
-        self.hold_epoch().await?;
-        if self.me == epoch.settings.kit.0.id() {
-            // The kit follows no news.
-            self.look_for_closings().await?;
-        }
-        if self.is_overtaken(epoch) {
-            return Err(Error::Waiting("another admin has changed the keys meanwhile"));
-        }
+        let cover = self.cover_commit(epoch).await?;
         let place = epoch.stratum.key.commit();
         let commit = place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng());
         self.edit_local(|local| local.commits_sent.insert(epoch.id(), epoch.stratum.clone()))?;
-        self.reach.put_quorum(&epoch.stratum.homes, place.name, commit).await?;
+        self.reach.put_quorum(&cover, &epoch.stratum.homes, place.name, commit).await?;
         self.update(|state, update| {
             state.adopt(update, epoch.clone())?;
             state.edit_local(update, |local| {
@@ -237,6 +232,45 @@ impl Space {
             let _ = tokio::join!(biased; complete, bells, concurrently(GRANTS_AT_ONCE, markers));
         });
         Ok(())
+    }
+
+    /// Covers the commit of an epoch for as long as nothing has overtaken or followed it.
+    async fn cover_commit(&self, epoch: &Epoch) -> Result<Cover> {
+        let until = self.hold_draft(epoch).await?;
+        let (space, epoch) = (self.clone(), Arc::new(epoch.clone()));
+        Ok(Cover::renewed(until, move || {
+            let (space, epoch) = (space.clone(), epoch.clone());
+            async move {
+                let until = space.hold_draft(&epoch).await?;
+                let is_followed = |state: &State| {
+                    state.epochs.strata.values().any(|later| later.parents.contains(&epoch.id()))
+                };
+                if space.with(is_followed) { Err(OVERTAKEN) } else { Ok(until) }
+            }
+        }))
+    }
+
+    /// Fails if a draft is overtaken, and otherwise says until when that is known.
+    async fn hold_draft(&self, epoch: &Epoch) -> Result<Duration> {
+        let lease = self.hold_epoch().await?;
+        if self.me == epoch.settings.kit.0.id() {
+            // The kit follows no news.
+            self.look_for_closings().await?;
+        }
+        if self.is_overtaken(epoch) { Err(OVERTAKEN) } else { Ok(lease.until) }
+    }
+
+    /// Covers a device's grants for as long as it is not revoked, since nobody deletes later ones.
+    fn cover_grants(&self, to: DeviceId) -> Cover {
+        let space = self.clone();
+        Cover::renewed(self.epoch_lease().map_or(Duration::ZERO, |lease| lease.until), move || {
+            let space = space.clone();
+            async move {
+                let lease = space.hold_epoch().await?;
+                let is_revoked = space.with(|state| state.standing.revoked.contains(&to));
+                if is_revoked { Err(OVERTAKEN) } else { Ok(lease.until) }
+            }
+        })
     }
 
     /// Puts on every home store the grants of this admin's latest rotation, and of each earlier one
@@ -353,17 +387,19 @@ impl Space {
             // A device whose key does not work has only itself to blame, and must not stop the rest.
             objects.extend(self.wrap_grant(grant, identity, wrap_key.clone()).await);
         }
-        let mut rests = Vec::new();
+        let (cover, mut rests) = (self.cover_grants(to), Vec::new());
         for (pointer, Gap { stores, needed }) in patches {
             if let Some((name, bytes)) = self.wrap_grant(pointer, identity, wrap_key.clone()).await
             {
-                rests.push(self.reach.put_until(&stores, name, bytes, needed).await?);
+                rests.push(self.reach.put_until(&cover, &stores, name, bytes, needed).await?);
             }
         }
         for (name, wrapped) in objects {
             for homes in places {
                 let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
-                rests.push(self.reach.put_until(homes, name, wrapped.clone(), needed).await?);
+                rests.push(
+                    self.reach.put_until(&cover, homes, name, wrapped.clone(), needed).await?,
+                );
             }
         }
         Ok(rests)

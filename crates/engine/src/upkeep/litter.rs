@@ -94,7 +94,8 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
-        let put = self.reach.put_quorum(&lease.epoch.stratum.homes, name, bytes).await;
+        let cover = self.cover(lease);
+        let put = self.reach.put_quorum(&cover, &lease.epoch.stratum.homes, name, bytes).await;
         self.sweep_rest_if_late(lease, name, put.map(Some)).await
     }
 

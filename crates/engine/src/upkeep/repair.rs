@@ -81,11 +81,13 @@ impl Space {
 
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
-        if self.hold_epoch().await?.epoch.id() != stratum.id {
+        let lease = self.hold_epoch().await?;
+        if lease.epoch.id() != stratum.id {
             return Ok(());
         }
         let place = stratum.key.marker();
-        self.reach.put(store, place.name, place.seal(&(), &mut self.rng()), Traffic::Move).await
+        let marker = place.seal(&(), &mut self.rng());
+        self.reach.put(&self.cover(&lease), store, place.name, marker, Traffic::Move).await
     }
 
     /// Refills a store that lacks the newest epoch's marker.
@@ -225,8 +227,9 @@ impl Space {
                 break;
             }
             self.reach.hold_lease().await?;
-            repaired +=
-                u64::from(self.reach.put(store, name, bytes.clone(), Traffic::Move).await.is_ok());
+            let cover = self.cover(&lease);
+            let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Move).await;
+            repaired += u64::from(put.is_ok());
             self.sweep_if_late(&lease, name, vec![store]).await?;
         }
         Ok(repaired)

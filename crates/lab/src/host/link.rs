@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Connector, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Connector, Lease, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use tokio::sync::watch;
 
@@ -54,8 +54,14 @@ impl Connector for Link {
 
 #[async_trait]
 impl Store for LinkedStore {
-    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
-        self.line.carry(self.store.put(name, bytes, traffic)).await
+    async fn put_under(
+        &self,
+        lease: &Lease,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<(), StoreError> {
+        self.line.carry(self.store.put_under(lease, name, bytes, traffic)).await
     }
 
     async fn get(

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Connector, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Connector, Lease, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use rand::RngExt;
 use tokio::{sync::oneshot, time::sleep};
@@ -76,8 +76,14 @@ struct Client {
 
 #[async_trait]
 impl Store for Client {
-    async fn put(&self, name: Name, bytes: Bytes, traffic: Traffic) -> Result<(), StoreError> {
-        self.send(Verb::Put, name, Some(bytes), traffic).await.map(drop).map_err(describe)
+    async fn put_under(
+        &self,
+        lease: &Lease,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<(), StoreError> {
+        self.send(Verb::Put, name, Some(bytes), traffic, lease).await.map(drop).map_err(describe)
     }
 
     async fn get(
@@ -86,33 +92,50 @@ impl Store for Client {
         limit: usize,
         traffic: Traffic,
     ) -> Result<Option<Bytes>, StoreError> {
-        match self.send(Verb::Get, name, None, traffic).await.map_err(describe)? {
+        match self.send(Verb::Get, name, None, traffic, &Lease::ENDLESS).await.map_err(describe)? {
             Some(bytes) if bytes.len() > limit => Err(describe(StoreErrorKind::TooLarge)),
             found => Ok(found),
         }
     }
 
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
-        self.send(Verb::Delete, name, None, traffic).await.map(drop).map_err(describe)
+        self.send(Verb::Delete, name, None, traffic, &Lease::ENDLESS)
+            .await
+            .map(drop)
+            .map_err(describe)
     }
 }
 
 impl Client {
-    async fn send(&self, verb: Verb, name: Name, body: Option<Bytes>, traffic: Traffic) -> Reply {
+    async fn send(
+        &self,
+        verb: Verb,
+        name: Name,
+        body: Option<Bytes>,
+        traffic: Traffic,
+        lease: &Lease,
+    ) -> Reply {
         let (world, machine) = (self.process.world(), self.process.machine());
-        let sent_at = world.now();
-        if verb != Verb::Get {
-            self.process.step();
-        }
-        self.process.running().await;
-        let Some(store) = self.store.filter(|_| machine.is_online()) else {
-            sleep(NO_ROUTE_DELAY).await;
-            return Err(StoreErrorKind::Unreachable);
+        let (request, rule) = loop {
+            lease.hold().await;
+            let sent_at = world.now();
+            if verb != Verb::Get {
+                self.process.step();
+            }
+            self.process.running().await;
+            let Some(store) = self.store.filter(|_| machine.is_online()) else {
+                sleep(NO_ROUTE_DELAY).await;
+                return Err(StoreErrorKind::Unreachable);
+            };
+            let request = Request { from: machine.id(), store, verb, name, traffic, sent_at };
+            match world.catch(&request) {
+                Some(rule) if rule.action() == Action::Defer => rule.released().await,
+                rule => break (request, rule),
+            }
         };
-        let request = Request { from: machine.id(), store, verb, name, traffic, sent_at };
         let (reply, answer) = oneshot::channel();
         let flight = Flight {
-            rule: world.catch(&request),
+            rule,
             world: world.clone(),
             request,
             body,

@@ -19,6 +19,8 @@ pub enum Action {
     Late,
     /// The request fails and has no effect.
     Fail(StoreErrorKind),
+    /// The store says to come back later, and the client sends the request again on release.
+    Defer,
     /// A get is answered with the oldest state that S allows.
     Stale,
     /// The request is only noted.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Connector, Store, StoreError, Traffic};
+use cranny_engine::{Connector, Lease, Store, StoreError, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 
 use super::World;
@@ -39,7 +39,7 @@ impl Connector for Hindsight {
 
 #[async_trait]
 impl Store for View {
-    async fn put(&self, _: Name, _: Bytes, _: Traffic) -> Result<(), StoreError> {
+    async fn put_under(&self, _: &Lease, _: Name, _: Bytes, _: Traffic) -> Result<(), StoreError> {
         unreachable!("checks only read")
     }
 

@@ -306,3 +306,24 @@ fn limit_only_the_forwarder_deletes_the_old_copies_of_what_an_erased_record_hid(
         assert_deleted(cluster, &blobs).await;
     });
 }
+
+#[test]
+fn puts_that_a_store_turned_away_are_not_sent_again_under_revoked_keys() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        let busy = on(cluster, Action::Defer, (&writer, Verb::Put), |put| put.store == 0);
+        writer.write("plan", noise(50_000)).await.unwrap();
+        busy.disarm();
+        let names = Vec::from_iter(busy.caught().into_iter().map(|put| put.name));
+        assert!(
+            busy.caught().iter().any(is_content)
+                && names.contains(&log_of(&writer)[log_end(cluster, &writer) - 1])
+        );
+        revoke(&admin, &laptop).await;
+
+        let again = on(cluster, Action::Watch, (&writer, Verb::Put), named(names));
+        busy.release();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(again.caught(), []);
+    });
+}

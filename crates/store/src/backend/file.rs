@@ -3,9 +3,12 @@
 use std::{fs, io, path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use bytes::Bytes;
+use cranny_engine::{Lease, StoreError, StoreErrorKind, Traffic};
+use cranny_platform::mounts::MountId;
+use parking_lot::Mutex;
 
-use super::{Answer, Backend, Failure, Powers, Verb};
+use super::{Answer, Backend, Failure, Power, Trial, Verb, foregone, mount, trial};
 use crate::{
     directory::{Directory, blocking, is_full},
     trouble::{time_allowed, timed_out, too_large},
@@ -17,11 +20,16 @@ const SCRATCH_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct Files {
     directory: Arc<Directory>,
     swept: std::sync::Once,
+    /// How old the space allows an answer to be.
+    staleness: Duration,
+    /// The mount that was last found to keep that bound.
+    vetted: Arc<Mutex<Option<MountId>>>,
 }
 
 impl Files {
-    pub fn new(root: &Path) -> Self {
-        Self { directory: Arc::new(Directory::new(root.to_owned())), swept: std::sync::Once::new() }
+    pub fn new(root: &Path, staleness: Duration) -> Self {
+        let directory = Arc::new(Directory::new(root.to_owned()));
+        Self { directory, swept: std::sync::Once::new(), staleness, vetted: Arc::default() }
     }
 
     /// Runs disk work with a deadline, because a network mount can hang for good.
@@ -30,10 +38,46 @@ impl Files {
         bytes: usize,
         work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let directory = self.directory.clone();
-        let work = blocking(move || work(&directory));
+        let (directory, vetted, staleness) =
+            (self.directory.clone(), self.vetted.clone(), self.staleness);
+        let work = blocking(move || {
+            let mount = MountId::of(directory.root()).ok();
+            if let Some(mount) = mount.filter(|_| *vetted.lock() != mount) {
+                mount::check(&mount.describe(), staleness)?;
+                *vetted.lock() = Some(mount);
+            }
+            work(&directory)
+        });
         let outcome = tokio::time::timeout(time_allowed(bytes as u64 / 64), work).await;
         outcome.map_err(|_| timed_out())?.map_err(explain)
+    }
+
+    /// Disk work waits for a thread, and goes on when its caller has left, so the lease is looked
+    /// at where the object gets its name.
+    async fn put(&self, key: String, bytes: Bytes, lease: &Lease) -> Result<(), StoreError> {
+        let mut is_first = false;
+        self.swept.call_once(|| is_first = true);
+        let mut staged = self
+            .run(bytes.len(), move |directory| {
+                if is_first {
+                    directory.sweep(SCRATCH_AGE_MAX);
+                }
+                directory.stage(&bytes)
+            })
+            .await?;
+        loop {
+            lease.hold().await;
+            let (key, lease) = (key.clone(), lease.clone());
+            let place =
+                move |directory: &Directory| match directory
+                    .place_if(staged, &key, || lease.is_valid())?
+                {
+                    None => directory.flush(&key).map(|()| None),
+                    late => Ok(late),
+                };
+            let Some(late) = self.run(0, place).await? else { return Ok(()) };
+            staged = late;
+        }
     }
 }
 
@@ -42,16 +86,8 @@ impl Backend for Files {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
         let key = key.to_owned();
         let object = match *verb {
-            Verb::Put(ref bytes) => {
-                let (bytes, mut is_first) = (bytes.clone(), false);
-                self.swept.call_once(|| is_first = true);
-                self.run(bytes.len(), move |directory| {
-                    if is_first {
-                        directory.sweep(SCRATCH_AGE_MAX);
-                    }
-                    directory.put(&key, &bytes).map(|()| None)
-                })
-                .await
+            Verb::Put(ref bytes, ref lease) => {
+                self.put(key, bytes.clone(), lease).await.map(|()| None)
             }
             Verb::Get { limit } => {
                 self.run(limit, move |directory| match directory.open(&key)? {
@@ -72,16 +108,22 @@ impl Backend for Files {
                 .await
             }
         };
-        Ok(Answer { object: object.map_err(Failure::last)?, is_doubtful: false })
+        Ok(Answer { object: object.map_err(Failure::last)?, doubt: None })
     }
 
     async fn prepare(&self) -> Result<(), StoreError> {
         self.run(0, |directory| fs::create_dir_all(directory.root())).await
     }
 
-    async fn powers(&self, _present: &str, _deleted: &str) -> Result<Powers, StoreError> {
-        let can_list = self.run(0, |directory| Ok(fs::read_dir(directory.root()).is_ok())).await?;
-        Ok(Powers { can_list, can_undelete: false })
+    fn trials(&self, power: Power) -> Vec<Trial<'_>> {
+        let lists = |directory: &Directory| match fs::read_dir(directory.root()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+            listing => listing.map(|_| true),
+        };
+        match power {
+            Power::List => vec![trial(move || async move { Ok(self.run(0, lists).await?) })],
+            Power::ListOpenly | Power::Undelete => foregone(false),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! One attempt at one request, in each store's protocol.
 
 mod file;
+mod mount;
 mod plain;
 mod rclone;
 mod s3;
@@ -11,8 +12,11 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Lease, Power, StoreError, StoreErrorKind, Traffic};
+use cranny_format::Name;
+use futures::future::BoxFuture;
 
+pub(crate) use mount::staleness_of;
 pub(crate) use plain::LABEL_HEADER;
 
 use crate::{address::Location, http::Dialer, trouble::timed_out};
@@ -28,14 +32,59 @@ pub(crate) trait Backend: Send + Sync {
         Ok(())
     }
 
-    /// Tries what the credential can do beyond the three verbs, given the key of an object that is
-    /// present and of one that was deleted. Only the probe calls this.
-    async fn powers(&self, present: &str, deleted: &str) -> Result<Powers, StoreError>;
+    /// Every way in which the store might grant `power`. It does if any of them succeeds.
+    fn trials(&self, power: Power) -> Vec<Trial<'_>>;
+
+    /// Whether a web server that limits the size of requests may be, or stand before, the store.
+    fn may_limit_size(&self) -> bool {
+        false
+    }
+
+    /// What answers that have come so far show to be wrong with the store.
+    fn flaws(&self) -> Vec<Flaw> {
+        Vec::new()
+    }
+}
+
+/// Tries one thing beyond the three verbs, and says whether it was granted. A failure says nothing
+/// either way, so only a clear refusal may give `false`.
+pub(crate) type Trial<'a> =
+    Box<dyn Fn() -> BoxFuture<'a, Result<bool, Failure>> + Send + Sync + 'a>;
+
+fn trial<'a, F: Future<Output = Result<bool, Failure>> + Send + 'a>(
+    run: impl Fn() -> F + Send + Sync + 'a,
+) -> Trial<'a> {
+    Box::new(move || Box::pin(run()))
+}
+
+/// The trials for a power that a store has whatever it answers, or never has.
+fn foregone<'a>(is_granted: bool) -> Vec<Trial<'a>> {
+    Vec::from_iter(is_granted.then(|| trial(|| async { Ok(true) })))
+}
+
+/// A key that no object has.
+pub(crate) fn random_key() -> String {
+    Name(rand::random()).to_string()
+}
+
+/// A way in which a store falls short that no client can make up for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Flaw {
+    /// It acknowledges a put before its disk has the object.
+    AcknowledgesEarly,
+    /// A put that is interrupted leaves part of an object under its name.
+    WritesInPlace,
+    /// Two puts of one name at once can leave two objects.
+    KeepsNamesakes,
 }
 
 pub(crate) enum Verb {
-    Put(Bytes),
-    Get { limit: usize },
+    /// No byte of it may leave this device while the lease is not held.
+    Put(Bytes, Lease),
+    Get {
+        limit: usize,
+    },
     Delete,
 }
 
@@ -43,8 +92,17 @@ pub(crate) enum Verb {
 pub(crate) struct Answer {
     /// What a get found.
     pub object: Option<Bytes>,
-    /// Whether something other than a working store could have given the same answer.
-    pub is_doubtful: bool,
+    /// Why it may not mean what it seems to.
+    pub doubt: Option<Doubt>,
+}
+
+/// What else could be behind an answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Doubt {
+    /// Something other than a working store, or a lookup that failed.
+    Unproven,
+    /// The same, or an object that is there and may not be read.
+    Forbidden,
 }
 
 /// Any other outcome.
@@ -53,6 +111,8 @@ pub(crate) struct Failure {
     pub retry: Retry,
     /// How long the store wants no requests at all.
     pub pause: Option<Duration>,
+    /// Whether the store will have counted it as a failed login.
+    pub is_bad_login: bool,
 }
 
 /// Whether a failed request may be sent again.
@@ -66,16 +126,10 @@ pub(crate) enum Retry {
     After(Duration),
 }
 
-/// What a credential can do beyond put, get and delete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Powers {
-    pub can_list: bool,
-    pub can_undelete: bool,
-}
-
 pub(crate) fn open(
     location: &Location,
     credential: &str,
+    staleness: Duration,
     label: Option<&str>,
     dialer: &Arc<Dialer>,
 ) -> Result<Box<dyn Backend>, StoreError> {
@@ -88,8 +142,8 @@ pub(crate) fn open(
         Location::S3 { endpoint, region, bucket, prefix } => {
             Box::new(s3::S3::new(endpoint, region, bucket, prefix, credential, dialer)?)
         }
-        Location::File(root) => Box::new(file::Files::new(root)),
-        Location::Rclone(remote) => Box::new(rclone::Rclone::new(remote)),
+        Location::File(root) => Box::new(file::Files::new(root, staleness)),
+        Location::Rclone(remote) => Box::new(rclone::Rclone::new(remote, &dialer.settings)),
     })
 }
 
@@ -97,19 +151,27 @@ fn bearer(token: &str) -> Option<String> {
     (!token.is_empty()).then(|| format!("Bearer {token}"))
 }
 
+impl Verb {
+    /// A put that belongs to no space.
+    fn probe() -> Self {
+        Self::Put(Bytes::from_static(b"probe"), Lease::ENDLESS)
+    }
+}
+
 impl Answer {
-    const DONE: Self = Self { object: None, is_doubtful: false };
-    const DOUBTFUL: Self = Self { object: None, is_doubtful: true };
+    const DONE: Self = Self { object: None, doubt: None };
+    const DOUBTFUL: Self = Self { object: None, doubt: Some(Doubt::Unproven) };
+    const FORBIDDEN: Self = Self { object: None, doubt: Some(Doubt::Forbidden) };
 
     fn found(object: Bytes) -> Self {
-        Self { object: Some(object), is_doubtful: false }
+        Self { object: Some(object), doubt: None }
     }
 }
 
 impl Failure {
     /// A failure that trying again would not mend.
     pub fn last(error: StoreError) -> Self {
-        Self { error, retry: Retry::Never, pause: None }
+        Self { error, retry: Retry::Never, pause: None, is_bad_login: false }
     }
 
     fn of(kind: StoreErrorKind, message: impl Into<String>) -> Self {
@@ -120,7 +182,7 @@ impl Failure {
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
         match error.kind == StoreErrorKind::Unreachable && error != timed_out() {
-            true => Self { error, retry: Retry::IfHarmless, pause: None },
+            true => Self { retry: Retry::IfHarmless, ..Self::last(error) },
             false => Self::last(error),
         }
     }

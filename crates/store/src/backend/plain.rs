@@ -1,11 +1,13 @@
 //! The plain store protocol.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use async_trait::async_trait;
-use cranny_engine::{StoreError, Traffic};
-use hyper::header::{HeaderName, HeaderValue};
+use cranny_engine::Traffic;
+use hyper::header::{HeaderName, HeaderValue, SERVER};
 
 use super::{
-    Answer, Backend, Failure, Powers, Verb,
+    Answer, Backend, Failure, Power, Trial, Verb, random_key, trial,
     web::{self, Endpoint},
 };
 
@@ -15,13 +17,30 @@ pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab"
 pub(super) struct Plain {
     endpoint: Endpoint,
     labels: [Option<HeaderValue>; 4],
+    /// Whether a put was answered by something that gives its name. `cranny serve` gives none.
+    is_fronted: AtomicBool,
 }
 
 impl Plain {
     pub fn new(endpoint: Endpoint, label: Option<&str>) -> Self {
         let labels = ["lease", "control", "content", "move"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
-        Self { endpoint, labels }
+        Self { endpoint, labels, is_fronted: AtomicBool::new(false) }
+    }
+
+    async fn undeletes(&self) -> Result<bool, Failure> {
+        let key = random_key();
+        let path = format!("{}{key}?undelete", self.endpoint.path);
+        let reply = self.endpoint.ask("POST", &path).await?;
+        if reply.status.as_u16() != 404 {
+            return web::is_granted(&reply);
+        }
+        // It knows the request, and has nothing of that name, or says this to all that it does not know.
+        self.send(&key, &Verb::probe(), Traffic::Control).await?;
+        self.send(&key, &Verb::Delete, Traffic::Control).await?;
+        let reply = self.endpoint.ask("POST", &path).await?;
+        self.send(&key, &Verb::Delete, Traffic::Control).await?;
+        web::is_granted(&reply)
     }
 }
 
@@ -32,24 +51,30 @@ impl Backend for Plain {
         if let Some(label) = &self.labels[traffic as usize] {
             request.headers_mut().insert(LABEL_HEADER, label.clone());
         }
-        let reply = self.endpoint.client.send(request, verb.reply_limit()).await?;
+        let reply = self.endpoint.client.send(request, verb.terms()).await?;
+        if matches!(verb, Verb::Put(..)) && reply.headers.contains_key(SERVER) {
+            self.is_fronted.store(true, Relaxed);
+        }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
             (Verb::Get { .. }, 404) if reply.body.is_empty() => Ok(Answer::DONE),
-            (Verb::Get { .. }, 403) if reply.body.is_empty() => Ok(Answer::DOUBTFUL),
-            (Verb::Put(_) | Verb::Delete, 204) => Ok(Answer::DONE),
+            (Verb::Get { .. }, 403) if reply.body.is_empty() => Ok(Answer::FORBIDDEN),
+            (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
             _ => Err(web::failure(&reply)),
         }
     }
 
-    async fn powers(&self, present: &str, deleted: &str) -> Result<Powers, StoreError> {
-        let (endpoint, path) = (&self.endpoint, &self.endpoint.path);
-        let undelete = format!("{path}{deleted}?undelete");
-        let (listing, undeleted) =
-            tokio::join!(endpoint.ask("GET", path, false), endpoint.ask("POST", &undelete, false));
-        Ok(Powers {
-            can_list: web::lists(listing, present)?,
-            can_undelete: web::is_granted(&undeleted?)?,
-        })
+    fn may_limit_size(&self) -> bool {
+        self.is_fronted.load(Relaxed)
+    }
+
+    fn trials(&self, power: Power) -> Vec<Trial<'_>> {
+        match power {
+            Power::ListOpenly if !self.endpoint.has_credential() => Vec::new(),
+            Power::List | Power::ListOpenly => {
+                vec![trial(move || self.endpoint.lists("GET", power))]
+            }
+            Power::Undelete => vec![trial(|| self.undeletes())],
+        }
     }
 }

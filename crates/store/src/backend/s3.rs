@@ -1,29 +1,52 @@
 //! Amazon S3 and compatible stores. Keys are always given, never looked up.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{StoreError, StoreErrorKind, Traffic};
-use hyper::Method;
+use hyper::{Method, header};
+use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use url::{Position, Url};
 
-use super::{Answer, Backend, Failure, Powers, Verb, web};
+use super::{
+    Answer, Backend, Failure, Flaw, Power, Trial, Verb, random_key, trial,
+    web::{self, Software},
+};
 use crate::{
-    http::{self, Client, Dialer, Reply, is_page},
+    http::{self, Client, Dialer, Reply, Terms, is_page},
     trouble::{explain, unreachable},
 };
 
-/// How long a signature is valid. It allows for a device's clock being an hour slow.
+/// How long a signature is valid.
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
+
+/// How far a signature's time may be from the store's before that can explain a refusal.
+const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
+
+/// Marks the answers about a deleted object of which a bucket may keep earlier versions.
+const DELETE_MARKER: &str = "x-amz-delete-marker";
 
 pub(super) struct S3 {
     client: Client,
     bucket: Bucket,
     prefix: String,
     keys: Credentials,
+    /// How many seconds the store's clock is ahead of this device's.
+    clock_lead: AtomicI64,
+    /// Whether any answer has had a [`DELETE_MARKER`].
+    keeps_versions: AtomicBool,
+    software: Software,
 }
+
+type Parameters<'a> = &'a [(&'a str, &'a str)];
 
 impl S3 {
     pub fn new(
@@ -46,79 +69,165 @@ impl S3 {
         let bucket = Bucket::new(endpoint.clone(), style, bucket.to_owned(), region.to_owned())
             .map_err(|error| explain(&error))?;
         let client = Client::new(bucket.base_url(), dialer.clone())?;
-        Ok(Self { client, bucket, prefix: prefix.to_owned(), keys })
+        let (clock_lead, keeps_versions, software) = Default::default();
+        let prefix = prefix.to_owned();
+        Ok(Self { client, bucket, prefix, keys, clock_lead, keeps_versions, software })
     }
 
-    async fn request(&self, verb: &Verb, signed: Url) -> Result<Reply, StoreError> {
-        let request = http::request(verb.method(), &signed[Position::BeforePath..], verb.body())?;
-        self.client.send(request, verb.reply_limit()).await
-    }
-
-    /// Gets an object, or with an empty key the bucket, adding parameters.
-    async fn query(&self, key: &str, parameters: &[(&str, &str)]) -> Result<Reply, StoreError> {
-        let mut action = self.bucket.get_object(Some(&self.keys), key);
-        for (name, value) in parameters {
-            action.query_mut().insert(*name, *value);
+    /// Sends a signed request. If that is refused by a store whose clock differs, it is signed again
+    /// with the store's time, so that a wrong clock here stops nothing.
+    async fn request(
+        &self,
+        key: &str,
+        verb: &Verb,
+        parameters: Parameters<'_>,
+        terms: Terms,
+    ) -> Result<Reply, StoreError> {
+        let send = async |lead| {
+            let time = Timestamp::now().checked_add(SignedDuration::from_secs(lead));
+            let time = time.map_err(|error| explain(&error))?;
+            let signed = self.url(Some(&self.keys), key, verb, parameters, time);
+            let request =
+                http::request(verb.method(), &signed[Position::BeforePath..], verb.body())?;
+            self.client.send(request, terms.clone()).await
+        };
+        let lead = self.clock_lead.load(Relaxed);
+        let mut reply = send(lead).await?;
+        if matches!(reply.status.as_u16(), 400 | 403)
+            && !element(&reply.body, "Code").is_empty()
+            && let Some(seen) = clock_lead(&reply)
+            && (seen - lead).abs() > CLOCK_ERROR_SECONDS_MAX
+        {
+            self.clock_lead.store(seen, Relaxed);
+            reply = send(seen).await?;
         }
-        let signed = action.sign(SIGNATURE_LIFE);
-        let request = http::request(Method::GET, &signed[Position::BeforePath..], Bytes::new())?;
-        self.client.send(request, web::REPLY_BYTES_MAX).await
+        if reply.headers.get(DELETE_MARKER).is_some_and(|value| value == "true") {
+            self.keeps_versions.store(true, Relaxed);
+        }
+        Ok(reply)
     }
 
-    /// Whether a deleted object can still be read by its version, which any reader was told.
-    async fn serves_old_versions(&self, key: &str) -> Result<bool, StoreError> {
-        let delete = |version: Option<&str>| {
-            let mut action = self.bucket.delete_object(Some(&self.keys), key);
-            if let Some(version) = version {
-                action.query_mut().insert("versionId", version.to_owned());
-            }
-            self.request(&Verb::Delete, action.sign(SIGNATURE_LIFE))
-        };
-        let put = Verb::Put(Bytes::from_static(b"probe"));
-        let stored = self.request(&put, self.sign(key, &put)).await?;
-        web::is_granted(&stored)?;
-        let marked = delete(None).await?;
-        let Some(version) = version_of(&stored) else { return Ok(false) };
-        let is_served = web::is_granted(&self.query(key, &[("versionId", version)]).await?)?;
-        // Whoever may remove the delete marker brings the object back.
-        let is_unmarked = match version_of(&marked) {
-            Some(marker) => web::is_granted(&delete(Some(marker)).await?)?,
-            None => false,
-        };
-        delete(Some(version)).await?;
-        Ok(is_served || is_unmarked)
-    }
-
-    fn sign(&self, key: &str, verb: &Verb) -> Url {
-        let (bucket, keys) = (&self.bucket, Some(&self.keys));
+    fn url(
+        &self,
+        keys: Option<&Credentials>,
+        key: &str,
+        verb: &Verb,
+        parameters: Parameters,
+        time: Timestamp,
+    ) -> Url {
+        fn sign<'a>(mut action: impl S3Action<'a>, all: Parameters<'a>, time: Timestamp) -> Url {
+            all.iter().for_each(|(name, value)| action.query_mut().insert(*name, *value));
+            action.sign_with_time(SIGNATURE_LIFE, &time)
+        }
         match verb {
-            Verb::Put(_) => bucket.put_object(keys, key).sign(SIGNATURE_LIFE),
-            Verb::Get { .. } => bucket.get_object(keys, key).sign(SIGNATURE_LIFE),
-            Verb::Delete => bucket.delete_object(keys, key).sign(SIGNATURE_LIFE),
+            Verb::Put(..) => sign(self.bucket.put_object(keys, key), parameters, time),
+            Verb::Get { .. } => sign(self.bucket.get_object(keys, key), parameters, time),
+            Verb::Delete => sign(self.bucket.delete_object(keys, key), parameters, time),
         }
+    }
+
+    /// Whether one form of listing is granted, to the key or to anyone.
+    async fn lists(&self, power: Power, parameters: Vec<(&str, &str)>) -> Result<bool, Failure> {
+        let get = Verb::Get { limit: 0 };
+        if power == Power::List {
+            return is_granted(self.request("", &get, &parameters, Terms::GLANCE).await?);
+        }
+        let url = self.url(None, "", &get, &parameters, Timestamp::now());
+        let request = http::request(Method::GET, &url[Position::BeforePath..], Bytes::new())?;
+        let reply = self.client.send(request, Terms::GLANCE).await?;
+        // A stranger's browser may be sent to a console.
+        Ok(web::is_granted(&reply)? && reply.status.is_success() && !is_page(&reply.headers))
+    }
+
+    /// Whether a deleted object can be read by its version, which any reader was told, or brought back.
+    async fn serves_old_versions(&self) -> Result<bool, Failure> {
+        let key = [self.prefix.clone(), random_key()].concat();
+        let (put, get) = (Verb::probe(), Verb::Get { limit: 0 });
+        let ask = async |verb, version: Option<&str>| {
+            let parameters = Vec::from_iter(version.map(|version| ("versionId", version)));
+            self.request(&key, verb, &parameters, Terms::GLANCE).await
+        };
+        let stored = ask(&put, None).await?;
+        let marked = ask(&Verb::Delete, None).await?;
+        let [version, marker] = [&stored, &marked].map(|reply| version_of(reply).to_owned());
+        interpret(&Verb::Delete, marked)?;
+        match interpret(&put, stored) {
+            // Nothing can be tried, so any sign of old versions has to count.
+            Err(failure) if failure.error.kind == StoreErrorKind::Full => {
+                return Ok(self.keeps_versions.load(Relaxed));
+            }
+            outcome => outcome?,
+        };
+        // Where versioning is only suspended, this finds a marker, and older objects keep their versions.
+        let read = ask(&get, Some(&version)).await?;
+        let finds_marker = read.status.as_u16() == 405 && read.headers.contains_key(DELETE_MARKER);
+        let is_served = is_granted(read)? || finds_marker;
+        // Whoever may remove the marker brings the object back.
+        let is_unmarked = self.keeps_versions.load(Relaxed)
+            && is_granted(ask(&Verb::Delete, Some(&marker)).await?)?;
+        if is_served || is_unmarked {
+            ask(&Verb::Delete, Some(&version)).await?;
+        }
+        Ok(is_served || is_unmarked)
     }
 }
 
 #[async_trait]
 impl Backend for S3 {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
-        let signed = self.sign(&[&self.prefix, key].concat(), verb);
-        interpret(verb, self.request(verb, signed).await?)
+        let reply = self.request(&[&self.prefix, key].concat(), verb, &[], verb.terms()).await?;
+        if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
+            self.software.note(&reply);
+        }
+        interpret(verb, reply).map_err(|mut failure| {
+            if failure.error.kind == StoreErrorKind::Refused && self.keys.token().is_some() {
+                failure.error.message += ". It is a temporary one: if it has expired, run `cranny \
+                    store login URL` with a lasting key, and then `cranny store credential`";
+            }
+            failure
+        })
     }
 
-    async fn powers(&self, _present: &str, deleted: &str) -> Result<Powers, StoreError> {
-        let listing = [("list-type", "2"), ("prefix", &self.prefix), ("max-keys", "1")];
-        let versions = [("versions", ""), listing[1], listing[2]];
-        let key = [&self.prefix, deleted].concat();
-        let (listed, versions, can_undelete) = tokio::try_join!(
-            self.query("", &listing),
-            self.query("", &versions),
-            self.serves_old_versions(&key),
-        )?;
-        Ok(Powers {
-            can_list: web::is_granted(&listed)? || web::is_granted(&versions)?,
-            can_undelete,
-        })
+    fn trials(&self, power: Power) -> Vec<Trial<'_>> {
+        if power == Power::Undelete {
+            return vec![trial(|| self.serves_old_versions())];
+        }
+        // A policy can hang on any of these. A delimiter hides our names under any shorter prefix.
+        let mut scopes = vec![
+            vec![("prefix", &*self.prefix)],
+            vec![("prefix", &*self.prefix), ("delimiter", "/")],
+            vec![("prefix", self.prefix.trim_end_matches('/'))],
+        ];
+        scopes.dedup();
+        scopes.push(Vec::new());
+        let forms = [Some(("list-type", "2")), Some(("versions", "")), None];
+        let listings = forms.into_iter().flat_map(|form| {
+            let listing = move |scope: &Vec<_>| {
+                Vec::from_iter(scope.iter().copied().chain(form).chain([("max-keys", "1")]))
+            };
+            scopes.iter().map(listing)
+        });
+        listings.map(|listing| trial(move || self.lists(power, listing.clone()))).collect()
+    }
+
+    fn may_limit_size(&self) -> bool {
+        true
+    }
+
+    fn flaws(&self) -> Vec<Flaw> {
+        self.software.flaws()
+    }
+}
+
+/// Whether the store granted an unusual request. Only its own refusal of that request is a no.
+fn is_granted(reply: Reply) -> Result<bool, Failure> {
+    let code = element(&reply.body, "Code");
+    let is_about_the_key = reply.status.as_u16() == 403 && code != "AccessDenied"
+        || is_clock_trouble(code, &reply.body)
+        || code == "ExpiredToken";
+    match is_about_the_key {
+        true => interpret(&Verb::Delete, reply).map(|_| true),
+        false => web::is_granted(&reply),
     }
 }
 
@@ -128,7 +237,7 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
     let fail = |kind, words: &str| Err(Failure::of(kind, format!("{words} ({code})")));
     match (verb, status, code) {
         (Verb::Get { .. }, 200, _) => web::object(reply),
-        (Verb::Put(_), 200, _)
+        (Verb::Put(..), 200, _)
             if reply.headers.contains_key("etag") && !is_page(&reply.headers) =>
         {
             Ok(Answer::DONE)
@@ -141,7 +250,10 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
             "this device's clock is wrong, or the key has expired",
         ),
         // A key that cannot list is told this for a missing name, and so is a key without rights.
-        (Verb::Get { .. }, 403, "AccessDenied") => Ok(Answer::DOUBTFUL),
+        (Verb::Get { .. }, 403, "AccessDenied") if denies_the_object(&reply.body) => {
+            fail(StoreErrorKind::Refused, "it does not let the credential read some objects")
+        }
+        (Verb::Get { .. }, 403, "AccessDenied") => Ok(Answer::FORBIDDEN),
         (_, _, "SlowDown" | "SlowDownRead" | "RequestLimitExceeded" | "TooManyRequests") => {
             Err(web::throttled(&reply, true))
         }
@@ -174,6 +286,19 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
     }
 }
 
+/// Amazon names the action that it denies. For a missing name, that is listing.
+fn denies_the_object(body: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(body);
+    let action = text.split_once("not authorized to perform: ").map(|(_, action)| action);
+    action.is_some_and(|action| !action.starts_with("s3:ListBucket"))
+}
+
+/// How many seconds the clock of the store that sent `reply` is ahead of this device's.
+fn clock_lead(reply: &Reply) -> Option<i64> {
+    let date = httpdate::parse_http_date(reply.headers.get(header::DATE)?.to_str().ok()?).ok()?;
+    Some(Timestamp::try_from(date).ok()?.as_second() - Timestamp::now().as_second())
+}
+
 /// An expired signature shares its code with a refusal, and differs only in its message.
 fn is_clock_trouble(code: &str, body: &[u8]) -> bool {
     let message = element(body, "Message");
@@ -190,8 +315,8 @@ fn element<'a>(body: &'a [u8], name: &str) -> &'a str {
     if is_plain && text.len() <= 100 { text } else { "" }
 }
 
-fn version_of(reply: &Reply) -> Option<&str> {
+/// An object that was put while its bucket kept no versions has the version `null`.
+fn version_of(reply: &Reply) -> &str {
     let names = ["x-amz-version-id", "x-goog-generation"];
-    let version = names.iter().find_map(|name| reply.headers.get(*name))?.to_str().ok();
-    version.filter(|version| *version != "null")
+    names.iter().find_map(|name| reply.headers.get(*name)?.to_str().ok()).unwrap_or("null")
 }

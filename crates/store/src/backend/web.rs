@@ -1,26 +1,24 @@
 //! What the back ends that speak HTTP have in common.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_format::Name;
 use hyper::{
     HeaderMap, Method,
     header::{self, HeaderValue},
 };
 use url::Url;
 
-use super::{Answer, Failure, Retry, Verb};
+use super::{Answer, Failure, Flaw, Power, Retry, Verb};
 use crate::{
-    http::{self, Client, Dialer, Reply, Request},
-    trouble::unreachable,
+    http::{self, Client, Dialer, Reply, Request, Terms},
+    trouble::{no_large_objects, unreachable},
 };
-
-/// The most that is read of a listing or of the reply to a change.
-pub(super) const REPLY_BYTES_MAX: usize = 1 << 20;
 
 /// A path on a web server, with one `Authorization` header for all requests.
 pub(super) struct Endpoint {
@@ -44,6 +42,11 @@ impl Endpoint {
         })
     }
 
+    /// Whether requests carry a credential.
+    pub fn has_credential(&self) -> bool {
+        self.authorization.is_some()
+    }
+
     /// The request that does `verb` to an object at this endpoint.
     pub fn request_for(&self, key: &str, verb: &Verb) -> Result<Request, StoreError> {
         self.request(verb.method(), &[&self.path, key].concat(), verb.body())
@@ -59,31 +62,75 @@ impl Endpoint {
     }
 
     /// Sends a request that has no body, outside the three verbs.
-    pub async fn ask(&self, method: &str, path: &str, depth: bool) -> Result<Reply, StoreError> {
+    pub async fn ask(&self, method: &str, path: &str) -> Result<Reply, StoreError> {
         let method = method.parse().expect("callers name valid methods");
-        let mut request = self.request(method, path, Bytes::new())?;
-        if depth {
+        self.client.send(self.request(method, path, Bytes::new())?, Terms::GLANCE).await
+    }
+
+    /// Whether asking for the folder with `method` shows anything, to the credential or to anyone.
+    pub async fn lists(&self, method: &str, power: Power) -> Result<bool, Failure> {
+        let method: Method = method.parse().expect("callers name valid methods");
+        let mut request = self.request(method.clone(), &self.path, Bytes::new())?;
+        if method != Method::GET {
             request.headers_mut().insert("depth", HeaderValue::from_static("1"));
         }
-        self.client.send(request, REPLY_BYTES_MAX).await
+        if power == Power::ListOpenly {
+            request.headers_mut().remove(header::AUTHORIZATION);
+        }
+        let reply = self.client.send(request, Terms::GLANCE).await?;
+        // A stranger is often sent to a login page, and no credential could be cancelled over that.
+        if power == Power::ListOpenly && reply.status.as_u16() != 207 {
+            return Ok(is_granted(&reply)? && names_an_object(&reply.body));
+        }
+        is_granted(&reply)
+    }
+}
+
+/// Whether a page holds anything that looks like an object's name.
+fn names_an_object(page: &[u8]) -> bool {
+    page.split(|byte| !byte.is_ascii_hexdigit()).any(|word| word.len() == 2 * size_of::<Name>())
+}
+
+/// The name that a server gives itself, which is all that shows some of its flaws.
+#[derive(Default)]
+pub(super) struct Software(OnceLock<Option<Flaw>>);
+
+impl Software {
+    /// Takes note of the answer to a put.
+    pub fn note(&self, reply: &Reply) {
+        let name = || reply.headers.get(header::SERVER)?.to_str().ok()?.split('/').next();
+        self.0.get_or_init(|| match name()? {
+            // nginx also stands before servers that do sync. Their answers have an ETag.
+            "nginx" if !reply.headers.contains_key(header::ETAG) => Some(Flaw::AcknowledgesEarly),
+            "rclone" => Some(Flaw::WritesInPlace),
+            _ => None,
+        });
+    }
+
+    pub fn flaws(&self) -> Vec<Flaw> {
+        Vec::from_iter(self.0.get().copied().flatten())
     }
 }
 
 impl Verb {
     pub(super) fn method(&self) -> Method {
         match self {
-            Self::Put(_) => Method::PUT,
+            Self::Put(..) => Method::PUT,
             Self::Get { .. } => Method::GET,
             Self::Delete => Method::DELETE,
         }
     }
 
     pub(super) fn body(&self) -> Bytes {
-        if let Self::Put(bytes) = self { bytes.clone() } else { Bytes::new() }
+        if let Self::Put(bytes, _) = self { bytes.clone() } else { Bytes::new() }
     }
 
-    pub(super) fn reply_limit(&self) -> usize {
-        if let Self::Get { limit } = self { *limit } else { REPLY_BYTES_MAX }
+    pub(super) fn terms(&self) -> Terms {
+        match self {
+            Self::Put(_, lease) => Terms { lease: lease.clone(), ..Terms::GLANCE },
+            Self::Get { limit } => Terms { limit: *limit, cuts_short: false, ..Terms::GLANCE },
+            Self::Delete => Terms::GLANCE,
+        }
     }
 }
 
@@ -95,20 +142,13 @@ pub(super) fn object(reply: Reply) -> Result<Answer, Failure> {
     Ok(Answer::found(reply.body))
 }
 
-/// Whether a reply to a request for a listing shows that listing works.
-pub(super) fn lists(reply: Result<Reply, StoreError>, key: &str) -> Result<bool, StoreError> {
-    match reply {
-        Err(error) if error.kind == StoreErrorKind::TooLarge => Ok(true),
-        Err(error) => Err(error),
-        Ok(reply) => Ok(is_granted(&reply)? && String::from_utf8_lossy(&reply.body).contains(key)),
-    }
-}
-
-/// Whether the store granted an unusual request. Being too busy is no sign that it never would.
-pub(super) fn is_granted(reply: &Reply) -> Result<bool, StoreError> {
+/// Whether the store granted an unusual request. Only a plain refusal shows that it would not: being
+/// too busy is a failure, and any other answer counts as a yes.
+pub(super) fn is_granted(reply: &Reply) -> Result<bool, Failure> {
     match reply.status.as_u16() {
-        429 | 500 | 502.. => Err(failure(reply).error),
-        _ => Ok(reply.status.is_success()),
+        400 | 401 | 403 | 404 | 405 | 501 => Ok(false),
+        407 | 408 | 423 | 429 | 500.. => Err(failure(reply)),
+        _ => Ok(true),
     }
 }
 
@@ -117,9 +157,12 @@ pub(super) fn failure(reply: &Reply) -> Failure {
     let status = reply.status.as_u16();
     let say = |kind, words: &str| Failure::of(kind, format!("{words} (HTTP {status})"));
     match status {
-        401 | 403 => say(StoreErrorKind::Refused, "it refused the credential"),
+        401 | 403 => Failure {
+            is_bad_login: status == 401,
+            ..say(StoreErrorKind::Refused, "it refused the credential")
+        },
         407 => say(StoreErrorKind::Unreachable, "the proxy wants a password"),
-        413 => say(StoreErrorKind::Full, "it takes no objects this large"),
+        413 => Failure::last(no_large_objects()),
         507 => say(StoreErrorKind::Full, "it is full"),
         // A gateway may say 503 after passing a put on. A store's own 503 has no page with it.
         429 | 503 => throttled(reply, status == 429 || reply.body.is_empty()),

@@ -8,15 +8,19 @@ use data_encoding::BASE64;
 use url::Url;
 
 use super::{
-    Answer, Backend, Failure, Powers, Verb, bearer,
-    web::{self, Endpoint},
+    Answer, Backend, Failure, Flaw, Power, Trial, Verb, bearer, foregone, trial,
+    web::{self, Endpoint, Software},
 };
 use crate::{
     address::NEXTCLOUD_PATH,
     http::{Dialer, is_page},
+    witness,
 };
 
-pub(super) struct WebDav(Endpoint);
+pub(super) struct WebDav {
+    endpoint: Endpoint,
+    software: Software,
+}
 
 impl WebDav {
     pub fn new(base: &Url, credential: &str, dialer: &Arc<Dialer>) -> Result<Self, StoreError> {
@@ -24,24 +28,38 @@ impl WebDav {
             true => Some(format!("Basic {}", BASE64.encode(credential.as_bytes()))),
             false => bearer(credential),
         };
-        Endpoint::new(base, authorization, dialer).map(Self)
+        let endpoint = Endpoint::new(base, authorization, dialer)?;
+        Ok(Self { endpoint, software: Software::default() })
+    }
+
+    async fn make_folders(&self) -> Result<(), StoreError> {
+        // Servers refuse in many ways to make a folder that exists. The next put is the test.
+        let path = &self.endpoint.path;
+        for (slash, _) in path.match_indices('/').skip(1) {
+            self.endpoint.ask("MKCOL", &path[..=slash]).await?;
+        }
+        Ok(())
     }
 }
 
 #[async_trait]
 impl Backend for WebDav {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
+        let endpoint = &self.endpoint;
         let send =
-            async || self.0.client.send(self.0.request_for(key, verb)?, verb.reply_limit()).await;
+            async || endpoint.client.send(endpoint.request_for(key, verb)?, verb.terms()).await;
         let mut reply = send().await?;
-        if matches!((verb, reply.status.as_u16()), (Verb::Put(_), 404 | 409)) {
+        if matches!((verb, reply.status.as_u16()), (Verb::Put(..), 404 | 409)) {
             // The folder is missing, as on a new or wiped server, so nothing was stored.
-            self.prepare().await?;
+            self.make_folders().await?;
             reply = send().await?;
+        }
+        if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
+            self.software.note(&reply);
         }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
-            (Verb::Put(_), 201) | (Verb::Put(_) | Verb::Delete, 204) => Ok(Answer::DONE),
+            (Verb::Put(..), 201) | (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
             (_, 200) if !is_page(&reply.headers) => Ok(Answer::DOUBTFUL),
             _ => Err(web::failure(&reply)),
@@ -49,20 +67,29 @@ impl Backend for WebDav {
     }
 
     async fn prepare(&self) -> Result<(), StoreError> {
-        // Servers refuse in many ways to make a folder that exists. The next put is the test.
-        for (slash, _) in self.0.path.match_indices('/').skip(1) {
-            self.0.ask("MKCOL", &self.0.path[..=slash], false).await?;
+        // A mistyped password must cost one failed login, and not one for each folder and sample.
+        let reply = self.endpoint.ask("GET", &[&self.endpoint.path, witness::KEY].concat()).await?;
+        match reply.status.as_u16() {
+            401 => Err(web::failure(&reply).error),
+            _ => self.make_folders().await,
         }
-        Ok(())
     }
 
-    async fn powers(&self, present: &str, _deleted: &str) -> Result<Powers, StoreError> {
-        let (endpoint, path) = (&self.0, &self.0.path);
-        let (properties, index) =
-            tokio::join!(endpoint.ask("PROPFIND", path, true), endpoint.ask("GET", path, false));
-        Ok(Powers {
-            can_list: properties?.status.as_u16() == 207 || web::lists(index, present)?,
-            can_undelete: path.contains(NEXTCLOUD_PATH),
-        })
+    fn trials(&self, power: Power) -> Vec<Trial<'_>> {
+        let lists = |method| trial(move || self.endpoint.lists(method, power));
+        match power {
+            Power::ListOpenly if !self.endpoint.has_credential() => Vec::new(),
+            Power::List | Power::ListOpenly => ["PROPFIND", "GET"].map(lists).into(),
+            // Their trash is open to the same login.
+            Power::Undelete => foregone(self.endpoint.path.contains(NEXTCLOUD_PATH)),
+        }
+    }
+
+    fn may_limit_size(&self) -> bool {
+        true
+    }
+
+    fn flaws(&self) -> Vec<Flaw> {
+        self.software.flaws()
     }
 }

@@ -7,12 +7,12 @@ use std::{
         Arc, LazyLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
 use bytes::Bytes;
-use cranny_engine::StoreError;
+use cranny_engine::{Lease, StoreError};
 use futures::{FutureExt, future::BoxFuture};
 use http_body_util::Full;
 use hyper::{
@@ -21,12 +21,13 @@ use hyper::{
     header::{self, HeaderValue},
 };
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep, timeout},
 };
 
-use super::{Pool, Reply, Request, outgoing, read};
+use super::{Pool, Reply, Request, Terms, outgoing, read};
 use crate::trouble::{STALL_MAX, explain, time_allowed, timed_out, unreachable};
 
 /// How long the reply to an abandoned get is awaited, to save its connection.
@@ -77,6 +78,10 @@ struct Meter {
     moved: AtomicU64,
     /// Whether the exchange's caller has gone, after which nothing may be sent.
     abandoned: AtomicBool,
+    /// The lease of this exchange. A large put outlasts many, so it is asked at each write.
+    lease: Mutex<Option<Lease>>,
+    /// Whether bytes may be waiting in TLS's buffer, from which a flush would send them.
+    is_unflushed: AtomicBool,
 }
 
 struct Metered(Box<dyn Stream>, Arc<Meter>);
@@ -110,14 +115,15 @@ impl Connection {
     pub async fn exchange(
         self: Box<Self>,
         request: Request,
-        limit: usize,
+        terms: Terms,
         pool: &Arc<Pool>,
     ) -> Result<Reply, Broken> {
         let meter = self.meter.clone();
         meter.moved.store(0, Relaxed);
         meter.abandoned.store(false, Relaxed);
+        *meter.lease.lock() = Some(terms.lease.clone());
         let is_get = request.method() == Method::GET;
-        let exchange = self.run(request, limit, pool.clone());
+        let exchange = self.run(request, terms, pool.clone());
         if !is_get {
             return exchange.await;
         }
@@ -130,7 +136,7 @@ impl Connection {
     async fn run(
         mut self: Box<Self>,
         mut request: Request,
-        limit: usize,
+        terms: Terms,
         pool: Arc<Pool>,
     ) -> Result<Reply, Broken> {
         if let Some(forward) = &self.forward {
@@ -140,7 +146,7 @@ impl Connection {
         let response = self.sender.send_request(outgoing(request));
         let mut reply = pin!(async {
             let closed = |error| Broken { error: explain(&error), was_closed: true };
-            Ok(read(response.await.map_err(closed)?, limit).await?)
+            Ok(read(response.await.map_err(closed)?, &terms).await?)
         });
         let ended = tokio::select! {
             biased;
@@ -193,6 +199,10 @@ impl Meter {
             }
             sleep(STALL_MAX / 4).await;
         }
+    }
+
+    fn poll_lease(&self, cx: &mut Context<'_>) -> Poll<()> {
+        self.lease.lock().as_ref().map_or(Poll::Ready(()), |lease| lease.poll_hold(cx))
     }
 
     fn count(&self, bytes: usize) {
@@ -249,7 +259,9 @@ impl AsyncWrite for Metered {
         if self.1.abandoned.load(Relaxed) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let written = std::task::ready!(Pin::new(&mut self.0).poll_write_vectored(cx, slices))?;
+        ready!(self.1.poll_lease(cx));
+        let written = ready!(Pin::new(&mut self.0).poll_write_vectored(cx, slices))?;
+        self.1.is_unflushed.store(true, Relaxed);
         self.1.count(written);
         Poll::Ready(Ok(written))
     }
@@ -259,7 +271,12 @@ impl AsyncWrite for Metered {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        if self.1.is_unflushed.load(Relaxed) {
+            ready!(self.1.poll_lease(cx));
+        }
+        ready!(Pin::new(&mut self.0).poll_flush(cx))?;
+        self.1.is_unflushed.store(false, Relaxed);
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -1,6 +1,7 @@
 //! Opens connections: directly or through a proxy, with or without TLS.
 
 use std::{
+    collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::{Arc, LazyLock},
@@ -47,26 +48,35 @@ static TLS: LazyLock<Result<Arc<ClientConfig>, StoreError>> = LazyLock::new(|| {
 pub(crate) struct Dialer {
     /// A bad setting fails every request: going around a proxy could expose a Tor user.
     proxies: Result<Matcher, StoreError>,
+    /// The variables that those come from, by their lower-case names.
+    pub settings: BTreeMap<String, String>,
     /// How many connections to open beside an origin's first.
     pub spares: usize,
 }
 
 impl Dialer {
     pub fn from_env() -> Self {
-        let mut settings = proxy_settings();
-        let mut read = |name: &str| settings.remove(name).unwrap_or_default();
+        Self::new(proxy_settings())
+    }
+
+    /// Sends everything through `proxy`, or directly if it is empty.
+    pub fn through(proxy: &str) -> Self {
+        let all = (!proxy.is_empty()).then(|| ("all_proxy".to_owned(), proxy.to_owned()));
+        Self::new(all.into_iter().collect())
+    }
+
+    fn new(settings: BTreeMap<String, String>) -> Self {
+        let read = |name: &str| settings.get(name).cloned().unwrap_or_default();
         let proxies = Matcher::builder()
             .all(read("all_proxy"))
             .http(read("http_proxy"))
             .https(read("https_proxy"))
             .no(read("no_proxy"));
-        Self { proxies: proxies.build_strict().map_err(|error| explain(&error)), spares: 0 }
-    }
-
-    /// Sends everything through `proxy`, or directly if it is empty.
-    pub fn through(proxy: &str) -> Self {
-        let proxies = Matcher::builder().all(proxy).build_strict();
-        Self { proxies: proxies.map_err(|error| explain(&error)), spares: 0 }
+        Self {
+            proxies: proxies.build_strict().map_err(|error| explain(&error)),
+            settings,
+            spares: 0,
+        }
     }
 
     /// How many spare connections an origin gets. Through a proxy, each would cost too much.

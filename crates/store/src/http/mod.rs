@@ -12,7 +12,7 @@ mod proxies;
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
-use cranny_engine::StoreError;
+use cranny_engine::{Lease, StoreError};
 use futures::FutureExt;
 use http_body_util::{BodyExt, Full};
 use hyper::{
@@ -31,8 +31,28 @@ use crate::trouble::{explain, timed_out, too_large, unreachable};
 /// How much of an answer that is not an object is read. It is enough to hold any error code.
 const ERROR_BYTES_MAX: usize = 64 << 10;
 
+/// Some gateways turn away a client that has no name. A version would help to tell devices apart.
+const USER_AGENT: HeaderValue = HeaderValue::from_static("cranny");
+
 /// A request. Its URI holds only a path and a query.
 pub(crate) type Request = hyper::Request<Bytes>;
+
+/// How an exchange is to go.
+#[derive(Clone)]
+pub(crate) struct Terms {
+    /// The most that is read of an object.
+    pub limit: usize,
+    /// Whether a longer answer is cut short instead of refused.
+    pub cuts_short: bool,
+    /// What each write to the connection waits for.
+    pub lease: Lease,
+}
+
+impl Terms {
+    /// For an answer of any length, of which the status and the beginning say enough.
+    pub const GLANCE: Self =
+        Self { limit: ERROR_BYTES_MAX, cuts_short: true, lease: Lease::ENDLESS };
+}
 
 /// An answer, from the store or from something in the way.
 pub(crate) struct Reply {
@@ -61,9 +81,10 @@ impl Client {
         })
     }
 
-    /// Sends a request, and reads an object of at most `limit` bytes. It follows no redirect.
-    pub async fn send(&self, mut request: Request, limit: usize) -> Result<Reply, StoreError> {
+    /// Sends a request, and reads its answer. It follows no redirect.
+    pub async fn send(&self, mut request: Request, terms: Terms) -> Result<Reply, StoreError> {
         request.headers_mut().insert(header::HOST, self.host.clone());
+        request.headers_mut().insert(header::USER_AGENT, USER_AGENT);
         let dial = || {
             let (dialer, origin) = (self.dialer.clone(), self.origin.clone());
             async move { dialer.dial(&origin).await }.boxed()
@@ -74,9 +95,9 @@ impl Client {
         let connection = self.pool.get(dial).await?;
         // The server may have closed it just now. Only a put is unsafe to send again.
         let spare = (request.method() != Method::PUT).then(|| request.clone());
-        match (connection.exchange(request, limit, &self.pool).await, spare) {
+        match (connection.exchange(request, terms.clone(), &self.pool).await, spare) {
             (Err(broken), Some(spare)) if broken.was_closed => {
-                dial().await?.exchange(spare, limit, &self.pool).await
+                dial().await?.exchange(spare, terms, &self.pool).await
             }
             (outcome, _) => outcome,
         }
@@ -96,8 +117,9 @@ pub(crate) fn request(method: Method, target: &str, body: Bytes) -> Result<Reque
     request.body(body).map_err(|_| unreachable("the store's path is not valid"))
 }
 
-/// Reads an answer, never holding more than `limit` bytes of an object.
-pub(crate) async fn read(response: Response<Incoming>, limit: usize) -> Result<Reply, StoreError> {
+/// Reads an answer, never holding more of an object than `terms` allow.
+pub(crate) async fn read(response: Response<Incoming>, terms: &Terms) -> Result<Reply, StoreError> {
+    let Terms { limit, cuts_short, .. } = *terms;
     let (head, mut incoming) = response.into_parts();
     let is_object = head.status == StatusCode::OK && !is_page(&head.headers);
     let allowed = if is_object { limit } else { limit.max(ERROR_BYTES_MAX) };
@@ -106,16 +128,19 @@ pub(crate) async fn read(response: Response<Incoming>, limit: usize) -> Result<R
         false => unreachable(format!("an overlong answer with status {}", head.status.as_u16())),
     };
     let announced = incoming.size_hint().lower();
-    if announced > allowed as u64 {
+    if announced > allowed as u64 && !cuts_short {
         return Err(too_large());
     }
-    let mut body = Vec::with_capacity(announced as usize);
+    let mut body = Vec::with_capacity(allowed.min(announced as usize));
     while let Some(frame) = incoming.frame().await {
         if let Some(data) = frame.map_err(|error| explain(&error))?.data_ref() {
-            if body.len() + data.len() > allowed {
-                return Err(too_large());
+            let room = allowed - body.len();
+            body.extend_from_slice(&data[..data.len().min(room)]);
+            match data.len() > room {
+                true if cuts_short => break,
+                true => return Err(too_large()),
+                false => {}
             }
-            body.extend_from_slice(data);
         }
     }
     Ok(Reply { status: head.status, headers: head.headers, body: body.into() })

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_engine::{Store, StoreError, StoreErrorKind, Traffic};
-use cranny_format::Name;
+use cranny_engine::{Power, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_format::{Name, limits::BLOB_SHIFT_MAX};
 use futures::future::{join_all, try_join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{backend::Powers, client::Client};
+use crate::{client::Client, trouble::no_large_objects};
 
 /// How long a store may ignore deletes of a new object. B2 documents one second.
 pub(super) const SETTLE: Duration = Duration::from_secs(2);
@@ -32,6 +32,13 @@ const WATCH_MAX: Duration = Duration::from_secs(60);
 /// How often a step is tried before the store counts as unreachable.
 const TRIES: u32 = 5;
 
+/// The largest blob, with room for its envelope.
+const LARGE_BYTES: usize = (1 << BLOB_SHIFT_MAX) + (64 << 10);
+
+/// How long a large put goes on, beyond a few round trips. Servers refuse one by its announced
+/// length, so a slow link need not carry it all.
+const LARGE_PUT_TIME: Duration = Duration::from_secs(1);
+
 const FIRST: Bytes = Bytes::from_static(b"\x01first");
 const SECOND: Bytes = Bytes::from_static(b"\x01second");
 
@@ -42,7 +49,8 @@ pub(super) struct Findings {
     /// The oldest answer, or `None` if the store never settled.
     pub staleness: Option<Duration>,
     pub round_trip: Duration,
-    pub powers: Powers,
+    /// What the store grants, or did not clearly refuse.
+    pub powers: Vec<Power>,
     pub throttled: bool,
     pub ignores_early_deletes: bool,
 }
@@ -64,14 +72,20 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
         samples(client, None),
     )?;
     let watched: Vec<_> = created.iter().chain(&replaced).chain(&deleted).collect();
-    let (present, gone) = (created[0].name.to_string(), left_alone[0].name);
+    let gone = left_alone[0].name;
 
     let findings = async {
         let (staleness, round_trip) = watch(client, &watched).await?;
         // The watch repeats its own deletes, so only an object that was deleted once can tell.
         let survivor = persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
-        let gone = gone.to_string();
-        let powers = persist(|| client.backend().powers(&present, &gone)).await?;
+        // Doubt counts as "can": a wrong yes costs a change of credential, and a wrong no a leak.
+        let trials = [Power::List, Power::ListOpenly, Power::Undelete].map(|power| async move {
+            let granted = persist(|| client.grants(power, TRAFFIC)).await;
+            granted.unwrap_or(true).then_some(power)
+        });
+        let powers = join_all(trials).await.into_iter().flatten().collect();
+        // No such doubt arises from a store that has just gone down.
+        persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
         Ok(Findings {
             staleness,
             round_trip,
@@ -84,6 +98,15 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
     let all = created.iter().chain(&replaced).chain(&left_alone);
     join_all(all.map(|sample| client.delete(sample.name, TRAFFIC))).await;
     findings
+}
+
+/// Whether the store refuses blobs for their size, as nginx does unless it is told otherwise.
+pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration) -> bool {
+    let name = Name(rand::random());
+    let put = client.put(name, vec![0; LARGE_BYTES].into(), TRAFFIC);
+    let outcome = timeout(LARGE_PUT_TIME + 4 * round_trip, put).await;
+    let _ = client.delete(name, TRAFFIC).await;
+    outcome == Ok(Err(no_large_objects()))
 }
 
 /// Puts new objects, and at once brings them to the `expected` state.

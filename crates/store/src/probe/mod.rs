@@ -6,16 +6,20 @@ mod report;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_engine::{Power, StoreError, StoreErrorKind};
 use cranny_format::epoch::StoreSpec;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::{
     Connector,
-    address::{Address, STALENESS_DEFAULT},
+    address::{Address, Location, STALENESS_DEFAULT},
+    backend,
+    directory::blocking,
+    trouble::{explain, unreachable},
 };
+pub use backend::Flaw;
 use provider::Provider;
-pub use provider::{cancellation_step, policy};
+pub use provider::{cancellation_step, policy, replacement};
 pub use report::Report;
 
 /// The shortest read lease, which suits any link with a round trip under half a second.
@@ -47,7 +51,7 @@ pub enum ProbeError {
         /// The store.
         url: String,
         /// What it does wrong.
-        reason: &'static str,
+        reason: String,
     },
 }
 
@@ -67,7 +71,10 @@ pub async fn prepare(
 ) -> Result<Vec<Report>, ProbeError> {
     let mut ids = BTreeSet::new();
     if let Some(twice) = stores.iter().find(|store| !ids.insert(store.id)) {
-        return Err(ProbeError::Unfit { url: twice.url.clone(), reason: "it is named twice" });
+        return Err(ProbeError::Unfit {
+            url: twice.url.clone(),
+            reason: "it is named twice".into(),
+        });
     }
     let probes =
         futures::stream::iter(stores).map(|spec| probe(connector, spec, declared_staleness));
@@ -87,14 +94,29 @@ pub async fn probe(
 ) -> Result<Report, ProbeError> {
     let url = spec.url.clone();
     let failed = |cause| ProbeError::Failed { url: url.clone(), cause };
-    let client = connector.client(&url, &spec.credential).map_err(failed)?;
-    let address = Address::parse(&url).expect("a client was made from this URL");
+    let unfit = |reason: &str| ProbeError::Unfit { url: url.clone(), reason: reason.to_owned() };
+    let address = Address::parse(&url).map_err(|error| failed(unreachable(error.to_string())))?;
     let provider = Provider::of(&address.location);
+    let cached = match address.location.clone() {
+        Location::File(directory) => {
+            let bound = blocking(move || Ok(backend::staleness_of(&directory))).await;
+            bound.map_err(|error| failed(explain(&error)))?.map_err(|reason| unfit(&reason))?
+        }
+        _ => Duration::ZERO,
+    };
+    spec.staleness = cached;
+    let client = connector.client(&spec).map_err(failed)?;
     let seen = experiment::run(&client).await.map_err(failed)?;
     let Some(staleness_seen) = seen.staleness else {
-        let reason = "a minute after objects were replaced or deleted, it still serves them";
-        return Err(ProbeError::Unfit { url, reason });
+        return Err(unfit("a minute after objects were replaced or deleted, it still serves them"));
     };
+    if client.backend().may_limit_size()
+        && experiment::refuses_large_objects(&client, seen.round_trip).await
+    {
+        return Err(unfit(
+            "it takes no objects of 9 MB (HTTP 413). In nginx, set `client_max_body_size 0;`",
+        ));
+    }
 
     let assumed = declared_staleness.unwrap_or(provider.staleness());
     spec.staleness = match staleness_seen > assumed || declared_staleness.is_none() {
@@ -102,15 +124,23 @@ pub async fn probe(
         true => assumed.max(whole_seconds(staleness_seen * 2)),
         false => assumed,
     };
-    spec.can_list = seen.powers.can_list;
-    spec.can_undelete =
-        seen.powers.can_undelete || address.can_undelete || provider == Provider::Backblaze;
+    spec.staleness = spec.staleness.max(cached);
+    let lists_openly = seen.powers.contains(&Power::ListOpenly);
+    spec.can_list = lists_openly || seen.powers.contains(&Power::List);
+    spec.can_undelete = seen.powers.contains(&Power::Undelete)
+        || address.can_undelete
+        || provider == Provider::Backblaze;
     let ignores_early_deletes = seen.ignores_early_deletes || provider == Provider::Backblaze;
     if ignores_early_deletes && address.settle.is_none() {
         let separator = if url.contains('?') { '&' } else { '?' };
         spec.url = format!("{url}{separator}settle={}s", experiment::SETTLE.as_secs());
     }
     Ok(Report {
+        is_temporary: matches!(address.location, Location::S3 { .. })
+            && spec.credential.splitn(3, ':').count() == 3,
+        lists_openly,
+        flaws: client.backend().flaws(),
+        cached,
         spec,
         round_trip: seen.round_trip,
         staleness_seen,
@@ -138,6 +168,7 @@ fn put_homes_first(reports: &mut [Report]) {
             (
                 report.spec.can_undelete,
                 report.spec.can_list,
+                !report.flaws.is_empty(),
                 homes.iter().any(|home| home.server == report.server),
                 report.throttled,
                 report.round_trip > HOME_ROUND_TRIP_MAX,

@@ -114,26 +114,64 @@ pub fn policy(url: &str) -> Option<String> {
     })
 }
 
-/// What to do at the provider so that `credential` stops working. It shows no secret.
+/// What to do at the provider so that `credential` stops working, and with it every key, session and
+/// password that a thief could have made with it. It shows no secret.
 pub fn cancellation_step(url: &str, credential: &str) -> String {
     let user = match credential.split_once(':') {
         Some((user, _)) => user.escape_debug().to_string(),
         None => "that the device used".to_owned(),
     };
-    let provider = Address::parse(url).map(|address| Provider::of(&address.location));
-    match provider.unwrap_or(Provider::Plain) {
-        Provider::Amazon => format!("run `aws iam delete-access-key --access-key-id {user}`"),
-        Provider::Cloudflare => format!("delete the R2 API token {user} in Cloudflare's dashboard"),
-        Provider::Backblaze => format!("run `b2 key delete {user}`"),
-        Provider::Google => format!("deactivate the HMAC key {user} in Cloud Storage's settings"),
-        Provider::OtherS3 => format!("delete the access key {user} on the server"),
-        Provider::WebDav => format!("change or delete the password of the login {user}"),
+    match provider_of(url) {
+        Provider::Amazon => format!(
+            "delete the IAM user that owns the key {user}, and revoke the sessions of every role \
+             that it could assume (deleting only the key leaves the sessions and keys made with it)"
+        ),
+        Provider::Cloudflare => format!(
+            "delete the R2 API token {user} in Cloudflare's dashboard, and any token that you do \
+             not recognise"
+        ),
+        Provider::Backblaze => format!(
+            "run `b2 key delete {user}`, and the same for any key in `b2 key list` that you do not \
+             recognise"
+        ),
+        Provider::Google => format!(
+            "disable the service account that owns the HMAC key {user}, which ends all its keys"
+        ),
+        Provider::OtherS3 => format!(
+            "remove the user that owns the access key {user}, as with `mc admin user rm` (deleting \
+             only the key leaves the keys and sessions made with it; if it is the root user's, \
+             change that password and remove every key and user that you do not recognise)"
+        ),
+        Provider::WebDav => format!(
+            "change the password of the login {user}, and then end its sessions, its other app \
+             passwords and the shares that you do not recognise (a change of password leaves those \
+             working)"
+        ),
         Provider::Plain => "remove the token that the device used from the server".to_owned(),
-        Provider::Directory => "take away the device's access to the directory".to_owned(),
+        Provider::Directory => {
+            "take away the device's access to the directory, and end its open connections to the \
+             file server"
+                .to_owned()
+        }
         Provider::Rclone => {
-            "disconnect rclone in the drive's security settings, then run `rclone config \
-             reconnect` on the other devices"
+            "in the drive's security settings, disconnect rclone, sign out everywhere, and end \
+             every shared link and app that you do not recognise (on an SFTP server, disable the \
+             account); wait an hour, since tokens that are already issued last that long, or four \
+             on Dropbox; and run `rclone config reconnect` on the other devices"
                 .to_owned()
         }
     }
+}
+
+/// What to make in place of a credential, so that [`cancellation_step`] leaves it working.
+pub fn replacement(url: &str) -> &'static str {
+    match provider_of(url) {
+        Provider::Amazon | Provider::OtherS3 => "a key for a new user",
+        Provider::Google => "a key for a new service account",
+        _ => "a new credential",
+    }
+}
+
+fn provider_of(url: &str) -> Provider {
+    Address::parse(url).map_or(Provider::Plain, |address| Provider::of(&address.location))
 }

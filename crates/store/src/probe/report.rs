@@ -5,7 +5,8 @@ use std::{fmt, time::Duration};
 use cranny_format::epoch::StoreSpec;
 use humantime::format_duration;
 
-use super::{Provider, policy};
+use super::{Flaw, Provider, policy};
+use crate::address::STALENESS_DEFAULT;
 
 /// What a store can promise. It displays as a few lines for a user.
 #[derive(Clone, Debug)]
@@ -20,6 +21,14 @@ pub struct Report {
     pub throttled: bool,
     /// Whether it may ignore a delete that closely follows a put.
     pub ignores_early_deletes: bool,
+    /// Whether it can be listed with no credential at all.
+    pub lists_openly: bool,
+    /// Whether the credential is of a kind that expires.
+    pub is_temporary: bool,
+    /// What is wrong with it that only whoever runs it can mend.
+    pub flaws: Vec<Flaw>,
+    /// How long this device's mount of it keeps answers.
+    pub(super) cached: Duration,
     pub(super) declared_staleness: Option<Duration>,
     pub(super) provider: Provider,
     /// The same for stores that fail together.
@@ -29,7 +38,12 @@ pub struct Report {
 impl Report {
     /// Whether there is anything in it that a user must not miss.
     pub fn needs_attention(&self) -> bool {
-        self.spec.can_list || self.spec.can_undelete || self.was_raised()
+        self.spec.can_list
+            || self.spec.can_undelete
+            || self.was_raised()
+            || self.is_temporary
+            || !self.flaws.is_empty()
+            || self.cached > STALENESS_DEFAULT
     }
 
     fn was_raised(&self) -> bool {
@@ -39,7 +53,13 @@ impl Report {
     fn staleness(&self) -> String {
         let (seen, bound) =
             (self.staleness_seen.as_secs_f64(), format_duration(self.spec.staleness));
-        if self.was_raised() {
+        if self.cached > self.staleness_seen {
+            format!(
+                "This device's mount of it may give answers {} old, so Cranny allows {bound}. \
+                 Mounting it with the option actimeo=0 on every device is faster.",
+                format_duration(self.cached)
+            )
+        } else if self.was_raised() {
             format!(
                 "It gave an answer {seen:.1}s old, more than declared, so Cranny allows {bound}."
             )
@@ -81,17 +101,42 @@ impl fmt::Display for Report {
         let notes = [
             Some(self.staleness()),
             Some(self.revocation().to_owned()),
+            self.lists_openly.then(|| OPEN_LISTING.to_owned()),
             is_too_strong.then(|| policy(url)).flatten(),
+            self.is_temporary.then(|| TEMPORARY.to_owned()),
             self.throttled.then(|| "It limits requests, so a busy space will be slow.".to_owned()),
             self.ignores_early_deletes
                 .then(|| "It may ignore an early delete, so Cranny sends each twice.".to_owned()),
             self.provider.caveat().map(str::to_owned),
         ];
         write!(f, "{url} works, and answers in {} ms.", self.round_trip.as_millis())?;
-        notes
-            .iter()
-            .flatten()
-            .flat_map(|note| note.lines())
-            .try_for_each(|line| write!(f, "\n  {line}"))
+        let lines = notes.iter().flatten().flat_map(|note| note.lines());
+        let flaws = self.flaws.iter().map(|flaw| explain(*flaw));
+        lines.chain(flaws).try_for_each(|line| write!(f, "\n  {line}"))
+    }
+}
+
+const OPEN_LISTING: &str = "Anyone can list it, with no credential. Turn that off at the provider: \
+    until then, cancelling a credential does not finish a revocation.";
+
+const TEMPORARY: &str = "Its credential has a session token, so it will expire, and every device \
+    that has it will then lose this store. Before that, put a lasting key in the environment and run \
+    `cranny store credential FOLDER URL`.";
+
+fn explain(flaw: Flaw) -> &'static str {
+    match flaw {
+        Flaw::AcknowledgesEarly => {
+            "Its server says that an object is saved before its disk has it, so a power cut there \
+             can lose the last half minute. Have the server's disk mounted with the option `sync`, \
+             or use three stores that cannot lose power together."
+        }
+        Flaw::WritesInPlace => {
+            "It may write straight over an object, so a save that is interrupted can spoil the \
+             copy that was there. Use it only as one of three stores."
+        }
+        Flaw::KeepsNamesakes => {
+            "It may keep two objects of one name, and serve the older. Cranny deletes them all, but \
+             news can come late: `rclone dedupe newest` mends that."
+        }
     }
 }

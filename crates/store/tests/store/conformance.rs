@@ -5,7 +5,12 @@ use std::{env, process::Command, time::Duration};
 use bytes::Bytes;
 use cranny_engine::{Connector as _, StoreErrorKind, Traffic::*};
 use cranny_format::{Name, epoch::StoreSpec, limits::BLOB_SHIFT_MAX};
-use cranny_store::{Connector, probe, server::Faults, spec, spec_from_env, spec_from_vars};
+use cranny_store::{
+    Connector,
+    probe::{self, Flaw, Report},
+    server::Faults,
+    spec, spec_from_env, spec_from_vars,
+};
 use cranny_testkit::{Access, has, minio::Minio, proxy::Proxy, servers::Server};
 use futures::future::join_all;
 use tempfile::tempdir;
@@ -72,6 +77,10 @@ async fn conforms_through(connector: impl Fn() -> Connector, spec: StoreSpec, po
     }
     assert_eq!(reader.get(NAME, LIMIT, Control).await.unwrap().unwrap().len(), 5);
     writer.delete(NAME, Move).await.unwrap();
+}
+
+async fn probed(spec: StoreSpec) -> Report {
+    probe::probe(&Connector::direct(), spec, None).await.unwrap()
 }
 
 fn spec_of(access: &Access) -> StoreSpec {
@@ -141,7 +150,11 @@ async fn minio() {
         conforms(narrow.clone(), NARROW).await;
         conforms(spec_of(&minio.root_access()), LISTS).await;
         minio.keep_versions().unwrap();
-        conforms(narrow, (false, true)).await;
+        conforms(narrow.clone(), (false, true)).await;
+        // The versions that it has by now stay.
+        minio.suspend_versions().unwrap();
+        let report = probed(narrow).await;
+        assert!(report.spec.can_undelete && report.to_string().contains("will expire"), "{report}");
     }
 }
 
@@ -160,6 +173,7 @@ async fn nginx_webdav() {
         let dir = tempdir().unwrap();
         let server = Server::nginx(dir.path()).unwrap();
         conforms(spec_of(&server.access), NARROW).await;
+        assert_eq!(probed(spec_of(&server.access)).await.flaws, [Flaw::AcknowledgesEarly]);
     }
 }
 
@@ -189,6 +203,9 @@ async fn rclone_serving_webdav_and_s3() {
             let dir = tempdir().unwrap();
             let server = start(dir.path()).unwrap();
             conforms(spec_of(&server.access), LISTS).await;
+            if server.access.url.starts_with("webdav") {
+                assert_eq!(probed(spec_of(&server.access)).await.flaws, [Flaw::WritesInPlace]);
+            }
         }
     }
 }
@@ -200,5 +217,15 @@ fn rclone_remote() {
         let url = format!("rclone:drive:{}/space", dir.path().display());
         let remote = [("RCLONE_CONFIG", "/dev/null"), ("RCLONE_CONFIG_DRIVE_TYPE", "local")];
         conforms_in_child(&Access { url, vars: Vec::new() }, (true, true), &remote);
+    }
+}
+
+#[tokio::test]
+async fn nginx_with_its_own_limit_on_size_is_refused() {
+    if has(&["nginx"]) {
+        let dir = tempdir().unwrap();
+        let server = Server::nginx_limited(dir.path()).unwrap();
+        let error = probe::probe(&Connector::direct(), spec_of(&server.access), None).await;
+        assert!(error.unwrap_err().to_string().contains("client_max_body_size"));
     }
 }

@@ -1,9 +1,16 @@
 //! What the engine relies on: which answers count, and what is never sent.
 
-use std::{io::ErrorKind, time::Duration};
+use std::{
+    io::ErrorKind,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use cranny_engine::{
-    Connector as _,
+    Connector as _, Lease, StoreError,
     StoreErrorKind::*,
     Traffic::{Content, Control, Move},
 };
@@ -11,15 +18,7 @@ use cranny_store::{Connector, server::Faults, spec};
 use futures::{FutureExt, poll};
 use tokio::{io::AsyncReadExt, net::TcpListener};
 
-use crate::support::{NAME, Say, Scripted, StandIn, reply, until};
-
-const PLAIN: &str = "http://HOST";
-const S3: &str = "s3://bucket?endpoint=http://HOST";
-const WEBDAV: &str = "webdav+http://HOST";
-
-fn s3_error(status: u16, code: &str, message: &str) -> Say {
-    reply(status, "", &format!("<Error><Code>{code}</Code><Message>{message}</Message></Error>"))
-}
+use crate::support::{NAME, PLAIN, S3, Say, Scripted, StandIn, WEBDAV, reply, s3_error, until};
 
 #[tokio::test]
 async fn a_login_page_stores_finds_and_deletes_nothing() {
@@ -47,9 +46,8 @@ async fn a_gateway_with_nothing_behind_it_proves_no_absence() {
 
 #[tokio::test]
 async fn access_denied_means_absent_only_while_the_key_works() {
-    let known = "\x01Cranny reads this to recognise its store.\n";
     let amazon = Scripted::start(move |number, head| match head.contains("/cranny-store?") {
-        true if number < 2 => reply(200, "", known),
+        true if number < 2 => reply(200, "", KNOWN),
         _ => s3_error(403, "AccessDenied", "Access Denied"),
     });
     let store = amazon.await.client(S3);
@@ -59,12 +57,11 @@ async fn access_denied_means_absent_only_while_the_key_works() {
 
 #[tokio::test]
 async fn a_known_object_that_someone_has_bloated_is_put_back() {
-    let known = "\x01Cranny reads this to recognise its store.\n";
     let amazon = Scripted::start(move |number, _| match number {
         0 => s3_error(403, "AccessDenied", "Access Denied"),
         1 => reply(200, "", &"x".repeat(5000)),
         2 => reply(200, "etag: \"1\"\r\n", ""),
-        _ => reply(200, "", known),
+        _ => reply(200, "", KNOWN),
     });
     assert_eq!(amazon.await.client(S3).get(NAME, 99, Control).await, Ok(None));
 }
@@ -247,4 +244,161 @@ async fn a_put_that_is_given_up_is_taken_back_from_the_kernel() {
     // An orderly close would first deliver all that was written, however long that took.
     let ending = stream.read_to_end(&mut Vec::new()).await.unwrap_err();
     assert_eq!(ending.kind(), ErrorKind::ConnectionReset);
+}
+
+/// A lease that runs out when its clock is set to 1.
+fn lease() -> (Lease, Arc<AtomicU64>) {
+    let clock = Arc::<AtomicU64>::default();
+    let now = clock.clone();
+    (Lease::new(Duration::from_secs(1), move || Duration::from_secs(now.load(SeqCst))), clock)
+}
+
+/// Drives a put until it waits for its lease.
+async fn stalls(put: impl Future<Output = Result<(), StoreError>>, lease: &Lease) {
+    tokio::select! {
+        outcome = put => panic!("it went with no lease: {outcome:?}"),
+        () = lease.awaited() => {}
+    }
+}
+
+#[tokio::test]
+async fn a_put_that_was_turned_away_goes_again_only_under_its_lease() {
+    // The second is a WebDAV server that lacks the folder.
+    for (url, refusal, success) in [(PLAIN, 503, 204), (WEBDAV, 409, 201)] {
+        let (lease, clock) = lease();
+        let server = Scripted::start(move |_, _| match clock.swap(1, SeqCst) {
+            0 => reply(refusal, "", ""),
+            _ => reply(success, "", ""),
+        });
+        let server = server.await;
+        let store = server.client(url);
+        let mut put = store.put_under(&lease, NAME, "x".into(), Content);
+        stalls(&mut put, &lease).await;
+        store.delete(NAME, Control).await.ok();
+        let puts = || server.requests().iter().filter(|(_, head)| head.starts_with("PUT")).count();
+        assert_eq!(puts(), 1);
+        lease.extend(Duration::MAX);
+        assert_eq!((put.await, puts()), (Ok(()), 2));
+    }
+}
+
+#[tokio::test]
+async fn a_put_whose_lease_ends_while_it_connects_or_sends_goes_no_further() {
+    const SIZE: usize = 60 << 20;
+    for has_begun in [false, true] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (store, (lease, clock)) =
+            (Connector::direct().connect(&spec(&url, "").unwrap()), lease());
+        let mut put = store.put_under(&lease, NAME, vec![0; SIZE].into(), Content);
+        assert!(poll!(&mut put).is_pending());
+        clock.store(u64::from(!has_begun), SeqCst);
+        let received = tokio::spawn(async move {
+            let (mut stream, mut all) = (listener.accept().await.unwrap().0, 0);
+            while let Ok(count @ 1..) = stream.read(&mut [0; 1 << 16]).await {
+                clock.store(1, SeqCst);
+                all += count;
+            }
+            all
+        });
+        stalls(put, &lease).await;
+        let received = received.await.unwrap();
+        assert!(received < if has_begun { SIZE } else { 1 }, "{received} bytes arrived");
+    }
+}
+
+#[tokio::test]
+async fn puts_that_wait_for_their_leases_leave_room_for_the_renewal() {
+    let server = Scripted::start(|_, _| reply(404, "", "")).await;
+    let (store, (lease, clock)) = (server.client(PLAIN), lease());
+    clock.store(1, SeqCst);
+    let puts = (0..300).map(|_| store.put_under(&lease, NAME, "x".into(), Control));
+    let mut puts = futures::future::join_all(puts);
+    assert!(poll!(tokio::task::unconstrained(&mut puts)).is_pending());
+    tokio::select! {
+        _ = puts => panic!("they went with no lease"),
+        answer = store.get(NAME, 1, Control) => assert_eq!(answer, Ok(None)),
+    }
+    assert_eq!(server.requests().len(), 1);
+}
+
+#[tokio::test]
+async fn a_directory_names_no_object_whose_lease_ended_while_it_was_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    let (store, (lease, clock)) = (Connector::direct().connect(&spec(&url, "").unwrap()), lease());
+    let mut put = store.put_under(&lease, NAME, vec![0; 8 << 20].into(), Content);
+    assert!(poll!(&mut put).is_pending());
+    clock.store(1, SeqCst);
+    stalls(put, &lease).await;
+    assert_eq!(store.get(NAME, 1, Control).await, Ok(None));
+}
+
+const KNOWN: &str = "\x01Cranny reads this to recognise its store.\n";
+
+#[tokio::test]
+async fn a_delete_that_is_answered_not_found_counts_only_if_the_object_is_gone() {
+    for (status, is_gone) in [(200, false), (500, false), (404, true)] {
+        let server = Scripted::start(move |_, head| match head {
+            _ if head.starts_with("DELETE") => reply(404, "", ""),
+            _ if head.contains("/cranny-store ") => reply(200, "", KNOWN),
+            _ => reply(status, "", "x"),
+        });
+        assert_eq!(server.await.client(WEBDAV).delete(NAME, Control).await.is_ok(), is_gone);
+    }
+}
+
+#[tokio::test]
+async fn an_object_that_may_not_be_read_is_not_absent() {
+    let denial =
+        |action| format!("User: ana is not authorized to perform: {action} on resource: x");
+    for (for_object, missing_status, expected) in [
+        ("Access Denied".to_owned(), 404, Err(Refused)),
+        (denial("kms:Decrypt"), 403, Err(Refused)),
+        (denial("s3:ListBucket"), 403, Ok(None)),
+    ] {
+        let server = Scripted::start(move |_, head| match missing_status {
+            _ if head.contains("/cranny-store?") => reply(200, "", KNOWN),
+            _ if head.contains(&NAME.to_string()) => s3_error(403, "AccessDenied", &for_object),
+            404 => s3_error(404, "NoSuchKey", ""),
+            _ => s3_error(403, "AccessDenied", ""),
+        });
+        let answer = server.await.client(S3).get(NAME, 99, Control).await;
+        assert_eq!(answer.map_err(|error| error.kind), expected);
+    }
+}
+
+#[tokio::test]
+async fn s3_is_asked_in_its_own_time_when_the_clocks_differ() {
+    let server = Scripted::start(|_, head| match head.contains("X-Amz-Date=20010909T01") {
+        true => reply(200, "etag: \"1\"\r\n", "x"),
+        false => {
+            let refusal = "<Error><Code>AccessDenied</Code><Message>Not now</Message></Error>";
+            reply(403, "date: Sun, 09 Sep 2001 01:10:00 GMT\r\n", refusal)
+        }
+    });
+    let server = server.await;
+    let store = server.client(S3);
+    assert_eq!(store.put(NAME, "x".into(), Control).await, Ok(()));
+    assert_eq!(store.get(NAME, 1, Control).await, Ok(Some("x".into())));
+    assert_eq!(server.requests().len(), 3);
+}
+
+#[tokio::test]
+async fn a_refused_password_is_not_tried_over_and_over() {
+    let server = Scripted::start(|_, _| reply(401, "", "")).await;
+    let store = server.client(WEBDAV);
+    for _ in 0..100 {
+        assert_eq!(store.get(NAME, 1, Control).await.unwrap_err().kind, Refused);
+    }
+    assert!(server.requests().len() < 5);
+}
+
+#[tokio::test]
+async fn every_request_names_the_program() {
+    let server = Scripted::start(|_, _| reply(204, "", "")).await;
+    for url in [PLAIN, S3, WEBDAV] {
+        server.client(url).delete(NAME, Control).await.unwrap();
+    }
+    assert!(server.requests().iter().all(|(_, head)| head.contains("user-agent: cranny\r\n")));
 }

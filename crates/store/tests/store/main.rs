@@ -3,5 +3,6 @@
 mod conformance;
 mod contract;
 mod probe;
+mod rclone;
 mod server;
 mod support;

@@ -9,7 +9,7 @@ use cranny_store::{
 };
 use futures::future::join_all;
 
-use crate::support::StandIn;
+use crate::support::{S3, Say, Scripted, StandIn, WEBDAV, reply};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -99,4 +99,63 @@ async fn unusable_stores_are_refused() {
 fn the_s3_policy_covers_only_the_prefix() {
     let policy = policy("s3://desk/cranny").unwrap();
     assert!(policy.contains(r#""arn:aws:s3:::desk/cranny/*""#) && !policy.contains("List"));
+}
+
+async fn scripted(
+    url: &str,
+    script: impl Fn(&str) -> Option<Say> + Send + Sync + 'static,
+) -> Result<Report, ProbeError> {
+    probe(&Connector::direct(), Scripted::keeping(script).await.spec(url), None).await
+}
+
+#[tokio::test]
+async fn an_s3_listing_is_found_however_it_is_allowed() {
+    let policies: [fn(&str) -> bool; 5] = [
+        |head| head.contains("Signature") && head.contains("delimiter=%2F"),
+        |head| head.contains("Signature") && !head.contains("prefix="),
+        |head| head.contains("Signature") && head.contains("versions"),
+        |head| !head.contains("Signature"),
+        |_| false,
+    ];
+    let reports = policies.map(async |allows| {
+        let script = move |head: &str| {
+            (head.starts_with("GET /bucket/?") && allows(head)).then(|| reply(200, "", "<List/>"))
+        };
+        let report = scripted("s3://bucket/desk?endpoint=http://HOST", script).await.unwrap();
+        (report.spec.can_list, report.lists_openly)
+    });
+    let (signed, open) = ((true, false), (true, true));
+    assert_eq!(join_all(reports).await, [signed, signed, signed, open, (false, false)]);
+}
+
+#[tokio::test]
+async fn only_a_plain_refusal_shows_that_webdav_cannot_list() {
+    let answers = [(207, 3 << 20), (503, 9), (423, 0), (302, 0), (405, 0), (403, 3 << 20)];
+    let reports = answers.map(async |(status, size)| {
+        let script = move |head: &str| {
+            head.starts_with("PROPFIND").then(|| reply(status, "", &"x".repeat(size)))
+        };
+        scripted(WEBDAV, script).await.unwrap().spec.can_list
+    });
+    assert_eq!(join_all(reports).await, [true, true, true, true, false, false]);
+}
+
+#[tokio::test]
+async fn a_server_that_would_refuse_blobs_for_their_size_is_unfit() {
+    for url in [WEBDAV, S3] {
+        let script = |head: &str| {
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: "))?;
+            (length.parse::<usize>().unwrap() > 8 << 20).then(|| reply(413, "", ""))
+        };
+        let error = scripted(url, script).await.unwrap_err();
+        assert!(error.to_string().contains("client_max_body_size"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_mistyped_password_costs_one_failed_login() {
+    let server = Scripted::start(|_, _| reply(401, "", "")).await;
+    let spec = server.spec("webdav+http://HOST/a/b/c");
+    assert!(!probe(&Connector::direct(), spec, None).await.unwrap_err().is_transient());
+    assert_eq!(server.requests().len(), 1);
 }

@@ -1,6 +1,6 @@
 //! A stand-in store, and a server that says exactly what a test tells it to.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::HashMap, path::PathBuf, sync::Arc};
 
 use cranny_engine::{Connector as _, Store};
 use cranny_format::{Name, epoch::StoreSpec};
@@ -16,6 +16,9 @@ use tokio::{
 };
 
 pub const TOKEN: &str = "sesame";
+pub const PLAIN: &str = "http://HOST";
+pub const S3: &str = "s3://bucket?endpoint=http://HOST";
+pub const WEBDAV: &str = "webdav+http://HOST";
 pub const NAME: Name = Name([0xab; 20]);
 
 pub struct StandIn {
@@ -65,6 +68,10 @@ pub fn reply(status: u16, headers: &str, body: &str) -> Say {
     ))
 }
 
+pub fn s3_error(status: u16, code: &str, message: &str) -> Say {
+    reply(status, "", &format!("<Error><Code>{code}</Code><Message>{message}</Message></Error>"))
+}
+
 pub struct Scripted {
     pub address: std::net::SocketAddr,
     /// Each request's connection, counted from 0, and its head.
@@ -74,6 +81,12 @@ pub struct Scripted {
 impl Scripted {
     /// `script` is given each request's number and head.
     pub async fn start(script: impl Fn(usize, &str) -> Say + Send + Sync + 'static) -> Self {
+        Self::with_bodies(move |number, head, _| script(number, head)).await
+    }
+
+    async fn with_bodies(
+        script: impl Fn(usize, &str, &[u8]) -> Say + Send + Sync + 'static,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let this = Self { address: listener.local_addr().unwrap(), requests: Arc::default() };
         let (requests, script) = (this.requests.clone(), Arc::new(script));
@@ -82,10 +95,10 @@ impl Scripted {
                 let mut stream = BufReader::new(listener.accept().await.unwrap().0);
                 let (requests, script) = (requests.clone(), script.clone());
                 tokio::spawn(async move {
-                    while let Some(head) = read_request(&mut stream).await {
+                    while let Some((head, body)) = read_request(&mut stream).await {
                         let number = requests.lock().len();
                         requests.lock().push((connection, head.clone()));
-                        match script(number, &head) {
+                        match script(number, &head, &body) {
                             Say::Reply(text) => drop(stream.write_all(text.as_bytes()).await),
                             Say::HangUp => return,
                             Say::Nothing => {}
@@ -97,10 +110,42 @@ impl Scripted {
         this
     }
 
+    /// A store that keeps objects in memory, unless `script` has something else to say. It answers
+    /// as WebDAV and S3 both may, and refuses whatever is not about one object.
+    pub async fn keeping(script: impl Fn(&str) -> Option<Say> + Send + Sync + 'static) -> Self {
+        let objects = Mutex::new(HashMap::new());
+        Self::with_bodies(move |_, head, body| {
+            script(head).unwrap_or_else(|| {
+                let mut words = head.split([' ', '?']);
+                let (method, path) = (words.next().unwrap(), words.next().unwrap().to_owned());
+                let mut objects = objects.lock();
+                match method {
+                    _ if path.ends_with('/') => s3_error(403, "AccessDenied", ""),
+                    "PUT" => {
+                        objects.insert(path, String::from_utf8_lossy(body).into_owned());
+                        reply(200, "etag: \"1\"\r\n", "")
+                    }
+                    "DELETE" => {
+                        objects.remove(&path);
+                        reply(204, "", "")
+                    }
+                    _ => objects
+                        .get(&path)
+                        .map_or(s3_error(404, "NoSuchKey", ""), |it| reply(200, "", it)),
+                }
+            })
+        })
+        .await
+    }
+
+    /// The store at `url`, in which `HOST` stands for this server.
+    pub fn spec(&self, url: &str) -> StoreSpec {
+        cranny_store::spec(&url.replace("HOST", &self.address.to_string()), "key:secret").unwrap()
+    }
+
     /// A client for `url`, in which `HOST` stands for this server.
     pub fn client(&self, url: &str) -> Arc<dyn Store> {
-        let url = url.replace("HOST", &self.address.to_string());
-        Connector::direct().connect(&cranny_store::spec(&url, "key:secret").unwrap())
+        Connector::direct().connect(&self.spec(url))
     }
 
     pub fn requests(&self) -> Vec<(usize, String)> {
@@ -108,14 +153,15 @@ impl Scripted {
     }
 }
 
-async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<String> {
+async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<(String, Vec<u8>)> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         stream.read_line(&mut head).await.ok().filter(|length| *length > 0)?;
     }
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
-    stream.read_exact(&mut vec![0; length.map_or(0, |text| text.parse().unwrap())]).await.ok()?;
-    Some(head)
+    let mut body = vec![0; length.map_or(0, |text| text.parse().unwrap())];
+    stream.read_exact(&mut body).await.ok()?;
+    Some((head, body))
 }
 
 /// Waits for something that is bound to happen.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use cranny_device::{Session, Target};
 use cranny_engine::{Outstanding, Remedy, Stage};
 use cranny_format::epoch::StoreSpec;
-use cranny_store::probe::cancellation_step;
+use cranny_store::probe::{cancellation_step, replacement};
 use serde_json::json;
 
 use super::{carry_out, locate, place, quoted, restate, try_store, typed_store};
@@ -160,8 +160,9 @@ pub fn instructions(outstanding: &Outstanding, session: &Session, device: &str) 
     let cancel = cancellation_step(&store.url, &credential.secret);
     let steps = match outstanding.remedy() {
         Remedy::Replace => format!(
-            "Make a new credential and put it in the environment, have an admin run `cranny store \
-             credential {place}`, and then {cancel}."
+            "Make {} and put it in the environment, have an admin run `cranny store credential \
+             {place}`, and then {cancel}.",
+            replacement(&store.url)
         ),
         Remedy::Cancel => format!("Now {cancel}. Cranny will notice."),
         Remedy::CancelAndConfirm => {

@@ -104,6 +104,9 @@ async fn try_stores(
             "round_trip_s": report.round_trip.as_secs_f64(),
             "can_list": report.spec.can_list,
             "can_undelete": report.spec.can_undelete,
+            "lists_openly": report.lists_openly,
+            "temporary_credential": report.is_temporary,
+            "flaws": report.flaws,
             "throttled": report.throttled,
             "policy": probe::policy(&report.spec.url),
         });

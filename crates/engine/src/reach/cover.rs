@@ -1,0 +1,73 @@
+//! What entitles a put to be sent, however long after it was made.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{Name, StoreId};
+use futures::{FutureExt, future::BoxFuture};
+
+use super::Reach;
+use crate::{Error, Lease, Result, Traffic};
+
+type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
+
+/// What must still be true, beside the read lease, whenever a put's bytes leave this device.
+#[derive(Clone)]
+pub(crate) struct Cover {
+    until: Duration,
+    renew: Option<Arc<Renewal>>,
+}
+
+impl Cover {
+    /// Nothing more. It suits an object that tells nothing to whoever holds an epoch's key.
+    pub const READ_LEASE: Self = Self::until(Duration::MAX);
+
+    /// Something that is known only until a moment.
+    pub const fn until(until: Duration) -> Self {
+        Self { until, renew: None }
+    }
+
+    /// Something that is known until a moment, after which `renew` gives a later one or fails.
+    pub fn renewed<F: Future<Output = Result<Duration>> + Send + 'static>(
+        until: Duration,
+        renew: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self {
+        Self { until, renew: Some(Arc::new(move || renew().boxed())) }
+    }
+}
+
+impl Reach {
+    /// Puts to one store. Nothing is sent while the read lease or `cover` has run out, and the put
+    /// is given up if either cannot be renewed.
+    pub async fn put(
+        &self,
+        cover: &Cover,
+        store: StoreId,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<()> {
+        let runtime = self.env.runtime.clone();
+        let lease = Lease::new(cover.until.min(self.leased_until()), move || runtime.now());
+        let client = self.client(store)?;
+        tokio::select! {
+            biased;
+            result = client.put_under(&lease, name, bytes, traffic) => self.record(store, result),
+            Err(error) = self.extend_as_needed(&lease, cover) => Err(error),
+        }
+    }
+
+    /// A put that has only its answer to wait for costs no renewal.
+    async fn extend_as_needed(&self, lease: &Lease, cover: &Cover) -> Result<()> {
+        let mut until = cover.until;
+        loop {
+            lease.awaited().await;
+            if self.now() >= until {
+                let lapsed = Error::Waiting("a store took too long to accept a write");
+                until = cover.renew.as_ref().ok_or(lapsed)?().await?;
+            }
+            Box::pin(self.hold_lease()).await?;
+            lease.extend(until.min(self.leased_until()));
+        }
+    }
+}

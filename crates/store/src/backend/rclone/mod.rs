@@ -1,0 +1,191 @@
+//! Consumer drives, and whatever else rclone reaches.
+//!
+//! `rclone serve restic --stdio` offers put, get and delete by name as HTTP/2 on its standard
+//! streams. It opens no port, ends when this process does, and keeps the drive's login to itself.
+
+mod route;
+
+use std::{collections::BTreeMap, io, pin::pin, process::Stdio, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cranny_engine::{StoreError, Traffic};
+use http_body_util::Full;
+use hyper::{Method, client::conn::http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::{process::Command, sync::Mutex, time::timeout};
+
+use super::{Answer, Backend, Failure, Flaw, Power, Retry, Trial, Verb, foregone, web};
+use crate::{
+    http::{self},
+    trouble::{explain, time_allowed, timed_out, unreachable},
+};
+
+const ARGUMENTS: [&str; 7] = [
+    "serve",
+    "restic",
+    "--stdio",
+    // A cached lookup would outlive another device's delete.
+    "--cache-objects=false",
+    // A put must not be sent again once it may have landed.
+    "--low-level-retries=1",
+    "--drive-use-trash=false",
+    "--b2-hard-delete",
+];
+
+/// rclone answers 500 to whatever a drive says, and that is mostly that it wants fewer requests.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+/// How often the lease of a put that rclone has taken is looked at.
+const LEASE_CHECK_PAUSE: Duration = Duration::from_millis(250);
+
+/// The most objects of one name that one delete removes. The next try goes on from there.
+const NAMESAKES_MAX: usize = 8;
+
+type Sender = http2::SendRequest<Full<Bytes>>;
+
+pub(super) struct Rclone {
+    remote: String,
+    proxies: BTreeMap<String, String>,
+    running: Mutex<Option<Sender>>,
+    /// The remote's type, as of the latest start.
+    kind: parking_lot::Mutex<String>,
+}
+
+impl Rclone {
+    pub fn new(remote: &str, proxies: &BTreeMap<String, String>) -> Self {
+        let (running, kind) = Default::default();
+        Self { remote: remote.to_owned(), proxies: proxies.clone(), running, kind }
+    }
+
+    async fn sender(&self) -> Result<Sender, StoreError> {
+        let mut running = self.running.lock().await;
+        match running.as_ref().filter(|sender| !sender.is_closed()) {
+            Some(sender) => Ok(sender.clone()),
+            None => Ok(running.insert(self.start().await?).clone()),
+        }
+    }
+
+    async fn start(&self) -> Result<Sender, StoreError> {
+        let (name, path) = self.remote.split_once(':').unwrap_or_default();
+        let remotes = rclone().args(["listremotes", "--long"]).output().await.map_err(unstarted)?;
+        let kind = kind_of(name, &String::from_utf8_lossy(&remotes.stdout));
+        let kind = kind.ok_or_else(|| self.stopped())?;
+        let route = route::route(&kind, &self.proxies).map_err(unreachable)?;
+        *self.kind.lock() = kind;
+        let mut command = rclone();
+        command.args(ARGUMENTS).args(route.option).envs(route.variables);
+        command.arg(format!("{name}{}:{path}", route.overrides));
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(unstarted)?;
+        let (output, input) = child.stdout.take().zip(child.stdin.take()).expect("both are piped");
+        let pipes = TokioIo::new(tokio::io::join(output, input));
+        let (sender, connection) =
+            http2::handshake(TokioExecutor::new(), pipes).await.map_err(|_| self.stopped())?;
+        tokio::spawn(async move {
+            let _ = connection.await;
+            drop(child);
+        });
+        Ok(sender)
+    }
+
+    fn stopped(&self) -> StoreError {
+        unreachable(format!("rclone stopped: check that `rclone lsd {:?}` works", self.remote))
+    }
+
+    async fn exchange(&self, key: &str, verb: &Verb) -> Result<Answer, Failure> {
+        let terms = verb.terms();
+        let (method, bytes) = match verb {
+            Verb::Put(bytes, _) => (Method::POST, bytes.len()),
+            _ => (verb.method(), terms.limit),
+        };
+        let request = http::request(method, &format!("http://rclone/{key}"), verb.body())?;
+        let exchange = async {
+            let mut sender = self.sender().await?;
+            terms.lease.hold().await;
+            let mut response = pin!(sender.send_request(http::outgoing(request)));
+            // rclone may sit on a put. If the lease ends, this is dropped, and rclone gives it up.
+            let response = loop {
+                match timeout(LEASE_CHECK_PAUSE, &mut response).await {
+                    Ok(response) => break response,
+                    Err(_) => terms.lease.hold().await,
+                }
+            };
+            http::read(response.map_err(|_| self.stopped())?, &terms).await
+        };
+        let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
+        let reply = reply.map_err(|_| timed_out())??;
+        match (verb, reply.status.as_u16()) {
+            (Verb::Get { .. }, 200) => Ok(Answer::found(reply.body)),
+            (_, 200) => Ok(Answer::DONE),
+            // rclone says this to a delete whose lookup failed, and older versions to a get too.
+            (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
+            (_, 500) => Err(Failure {
+                retry: Retry::IfHarmless,
+                pause: Some(PAUSE_AFTER_FAILURE),
+                ..Failure::last(unreachable("rclone says that it failed, or wants fewer requests"))
+            }),
+            _ => Err(web::failure(&reply)),
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Rclone {
+    async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
+        // Deleting one of two objects with the same name uncovers the other.
+        for _ in 0..NAMESAKES_MAX {
+            let answer = self.exchange(key, verb).await?;
+            let was_deleted = matches!(verb, Verb::Delete) && answer.doubt.is_none();
+            if !was_deleted || !self.flaws().contains(&Flaw::KeepsNamesakes) {
+                return Ok(answer);
+            }
+        }
+        Ok(Answer::DOUBTFUL)
+    }
+
+    /// rclone cannot show that a drive keeps no trash or versions, and the common ones all do.
+    fn trials(&self, power: Power) -> Vec<Trial<'_>> {
+        foregone(power != Power::ListOpenly)
+    }
+
+    fn flaws(&self) -> Vec<Flaw> {
+        match self.kind.lock().as_str() {
+            "local" | "sftp" => vec![Flaw::WritesInPlace, Flaw::AcknowledgesEarly],
+            "ftp" | "smb" | "hdfs" => vec![Flaw::WritesInPlace],
+            "drive" | "mega" => vec![Flaw::KeepsNamesakes],
+            // What these wrap could be any of the above.
+            "alias" | "chunker" | "combine" | "compress" | "crypt" | "hasher" | "union" => {
+                vec![Flaw::WritesInPlace, Flaw::KeepsNamesakes]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn rclone() -> Command {
+    let mut command = Command::new("rclone");
+    command.env("AWS_EC2_METADATA_DISABLED", "true").kill_on_drop(true);
+    command.stdin(Stdio::null()).stderr(Stdio::null());
+    command
+}
+
+fn unstarted(error: io::Error) -> StoreError {
+    match error.kind() {
+        io::ErrorKind::NotFound => unreachable("this store needs rclone, which is not on PATH"),
+        _ => explain(&error),
+    }
+}
+
+/// The type of the remote `name`, in what `rclone listremotes --long` prints.
+fn kind_of(name: &str, remotes: &str) -> Option<String> {
+    let remotes = || remotes.lines().filter_map(|line| line.split_once(':'));
+    // A remote that variables define is listed in lower case.
+    let exact = remotes().find(|(listed, _)| *listed == name);
+    let (_, rest) =
+        exact.or_else(|| remotes().find(|(listed, _)| *listed == name.to_lowercase()))?;
+    // A description may follow.
+    let spaced = "google cloud storage";
+    let kind = rest.trim_start().starts_with(spaced).then_some(spaced);
+    kind.or(rest.split_whitespace().next()).map(str::to_owned)
+}

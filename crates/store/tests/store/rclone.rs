@@ -1,0 +1,105 @@
+//! What goes wrong around rclone: its ways past a proxy, and its mount's cache.
+
+use std::{
+    env, fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    process::{Child, Command},
+};
+
+use cranny_engine::{Connector as _, Traffic::Control};
+use cranny_store::{Connector, probe::probe, spec};
+use cranny_testkit::{has, proxy::Proxy, servers::Server};
+use tempfile::tempdir;
+
+use crate::support::{NAME, until};
+
+#[tokio::test]
+#[ignore = "another test runs it, with the variables that it needs"]
+async fn a_put_to_the_store_that_the_environment_names() {
+    let spec = spec(&env::var("CRANNY_TEST_PUT").unwrap_or("rclone:none:".into()), "").unwrap();
+    println!("{:?}", Connector::new().connect(&spec).put(NAME, "x".into(), Control).await);
+}
+
+/// What comes of a put in a process with no proxy variables but these.
+fn put(url: &str, vars: &[(&str, &str)]) -> String {
+    let mut test = Command::new(env::current_exe().unwrap());
+    test.args(["--ignored", "--nocapture", "rclone::a_put_to_the_store"]).env_clear();
+    test.env("PATH", env::var_os("PATH").unwrap()).env("CRANNY_TEST_PUT", url);
+    String::from_utf8(test.envs(vars.iter().copied()).output().unwrap().stdout).unwrap()
+}
+
+#[test]
+fn sftp_goes_through_the_proxy() {
+    if has(&["rclone"]) {
+        let dir = tempdir().unwrap();
+        let server = Server::rclone_sftp(dir.path()).unwrap();
+        let config = server.access.var("RCLONE_CONFIG").unwrap();
+        for scheme in ["socks5h", "http"] {
+            let proxy = Proxy::start().unwrap();
+            let url = format!("{scheme}://{}", proxy.address());
+            let outcome =
+                put(&server.access.url, &[("RCLONE_CONFIG", &config), ("all_proxy", &url)]);
+            assert!(outcome.contains("Ok(())") && !proxy.targets().is_empty(), "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn an_empty_variable_is_no_way_around_the_proxy_and_nor_is_a_wrapped_remote() {
+    if has(&["rclone"]) {
+        let (dir, proxy) = (tempdir().unwrap(), Proxy::start().unwrap());
+        let server = Server::rclone_webdav(&dir.path().join("data")).unwrap();
+        let origin = server.access.url.replace("webdav+", "").replace("/desk/space", "");
+        let login = ["CRANNY_WEBDAV_USER", "CRANNY_WEBDAV_PASSWORD"];
+        let login = login.map(|name| server.access.var(name).unwrap()).join(":");
+        let origin = origin.replace("://", &format!("://{login}@"));
+        let config = dir.path().join("config");
+        let remotes =
+            format!("[dav]\ntype = webdav\nurl = {origin}\n[other]\ntype = alias\nremote = dav:\n");
+        fs::write(&config, remotes).unwrap();
+        let url = format!("socks5://{}", proxy.address());
+        let vars = [
+            ("RCLONE_CONFIG", config.to_str().unwrap()),
+            ("all_proxy", &url),
+            ("http_proxy", ""),
+            ("HTTPS_PROXY", ""),
+        ];
+        assert!(put("rclone:other:space", &vars).contains("might go around the proxy"));
+        let outcome = put("rclone:dav:space", &vars);
+        assert!(outcome.contains("Ok(())") && !proxy.targets().is_empty(), "{outcome}");
+    }
+}
+
+/// A running `rclone mount`.
+struct Mounted<'a>(Child, &'a Path);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("fusermount3").arg("-uz").arg(self.1).status();
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[tokio::test]
+async fn a_directory_on_a_caching_mount_is_refused_even_if_it_was_not_on_one_at_first() {
+    let may_mount = fs::File::options().write(true).open("/dev/fuse").is_ok()
+        && Command::new("fusermount3").arg("-V").output().is_ok();
+    if may_mount && has(&["rclone"]) {
+        let (drive, point) = (tempdir().unwrap(), tempdir().unwrap());
+        let spec = spec(&format!("file://{}", point.path().display()), "").unwrap();
+        let store = Connector::direct().connect(&spec);
+        assert_eq!(store.get(NAME, 1, Control).await, Ok(None));
+
+        let device = || point.path().metadata().unwrap().dev();
+        let (before, mut rclone) = (device(), Command::new("rclone"));
+        rclone.args(["mount", "--config="]).args([drive.path(), point.path()]);
+        let _mounted = Mounted(rclone.spawn().unwrap(), point.path());
+        until(async || device() != before).await;
+        assert!(store.get(NAME, 1, Control).await.is_err());
+        assert!(store.put(NAME, "x".into(), Control).await.is_err());
+        assert!(store.delete(NAME, Control).await.is_err());
+        let error = probe(&Connector::direct(), spec, None).await.unwrap_err();
+        assert!(error.to_string().contains("rclone:REMOTE:FOLDER") && !error.is_transient());
+    }
+}
