@@ -2,7 +2,7 @@
 
 use cranny_format::FormatError;
 
-use crate::env::{DiskError, StoreError};
+use crate::env::{DiskError, StoreError, StoreErrorKind};
 
 /// The engine's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -54,6 +54,11 @@ impl Error {
     /// Whether trying again later can succeed with no action from the user.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable { .. } | Self::Waiting(_))
+    }
+
+    /// Whether a store has no room.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if cause.kind == StoreErrorKind::Full)
     }
 
     /// Whether the space has stopped on this device.

@@ -1,6 +1,14 @@
 //! The way down: take what local copies hold, then fetch each remaining blob once.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -24,23 +32,24 @@ pub(crate) async fn load(
     blobs: &dyn Blobs,
     wanted: Vec<Wanted>,
 ) -> Vec<Result<()>> {
-    let (mut files, mut local, mut remote) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut files, mut needs) = (Vec::new(), Vec::new());
     for (file, Wanted { content, have, sink }) in wanted.into_iter().enumerate() {
         let old: BTreeMap<Hash, u64> =
             have.iter().flat_map(placed).map(|(offset, chunk)| (chunk.id, offset)).collect();
         for (offset, chunk) in placed(&content) {
-            let need = Need { file, offset, chunk };
-            match old.get(&chunk.id) {
-                Some(old_offset) => local.push((need, *old_offset)),
-                None => remote.push(need),
-            }
+            needs.push((Need { file, offset, chunk }, old.get(&chunk.id).copied()));
         }
-        files.push(File { sink, missing: Mutex::new(Ok(content.chunks.len())) });
+        let missing = Mutex::new(Ok(content.chunks.len()));
+        files.push(File { sink, missing, is_resumed: AtomicBool::new(false) });
     }
     let job = Arc::new(Job { key: key.clone(), files });
 
     let worker = job.clone();
-    offload(runtime, move || worker.files.iter().for_each(|file| file.record(Ok(0)))).await;
+    offload(runtime, move || worker.files.iter().for_each(File::begin)).await;
+    let (local, remote): (Vec<_>, Vec<_>) = needs
+        .into_iter()
+        .partition(|(need, old)| old.is_some() || job.files[need.file].is_resumed.load(Relaxed));
+    let mut remote = Vec::from_iter(remote.into_iter().map(|(need, _)| need));
     remote.extend(copy_local(runtime, &job, local).boxed().await);
     fetch(runtime, &job, blobs, remote).boxed().await;
     job.files.iter().map(|file| file.missing.lock().clone().map(drop)).collect()
@@ -56,6 +65,8 @@ struct File {
     sink: Arc<dyn Sink>,
     /// How many chunks are still to write, or the first failure.
     missing: Mutex<Result<usize>>,
+    /// Whether the sink holds what an interrupted fetch wrote.
+    is_resumed: AtomicBool,
 }
 
 /// A chunk that belongs at `offset` of a file.
@@ -82,6 +93,11 @@ struct Straddler {
 }
 
 impl File {
+    fn begin(&self) {
+        self.is_resumed.store(self.sink.resume(), Relaxed);
+        self.record(Ok(0));
+    }
+
     /// Counts chunks as written, and finishes the file if they were the last.
     fn record(&self, written: Result<usize>) {
         let mut missing = self.missing.lock();
@@ -109,19 +125,28 @@ pub(crate) fn placed(content: &Content) -> impl Iterator<Item = (u64, Chunk)> {
     })
 }
 
-/// Copies chunks from the sinks' old copies, and returns those that were not there after all.
+/// Finds chunks in place or in the sinks' old copies, and returns those that were in neither.
 async fn copy_local(
     runtime: &Arc<dyn Runtime>,
     job: &Arc<Job>,
-    needs: Vec<(Need, u64)>,
+    needs: Vec<(Need, Option<u64>)>,
 ) -> Vec<Need> {
     let copies = stream::iter(needs).map(|(need, old_offset)| {
         let job = job.clone();
         offload(runtime, move || {
             let file = &job.files[need.file];
             let mut plain = vec![0; need.chunk.size as usize];
-            let read = file.sink.read_old_at(old_offset, &mut plain);
-            if read.is_err() || job.key.hash(&plain) != need.chunk.id {
+            let is_right = |plain: &[u8]| job.key.hash(plain) == need.chunk.id;
+            if file.is_resumed.load(Relaxed)
+                && file.sink.read_left_at(need.offset, &mut plain).is_ok()
+                && is_right(&plain)
+            {
+                file.record(Ok(1));
+                return None;
+            }
+            if old_offset.is_none_or(|at| file.sink.read_old_at(at, &mut plain).is_err())
+                || !is_right(&plain)
+            {
                 return Some(need);
             }
             file.write(need.offset, Ok(plain.into()));

@@ -126,6 +126,14 @@ impl Sink for Buffer {
         self.old.read_at(offset, buffer)
     }
 
+    fn resume(&self) -> bool {
+        !self.bytes.lock().is_empty()
+    }
+
+    fn read_left_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.bytes.lock().read_at(offset, buffer)
+    }
+
     fn finish(&self) -> io::Result<()> {
         *self.finishes.lock() += 1;
         Ok(())
@@ -258,4 +266,18 @@ fn bad_references_fail_only_their_own_files() {
     let malformed = || Err(FormatError::Malformed.into());
     let expected = [malformed(), malformed(), malformed(), Err(Error::Missing), Ok(noise(3000))];
     assert_eq!(shelf.load(&contents, None), expected);
+}
+
+#[test]
+fn a_load_that_is_resumed_fetches_only_what_is_missing_or_wrong() {
+    let (shelf, bytes) = (Shelf::default(), noise(32 * MIB));
+    let (content, _) = shelf.store_one(&bytes, &[]);
+    let mut left = bytes[..26 * MIB].to_vec();
+    left[6 * MIB] ^= 1;
+    let sink = Arc::new(Buffer { bytes: left.into(), ..Buffer::default() });
+    let wanted = Wanted { content, have: None, sink: sink.clone() };
+    assert_eq!(block_on(load(&runtime(), &key(), &shelf, vec![wanted])), [Ok(())]);
+    assert!(*sink.bytes.lock() == bytes);
+    let fetched = Vec::from_iter(shelf.gets.lock().iter().map(|blob| blob.index));
+    assert!(fetched.contains(&1) && fetched.contains(&7) && !fetched.contains(&3), "{fetched:?}");
 }

@@ -10,25 +10,28 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, VersionId,
-    document::{BlobId, Chunk, UploadId},
+    DeviceId,
+    document::{BlobId, UploadId},
     enrolment::Role,
     epoch::EpochId,
+    layout::Layout,
     manifest::{Fact, Vector},
 };
 
-use super::Next;
+use super::{
+    Next,
+    census::{Census, Document, Overdue},
+};
 use crate::{
-    Compaction, Error, Result, Safeguard, Space, Traffic, VersionRef,
+    Compaction, Error, Result, Safeguard, Space, Traffic,
     logs::Draft,
     state::{
         State,
         calendar::Reading,
         catalogue::{ReplacedRow, VersionRow},
-        facts::Origin,
         uploads::{self, UploadRow},
     },
-    tables::{self, Table},
+    tables::{self, Key, Table},
     tasks::try_concurrently,
 };
 
@@ -38,21 +41,87 @@ const SCHEDULE_PAUSE: Duration = Duration::from_secs(1800);
 const VERSIONS_PER_MANIFEST: usize = 100_000;
 const BLOBS_PER_MANIFEST: usize = 4096;
 const DELETIONS_AT_ONCE: usize = 64;
-/// Beyond this many log entries, or dropped versions, a rotation to archive the logs pays off.
-const WORTH_TRIMMING: u64 = 2000;
+/// Beyond this many dropped versions, a rotation to rewrite the archive pays off.
+const DROPS_WORTH_TRIMMING: u64 = 2000;
+/// So does one to archive the logs, beyond this many entries and some for each device that it must
+/// reach. Until then each entry is an object, and a request for whoever joins.
+const ENTRIES_WORTH_ARCHIVING: u64 = 1000;
+const ENTRIES_PER_DEVICE: u64 = 8;
 
-/// What one pass over the catalogue found.
-#[derive(Default)]
-struct Census {
-    garbage: Vec<VersionRef>,
-    /// The blobs that kept versions need.
-    needed: BTreeSet<BlobId>,
+/// What is garbage at one moment.
+struct Survey {
+    top: EpochId,
+    seen: Vector,
+    /// The uploads that nobody adds to, and that no archive needs.
+    uploads: Vec<UploadRow>,
+    census: Census,
+}
+
+impl Survey {
+    fn unneeded_blobs(&self) -> Vec<(&UploadRow, BlobId)> {
+        let blobs = self.uploads.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
+        let is_unneeded = |(row, blob): &(&UploadRow, BlobId)| {
+            !self.census.needed.contains(blob) && !row.freed.contains_key(&blob.index)
+        };
+        blobs.filter(is_unneeded).collect()
+    }
 }
 
 impl Space {
     /// Frees what is past the history period and that no unrevoked device can still need, and reaps
     /// crashed uploads. Only an admin frees: a writer says what it no longer needs, and stops there.
     pub async fn compact(&self) -> Result<Compaction> {
+        let mut result = Compaction::default();
+        match self.compact_in_order(&mut result).await {
+            Err(error) if error.is_full() => {
+                self.reach.rare("a full store was compacted");
+                self.make_room(&mut result).await?;
+                self.compact_in_order(&mut result).await?;
+            }
+            outcome => outcome?,
+        }
+        Ok(Compaction { held: self.held_garbage()?, ..result })
+    }
+
+    /// The devices that have not seen some garbage superseded, with the bytes that each holds back.
+    pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
+        let (cutoff, mut replaced) = (self.history_cutoff(), Vector::new());
+        for author in self.heads().into_keys() {
+            for row in tables::values::<ReplacedRow>(&self.db, Table::Replaced.key(author)) {
+                replaced.extend(
+                    Some(row?).filter(|it| it.seen_at <= cutoff).map(|it| (author, it.sequence)),
+                );
+            }
+        }
+        // The catalogue is read only if some device is behind.
+        let (mut overdue, mut held) = (None, Vec::new());
+        for device in self.viewers().into_iter().filter(|_| !replaced.is_empty()) {
+            let view = self.view_of(device)?;
+            if replaced.iter().all(|(author, sequence)| view.get(author) >= Some(sequence)) {
+                continue;
+            }
+            let overdue = match &mut overdue {
+                Some(overdue) => overdue,
+                None => overdue.insert(self.overdue(cutoff)?),
+            };
+            held.extend(Some((device, overdue.held_by(&view))).filter(|(_, bytes)| *bytes > 0));
+        }
+        Ok(held)
+    }
+
+    /// Asks for a rotation if this is an admin and the logs have grown long.
+    pub(super) fn archive_long_logs(&self) -> Result<()> {
+        let is_due = |state: &State| {
+            state.is_acting_admin() && state.standing.is_settled() && state.has_long_logs()
+        };
+        if let Some(top) = self.with(|state| is_due(state).then(|| state.standing.top.id())) {
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+        }
+        Ok(())
+    }
+
+    /// Says what goes before deleting it, and adds what it does to `result`.
+    async fn compact_in_order(&self, result: &mut Compaction) -> Result<()> {
         self.settle().await?;
         self.refresh().await?;
         if self.with(|state| state.role(self.me)) < Role::Writer {
@@ -63,17 +132,71 @@ impl Space {
             self.publish(Draft::default()).await?;
         }
         if self.with(|state| state.role(self.me)) < Role::Admin {
-            return Ok(Compaction { held: self.held_garbage()?, ..Compaction::default() });
+            return Ok(());
         }
+        let survey = self.survey(self.view_of(self.me)?)?;
+        for batch in survey.census.garbage.chunks(VERSIONS_PER_MANIFEST) {
+            let versions = batch.iter().map(|version| (version.doc, version.id)).collect();
+            let draft = Draft::from(vec![Fact::Drop { versions, seen: survey.seen.clone() }]);
+            let count = |_: &mut _, _: &mut _| {
+                result.versions_dropped += batch.len() as u64;
+                Ok(())
+            };
+            self.publish_with(|_| Ok(draft), count).await?;
+        }
+        for batch in survey.unneeded_blobs().chunks(BLOBS_PER_MANIFEST) {
+            self.delete_blobs(batch, result).await?;
+            self.publish_freed(batch, survey.top).await?;
+            for size in batch.iter().filter_map(|(row, blob)| row.blob_size(blob.index)) {
+                result.add_blob(size);
+            }
+        }
+        self.archive_long_logs()?;
+        self.update(|state, update| {
+            let (wall, is_admin) = (update.wall, state.is_acting_admin());
+            state.edit_local(update, |local| {
+                local.compacted_at = wall;
+                local.trim |= is_admin && result.versions_dropped > 0;
+                if is_admin && result.versions_dropped > DROPS_WORTH_TRIMMING {
+                    local.rotate_from = Some(survey.top);
+                }
+            });
+            Ok(())
+        })
+    }
+
+    /// Deletes garbage from stores that have no room to be told of it first. Garbage stays garbage, so
+    /// all that this risks is old versions that are listed and cannot be read, until the next pass.
+    async fn make_room(&self, result: &mut Compaction) -> Result<()> {
+        self.settle().await?;
+        self.catch_up().await?;
+        let mut abandoned = Vec::new();
+        for id in self.abandoned_reservations()? {
+            abandoned.extend(tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))?);
+        }
+        // One may have been finished just as the list was read.
+        abandoned.retain(|row| row.complete.is_none());
+        let blobs = abandoned.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
+        self.delete_blobs(&Vec::from_iter(blobs), result).await?;
+        if self.with(|state| state.role(self.me)) < Role::Admin {
+            return Ok(());
+        }
+        // This device needs no published view to know what it will not build on.
+        let view = if self.claims.is_reusing() { self.view_of(self.me)? } else { self.heads() };
+        self.delete_blobs(&self.survey(view)?.unneeded_blobs(), result).await
+    }
+
+    /// Finds the garbage, given this device's own view.
+    fn survey(&self, own_view: Vector) -> Result<Survey> {
         // These are read before the catalogue, so nothing that arrives during the pass is a candidate.
         let drop_seen = || {
             Ok::<Vector, Error>(
                 tables::get(&*self.db, &Table::DropSeen.key(()))?.unwrap_or_default(),
             )
         };
-        let (others_saw, floor) = (drop_seen()?, self.common_view()?);
+        let (others_saw, floor) = (drop_seen()?, self.common_view(own_view)?);
         let (top, seen) = (self.top().id(), self.heads());
-        let mut candidates = Vec::new();
+        let mut uploads = Vec::new();
         for row in uploads::stored(&self.db) {
             let row = row?;
             let orphaned =
@@ -81,69 +204,20 @@ impl Space {
             if (row.complete.is_some() || row.released || orphaned)
                 && row.freed.len() < row.blobs().count()
             {
-                candidates.push(row);
+                uploads.push(row);
             }
         }
         let archived = self
             .with(|state| state.check_compactable(&others_saw).map(|()| state.archive_uploads()))?;
-        let census = self.census(&floor)?;
+        uploads.retain(|row| !archived.contains(&row.id));
+        let (mut census, cutoff) = (Census::default(), self.history_cutoff());
+        for document in self.documents(Table::Version.key(())) {
+            census.count(&document?, &floor, cutoff);
+        }
         if drop_seen()? != others_saw {
             return Err(Error::Waiting("another device is compacting"));
         }
-
-        let mut result = Compaction { held: self.held_garbage()?, ..Compaction::default() };
-        for batch in census.garbage.chunks(VERSIONS_PER_MANIFEST) {
-            let versions = batch.iter().map(|version| (version.doc, version.id)).collect();
-            self.publish(vec![Fact::Drop { versions, seen: seen.clone() }]).await?;
-            result.versions_dropped += batch.len() as u64;
-        }
-        let mut garbage = Vec::new();
-        for row in candidates.iter().filter(|row| !archived.contains(&row.id)) {
-            let unneeded = |blob: &BlobId| {
-                !census.needed.contains(blob) && !row.freed.contains_key(&blob.index)
-            };
-            garbage.extend(row.blobs().filter(unneeded).map(|blob| (row, blob)));
-        }
-        for batch in garbage.chunks(BLOBS_PER_MANIFEST) {
-            self.free(batch, top).await?;
-            result.blobs_freed += batch.len() as u64;
-            result.bytes_freed +=
-                batch.iter().filter_map(|(row, blob)| row.blob_size(blob.index)).sum::<u64>();
-        }
-        self.update(|state, update| {
-            let entries: u64 = state.chains.cursors.values().flat_map(Vector::values).sum();
-            let (wall, is_admin) = (update.wall, state.is_acting_admin());
-            state.edit_local(update, |local| {
-                local.compacted_at = wall;
-                local.trim |= is_admin && result.versions_dropped > 0;
-                if is_admin && entries.max(result.versions_dropped) > WORTH_TRIMMING {
-                    local.rotate_from = Some(top);
-                }
-            });
-            Ok(result)
-        })
-    }
-
-    /// The devices that have not seen some garbage superseded, with the bytes that each holds back.
-    pub fn held_garbage(&self) -> Result<Vec<(DeviceId, u64)>> {
-        let (cutoff, mut replaced) = (self.history_cutoff(), BTreeMap::new());
-        for author in self.heads().into_keys() {
-            let rows = tables::values::<ReplacedRow>(&self.db, Table::Replaced.key(author));
-            let mut rows = rows.collect::<Result<Vec<_>>>()?;
-            rows.retain(|row| row.seen_at <= cutoff);
-            replaced.extend((!rows.is_empty()).then_some((author, rows)));
-        }
-        let mut held = Vec::new();
-        for device in self.viewers().into_iter().filter(|_| !replaced.is_empty()) {
-            let view = self.view_of(device)?;
-            let unseen = replaced.iter().flat_map(|(author, rows)| {
-                let seen = view.get(author).copied().unwrap_or(0);
-                rows.iter().rev().take_while(move |row| row.sequence > seen)
-            });
-            let bytes: u64 = unseen.map(|row| row.bytes).sum();
-            held.extend((bytes > 0).then_some((device, bytes)));
-        }
-        Ok(held)
+        Ok(Survey { top, seen, uploads, census })
     }
 
     /// Publishes this device's view daily, and compacts daily if it is an admin.
@@ -160,21 +234,57 @@ impl Space {
         Ok(Next::Again)
     }
 
-    /// Deletes blobs, then says so. If the epoch changes first, a move may have copied them, and a
-    /// later compaction deletes them again.
-    async fn free(&self, blobs: &[(&UploadRow, BlobId)], epoch: EpochId) -> Result<()> {
-        let mut sites = Vec::new();
-        let mut freed: BTreeMap<UploadId, Vec<u32>> = BTreeMap::new();
-        for (row, blob) in blobs {
-            let holders = self.with(|state| state.holders(row));
-            sites.extend(
-                holders.into_iter().map(|epoch| self.blob_sites(&self.stratum(epoch), *blob)),
-            );
-            freed.entry(blob.upload).or_default().push(blob.index);
+    /// Deletes blobs, and adds to `result` those of unfinished uploads that were there. No record
+    /// gives their sizes.
+    async fn delete_blobs(
+        &self,
+        blobs: &[(&UploadRow, BlobId)],
+        result: &mut Compaction,
+    ) -> Result<()> {
+        let holders = |row| self.with(|state| state.holders(row));
+        let sites = blobs
+            .iter()
+            .flat_map(|(row, blob)| holders(row).into_iter().map(move |it| (*row, *blob, it)));
+        let deletions = sites.map(|(row, blob, epoch)| async move {
+            let layout = Layout::new(&self.stratum(epoch), blob);
+            let found = match row.complete {
+                None => self.stored_size(&layout, row, blob).await,
+                Some(_) => None,
+            };
+            self.reach
+                .delete_all(&layout.stores, layout.name(), Traffic::Move)
+                .await
+                .map(|()| found)
+        });
+        let found = try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
+        found.into_iter().flatten().for_each(|size| result.add_blob(size));
+        Ok(())
+    }
+
+    /// The size of a blob of an unfinished upload, if a store has it. Only the last can be short.
+    async fn stored_size(&self, layout: &Layout, row: &UploadRow, blob: BlobId) -> Option<u64> {
+        let is_last = row.reserved.is_some_and(|(_, blobs, _)| blobs == blob.index + 1);
+        for store in self.reach.existing(&layout.stores) {
+            if is_last {
+                let piece =
+                    self.reach.get(store, layout.name(), layout.piece_bytes_max(), Traffic::Move);
+                if let Ok(Some(piece)) = piece.await {
+                    return Some(
+                        (piece.len() * layout.scheme.needed).min(row.id.blob_size()) as u64
+                    );
+                }
+            } else if self.reach.holds(store, layout.name(), Traffic::Move).await == Ok(true) {
+                return Some(row.id.blob_size() as u64);
+            }
         }
-        let deletions =
-            sites.iter().map(|(name, stores)| self.reach.delete_all(stores, *name, Traffic::Move));
-        try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
+        None
+    }
+
+    /// Says that blobs are deleted. If the epoch has changed, a move may have copied them first, and a
+    /// later compaction deletes them again.
+    async fn publish_freed(&self, blobs: &[(&UploadRow, BlobId)], epoch: EpochId) -> Result<()> {
+        let mut freed: BTreeMap<UploadId, Vec<u32>> = BTreeMap::new();
+        blobs.iter().for_each(|(_, blob)| freed.entry(blob.upload).or_default().push(blob.index));
         let draft = |state: &State| match state.standing.top.id() == epoch {
             true => Ok(Draft::from(Vec::from_iter(
                 freed.into_iter().map(|(upload, blobs)| Fact::Freed { upload, blobs, epoch }),
@@ -191,11 +301,12 @@ impl Space {
         })
     }
 
-    /// What every such device has seen.
-    fn common_view(&self) -> Result<Vector> {
+    /// What every such device has seen, as far as the stores hold it.
+    fn common_view(&self, own_view: Vector) -> Result<Vector> {
         let mut floor = self.heads();
+        floor.insert(self.me, self.with(|state| state.chains.saved));
         for device in self.viewers().into_iter().filter(|_| self.keeps(Safeguard::ViewPins)) {
-            let view = self.view_of(device)?;
+            let view = if device == self.me { own_view.clone() } else { self.view_of(device)? };
             floor.iter_mut().for_each(|(author, seen)| {
                 *seen = view.get(author).copied().unwrap_or(0).min(*seen)
             });
@@ -209,47 +320,47 @@ impl Space {
         self.with(|state| state.calendar.cutoff(now, state.standing.top.settings.history))
     }
 
-    fn census(&self, floor: &Vector) -> Result<Census> {
-        let cutoff = self.history_cutoff();
-        let mut census = Census::default();
-        let mut document: Vec<(VersionRef, VersionRow)> = Vec::new();
-        for row in self.version_rows(Table::Version.key(())) {
-            let row = row?;
-            if document.last().is_some_and(|(last, _)| last.doc != row.0.doc) {
-                census.count(std::mem::take(&mut document), floor, cutoff);
-            }
-            document.extend(Some(row).filter(|(_, row)| row.body.is_some()));
+    fn overdue(&self, cutoff: u64) -> Result<Overdue> {
+        let mut overdue = Overdue::default();
+        for document in self.documents(Table::Version.key(())) {
+            overdue.count(&document?, cutoff);
         }
-        census.count(document, floor, cutoff);
-        Ok(census)
+        Ok(overdue)
+    }
+
+    /// The documents in a part of the version table, read a page at a time.
+    pub(super) fn documents(&self, prefix: Key) -> impl Iterator<Item = Result<Document>> + use<> {
+        let is_kept =
+            |row: &Result<(_, VersionRow)>| !row.as_ref().is_ok_and(|it| it.1.body.is_none());
+        let mut rows = self.version_rows(prefix).filter(is_kept).peekable();
+        std::iter::from_fn(move || {
+            Some(rows.next()?.map(|first| {
+                let (doc, mut versions) = (first.0.doc, vec![first]);
+                while let Some(Ok(next)) =
+                    rows.next_if(|it| it.as_ref().is_ok_and(|it| it.0.doc == doc))
+                {
+                    versions.push(next);
+                }
+                versions.sort_by_key(|(_, row)| row.body.as_ref().map(|body| body.generation));
+                versions
+            }))
+        })
     }
 }
 
-impl Census {
-    /// Sorts one document's versions into garbage and kept.
-    fn count(&mut self, mut versions: Vec<(VersionRef, VersionRow)>, floor: &Vector, cutoff: u64) {
-        versions.sort_by_key(|(_, row)| row.body.as_ref().map(|body| body.generation));
-        let mut kept: BTreeSet<VersionId> =
-            versions.iter().map(|(version, _)| version.id).collect();
-        for (version, row) in &versions {
-            let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
-            let old = row.superseded.filter(|by| by.seen_at <= cutoff);
-            let seen_by_all =
-                |by: &Origin| floor.get(&by.author).is_some_and(|seen| *seen >= by.sequence);
-            // An archive that had the parent and not this version would show the parent as live.
-            let parents_gone =
-                row.body.iter().flat_map(|body| &body.parents).all(|parent| !kept.contains(parent));
-            if old.as_ref().is_some_and(seen_by_all) && parents_gone {
-                kept.remove(&version.id);
-                self.garbage.push(*version);
-                continue;
-            }
-            self.needed.extend(chunks.flat_map(Chunk::blobs));
-        }
+impl Compaction {
+    fn add_blob(&mut self, size: u64) {
+        (self.blobs_freed, self.bytes_freed) = (self.blobs_freed + 1, self.bytes_freed + size);
     }
 }
 
 impl State {
+    /// Whether the open logs are worth archiving.
+    pub(super) fn has_long_logs(&self) -> bool {
+        let entries: u64 = self.chains.cursors.values().flat_map(Vector::values).sum();
+        entries > ENTRIES_WORTH_ARCHIVING + ENTRIES_PER_DEVICE * self.roster.devices.len() as u64
+    }
+
     /// Whether this device knows enough, and the blobs lie still enough, to delete any.
     fn check_compactable(&self, others_saw: &Vector) -> Result<()> {
         if !self.standing.is_settled() || self.owes_move() {

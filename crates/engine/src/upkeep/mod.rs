@@ -1,5 +1,6 @@
 //! The duties that a device performs unasked, and the loop that runs them.
 
+mod census;
 mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
@@ -149,6 +150,7 @@ impl Space {
         self.sweep_litter().await?;
         self.resume_sweeps().await?;
         self.test_credentials().await?;
+        self.archive_long_logs()?;
         if !self.owes_work()? {
             return self.flush().await;
         }
@@ -186,6 +188,7 @@ impl Space {
             // A rotation that moves nothing can stay open: it only costs readers a second log.
             let urgent = state.owes_move()
                 || state.local.trim
+                || state.has_long_logs()
                 || state.standing.open.len() > OPEN_EPOCHS_MAX;
             state.is_acting_admin()
                 && !state.standing.frozen

@@ -1,7 +1,10 @@
 //! What compaction frees, when, and what it says about that.
 
+use std::collections::BTreeSet;
+
+use cranny_engine::StoreErrorKind::Full;
 use cranny_format::enrolment::Role::*;
-use cranny_sim::Setup;
+use cranny_sim::{Action, Setup, Verb};
 
 use crate::script::*;
 
@@ -48,5 +51,98 @@ fn the_history_period_passes_while_an_admin_is_off_if_another_clock_says_so() {
         admin.start();
         admin.opened().await.unwrap();
         assert_eq!(compact(cluster, &admin).await.versions_dropped, 1);
+    });
+}
+
+#[test]
+fn a_store_that_takes_no_put_until_something_is_deleted_can_be_compacted() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        for size in [300_000, 300_001, 300_002] {
+            admin.write("film", noise(size)).await.unwrap();
+        }
+        let (from, mut has_room) = (admin.machine().id(), false);
+        cluster.world().rule(Action::Fail(Full), move |request| {
+            has_room |= request.verb == Verb::Delete && is_move(request);
+            request.from == from && request.verb == Verb::Put && !has_room
+        });
+        let freed = admin.compact().await.unwrap();
+        assert_eq!((freed.versions_dropped, freed.blobs_freed), (2, 2));
+        assert!(admin.read("film").await.unwrap() == noise(300_002));
+    });
+}
+
+#[test]
+fn making_room_keeps_what_only_an_unsaved_change_has_replaced() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        admin.write("plan", "saved").await.unwrap();
+        writer.sync().await.unwrap();
+        let full = on(cluster, Action::Fail(Full), (&admin, Verb::Put), |_| true);
+        admin.delete("plan").await.unwrap_err();
+        assert!(admin.compact().await.unwrap_err().is_full());
+        cluster.world().sleep(STALENESS).await;
+        assert_eq!(writer.read("plan").await.unwrap(), b"saved");
+        full.release();
+    });
+}
+
+#[test]
+fn the_bytes_freed_include_what_an_interrupted_upload_left() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        let mut room = 9;
+        let full = on(cluster, Action::Fail(Full), (&admin, Verb::Put), move |request| {
+            room -= i32::from(is_content(request));
+            is_content(request) && room < 0
+        });
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        admin.write("film", noise(6 << 20)).await.unwrap_err();
+        full.release();
+        cluster.world().sleep(STALENESS).await;
+        let left = BTreeSet::from_iter(puts.caught().into_iter().map(|put| put.name)).len() as u64;
+        let freed = compact(cluster, &admin).await;
+        assert!(left > 0);
+        assert_eq!((freed.blobs_freed, freed.bytes_freed), (left, left << 20));
+    });
+}
+
+#[test]
+fn the_garbage_that_a_device_holds_back_is_what_its_return_frees() {
+    play(setup(), async |cluster| {
+        let (admin, [away]) = team(cluster, [Writer]).await;
+        away.crash();
+        // Each version shares all but its last chunk with the next.
+        let mut log = noise(6 << 20);
+        for _ in 0..5 {
+            log.extend(b"one more line");
+            admin.write("log", log.clone()).await.unwrap();
+        }
+        admin.rename("log", "renamed").await.unwrap();
+        admin.delete("renamed").await.unwrap();
+        let [(device, held)] = compact(cluster, &admin).await.held[..] else { panic!("one holds") };
+        away.start();
+        away.opened().await.unwrap();
+        let freed = compact(cluster, &admin).await.bytes_freed;
+        assert_eq!(device, away.id());
+        assert!(held <= freed && held > freed * 3 / 4, "{held} held, and {freed} freed");
+    });
+}
+
+#[test]
+fn an_admin_that_only_ever_syncs_keeps_its_log_short() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        admin.start_idle();
+        admin.opened().await.unwrap();
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), |_| true);
+        admin.write("note", "").await.unwrap();
+        for _ in 0..1100 {
+            admin.rename("note", "note").await.unwrap();
+            admin.call(async |space| space.tend().await).await.unwrap();
+        }
+        let names = BTreeSet::from_iter(puts.caught().into_iter().map(|put| put.name));
+        assert!(names.into_iter().filter(|name| is_stored(cluster, *name)).count() < 200);
+        admin.start();
     });
 }

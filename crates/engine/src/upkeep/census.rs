@@ -1,0 +1,86 @@
+//! Sorting versions into garbage and kept, and counting their bytes. Nothing here does I/O.
+//!
+//! Versions share chunks only within a document, so each document is counted by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    VersionId,
+    document::{BlobId, Chunk},
+    manifest::Vector,
+};
+
+use crate::{
+    VersionRef,
+    state::{
+        catalogue::VersionRow,
+        facts::{Origin, raise},
+    },
+};
+
+/// A document's kept versions, each after those that it descends from.
+pub(super) type Document = Vec<(VersionRef, VersionRow)>;
+
+/// What one pass over the catalogue found.
+#[derive(Default)]
+pub(super) struct Census {
+    pub garbage: Vec<VersionRef>,
+    /// The blobs that kept versions need.
+    pub needed: BTreeSet<BlobId>,
+}
+
+impl Census {
+    /// Counts a document. Every device has seen `floor`, and `cutoff` ends the history period.
+    pub fn count(&mut self, versions: &Document, floor: &Vector, cutoff: u64) {
+        let mut kept: BTreeSet<VersionId> = versions.iter().map(|(it, _)| it.id).collect();
+        for (version, row) in versions {
+            let old = row.superseded.filter(|by| by.seen_at <= cutoff);
+            let seen_by_all =
+                |by: &Origin| floor.get(&by.author).is_some_and(|seen| *seen >= by.sequence);
+            // An archive that had the parent and not this version would show the parent as live.
+            let parents_gone =
+                row.body.iter().flat_map(|body| &body.parents).all(|parent| !kept.contains(parent));
+            if old.as_ref().is_some_and(seen_by_all) && parents_gone {
+                kept.remove(&version.id);
+                self.garbage.push(*version);
+                continue;
+            }
+            self.needed.extend(chunks(row).flat_map(Chunk::blobs));
+        }
+    }
+}
+
+/// The bytes that are past the history period, by what every device must see before they can go.
+#[derive(Default)]
+pub(super) struct Overdue(BTreeMap<Vector, u64>);
+
+impl Overdue {
+    /// Counts each chunk of a document once, unless a version that stays has it too.
+    pub fn count(&mut self, versions: &Document, cutoff: u64) {
+        let ended_by = |row: &VersionRow| row.superseded.filter(|by| by.seen_at <= cutoff);
+        let mut overdue: BTreeMap<_, (u32, Vector)> = BTreeMap::new();
+        for (by, row) in versions.iter().filter_map(|(_, row)| Some((ended_by(row)?, row))) {
+            let seen = Vector::from([(by.author, by.sequence)]);
+            for chunk in chunks(row) {
+                let blank = (chunk.stored, Vector::new());
+                raise(&mut overdue.entry((chunk.upload, chunk.offset)).or_insert(blank).1, &seen);
+            }
+        }
+        for (_, row) in versions.iter().filter(|(_, row)| ended_by(row).is_none()) {
+            chunks(row).for_each(|chunk| drop(overdue.remove(&(chunk.upload, chunk.offset))));
+        }
+        for (stored, to_see) in overdue.into_values() {
+            *self.0.entry(to_see).or_default() += u64::from(stored);
+        }
+    }
+
+    /// The bytes that a device with this view holds back.
+    pub fn held_by(&self, view: &Vector) -> u64 {
+        let is_behind = |to_see: &Vector| to_see.iter().any(|(by, it)| view.get(by) < Some(it));
+        self.0.iter().filter(|(to_see, _)| is_behind(to_see)).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+fn chunks(row: &VersionRow) -> impl Iterator<Item = &Chunk> {
+    row.content().into_iter().flat_map(|content| &content.chunks)
+}
