@@ -1,10 +1,12 @@
 //! `cranny-lab sim`: the engine under the deterministic simulator.
 
-use std::{num::NonZero, ops::Range, process::ExitCode, thread, time::Instant};
+use std::{
+    collections::BTreeMap, num::NonZero, ops::Range, process::ExitCode, thread, time::Instant,
+};
 
 use anyhow::{Context, Result, ensure};
-use cranny_sim::{Options, sweep};
-use serde_json::json;
+use cranny_sim::{Options, Sweep, Threat, Totals, sweep};
+use serde_json::{Map, Value, json};
 
 /// Runs seeded simulations, and exits 0 if every promise held.
 #[derive(clap::Args)]
@@ -12,6 +14,9 @@ pub struct Args {
     /// The seeds: `A..B` runs from A to before B, and `A` runs that one.
     #[arg(long, value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// What every seed is up against: `faults`, `thief` or `clones` [default: each in turn].
+    #[arg(long)]
+    against: Option<Threat>,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -27,29 +32,69 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each failure is printed once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let options = Options { narrate: args.narrate, ..Options::default() };
+    let options = Options { threat: args.against, narrate: args.narrate, adapt: None };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
-        println!("seed {seed}: {why}");
+        println!("seed {seed} ({}): {why}", options.threat_of(seed));
     });
-    if let Some(seed) = totals.failed.keys().next() {
-        eprintln!("Hint: replay one with `cranny-lab sim --seeds {seed} --narrate`.");
+    totals.iter().for_each(|(threat, totals)| tell(*threat, totals));
+    let first_failure = totals.values().flat_map(|totals| totals.failed.keys()).min();
+    if let Some(seed) = first_failure {
+        let against = args.against.map(|threat| format!(" --against {threat}")).unwrap_or_default();
+        eprintln!("Hint: replay one with `cranny-lab sim --seeds {seed}{against} --narrate`.");
     }
-    let rare = totals.rare.iter().map(|(path, (seeds, times))| {
-        (path.to_string(), json!({ "seeds": seeds, "times": times }))
+    println!("{}", report(&totals, began));
+    Ok(if first_failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Says how the runs against one threat went, and how often each of its excuses was used.
+fn tell(threat: Threat, totals: &Totals) {
+    let Totals { passed, done_checks, done_checks_excused: excused, .. } = totals;
+    let failed = totals.failed.len();
+    eprintln!(
+        "{threat}: {passed} passed, {failed} failed; {excused} of {done_checks} checks of `done` needed an excuse"
+    );
+    for (excuse, (seeds, times)) in &totals.excuses {
+        eprintln!("  {:<20} {seeds:>7} seeds {times:>9} times", format!("{excuse:?}"));
+    }
+}
+
+fn report(sweep: &Sweep, began: Instant) -> Value {
+    let sum = |of: fn(&Totals) -> u64| sweep.values().map(of).sum::<u64>();
+    let against = sweep.iter().map(|(threat, totals)| {
+        let excuses = totals.excuses.iter().map(|(excuse, used)| (format!("{excuse:?}"), *used));
+        let report = json!({
+            "passed": totals.passed,
+            "failed": totals.failed.len(),
+            "done_checks": totals.done_checks,
+            "done_checks_excused": totals.done_checks_excused,
+            "excuses": counts(excuses),
+        });
+        (threat.to_string(), report)
     });
-    let report = json!({
-        "passed": totals.passed,
-        "failed": totals.failed.len(),
+    let rare = sweep.values().flat_map(|totals| &totals.rare);
+    json!({
+        "passed": sum(|it| it.passed),
+        "failed": sum(|it| it.failed.len() as u64),
         "wall_s": began.elapsed().as_secs_f64(),
-        "virtual_s": totals.time.as_secs(),
-        "requests": totals.requests,
-        "saved": totals.saved,
-        "done": totals.done,
-        "rare": rare.collect::<serde_json::Map<_, _>>(),
-    });
-    println!("{report}");
-    Ok(if totals.failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        "virtual_s": sum(|it| it.time.as_secs()),
+        "requests": sum(|it| it.requests),
+        "saved": sum(|it| it.saved),
+        "done": sum(|it| it.done),
+        "against": against.collect::<Map<_, _>>(),
+        "rare": counts(rare.map(|(path, taken)| (path.to_string(), *taken))),
+    })
+}
+
+/// Adds up how many seeds met each thing, and how often.
+fn counts(tallies: impl Iterator<Item = (String, (u64, u64))>) -> Map<String, Value> {
+    let mut sums = BTreeMap::<_, (u64, u64)>::new();
+    for (what, (seeds, times)) in tallies {
+        let sum = sums.entry(what).or_default();
+        *sum = (sum.0 + seeds, sum.1 + times);
+    }
+    let row = |(what, (seeds, times))| (what, json!({ "seeds": seeds, "times": times }));
+    sums.into_iter().map(row).collect()
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {

@@ -24,12 +24,13 @@ mod cluster;
 pub mod envelope;
 pub mod overload;
 mod promises;
+mod records;
 mod scenario;
 mod sweep;
 mod world;
 
 pub use cluster::{Adapt, Cluster, NOW, Node, Setup, Snapshot};
-pub use promises::Promise;
+pub use promises::{Excuse, Promise, Threat};
 pub use scenario::{Options, Summary, run_seed};
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, Totals, sweep};
 pub use world::*;

@@ -9,11 +9,14 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{Options, Summary, run_seed};
+use crate::{Excuse, Options, Summary, Threat, run_seed};
+
+/// The totals of the runs against each threat.
+pub type Sweep = BTreeMap<Threat, Totals>;
 
 /// The totals of many runs.
 #[derive(Clone, Debug, Default)]
-pub struct Sweep {
+pub struct Totals {
     /// The seeds that kept every promise.
     pub passed: u64,
     /// The seeds that did not, each with what went wrong.
@@ -26,6 +29,12 @@ pub struct Sweep {
     pub saved: u64,
     /// Revocations that were reported done.
     pub done: u64,
+    /// As [`Summary::done_checks`].
+    pub done_checks: u64,
+    /// As [`Summary::done_checks_excused`].
+    pub done_checks_excused: u64,
+    /// For each excuse, the seeds that used it and how often it was granted.
+    pub excuses: BTreeMap<Excuse, (u64, u64)>,
     /// For each uncommon path, the seeds that reached it and how often it was taken.
     pub rare: BTreeMap<&'static str, (u64, u64)>,
 }
@@ -43,14 +52,20 @@ pub fn sweep(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next() {
+                    let threat = options.threat_of(seed);
                     match catch_unwind(AssertUnwindSafe(|| run_seed(seed, options))) {
-                        Ok(summary) => totals.lock().add(summary),
+                        Ok(summary) => totals.lock().entry(threat).or_default().add(summary),
                         Err(panic) => {
                             let text = panic.downcast_ref::<String>().map(String::as_str);
                             let text = text.or(panic.downcast_ref::<&str>().copied());
                             let text = text.unwrap_or("a panic with no message");
                             on_failure(seed, text);
-                            totals.lock().failed.insert(seed, text.into());
+                            totals
+                                .lock()
+                                .entry(threat)
+                                .or_default()
+                                .failed
+                                .insert(seed, text.into());
                         }
                     }
                 }
@@ -60,17 +75,24 @@ pub fn sweep(
     totals.into_inner()
 }
 
-impl Sweep {
+impl Totals {
     fn add(&mut self, summary: Summary) {
         self.passed += 1;
         self.time += summary.time;
         self.requests += summary.requests;
         self.saved += summary.saved;
         self.done += summary.done;
-        for (path, count) in summary.rare {
-            let (seeds, times) = self.rare.entry(path).or_default();
-            *seeds += 1;
-            *times += count;
-        }
+        self.done_checks += summary.done_checks;
+        self.done_checks_excused += summary.done_checks_excused;
+        tally(&mut self.excuses, summary.excuses);
+        tally(&mut self.rare, summary.rare);
+    }
+}
+
+fn tally<K: Ord>(totals: &mut BTreeMap<K, (u64, u64)>, run: BTreeMap<K, u64>) {
+    for (key, count) in run {
+        let (seeds, times) = totals.entry(key).or_default();
+        *seeds += 1;
+        *times += count;
     }
 }

@@ -11,15 +11,17 @@ use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
     DeviceId, DocId, DocPath, Name,
-    epoch::EpochId,
+    code::Kit,
     link::{Link, LinkId},
     pickup::Anchor,
 };
+use parking_lot::Mutex;
 
-use crate::MachineId;
+use crate::{MachineId, promises::Harm};
 
 #[derive(Default)]
 pub(crate) struct History {
+    pub kit: Option<Kit>,
     pub writes: BTreeMap<VersionRef, Write>,
     /// What followed each version, where one of the two is no write but the engine's revival.
     pub revival_links: BTreeMap<VersionRef, BTreeSet<VersionRef>>,
@@ -40,27 +42,30 @@ pub(crate) struct History {
     pub cloned_at: BTreeMap<DeviceId, Duration>,
     /// Whether users have set out to revoke those, as the manual tells them to.
     pub clones_are_lost: bool,
+    /// Whether a thief has left the space unable to change its keys, so that nothing is carried.
+    pub is_beyond_repair: bool,
     /// The devices that an admin does not list, and whose enrolment may have been erased.
     pub ghosts: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
     /// The links that sharers were given, until a device reports them ended.
     pub links: BTreeMap<LinkId, (DocId, Link)>,
-    /// The names of the links that a device made after it was cloned.
-    pub cloned_links: BTreeSet<Name>,
+    /// The link that each of these names belongs to.
+    pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
     /// How many attempts to leave for a journey are under way.
     pub departures: usize,
     /// When each device that left for a journey began to read its log back, and when it stopped.
     pub journeys: BTreeMap<DeviceId, Range<Duration>>,
-    /// Every epoch that each admin has been seen in.
-    pub admins_epochs: BTreeSet<(EpochId, DeviceId)>,
     pub strikes: Vec<Strike>,
+    /// What thieves and twins had spoiled when the ledger had this many writes.
+    pub harm: Mutex<(usize, Arc<Harm>)>,
     /// The names in epochs that missed a joining admin, which then revoked all their holders.
     pub unheard: BTreeSet<Name>,
-    /// The machines on which the kit issued an epoch that an erased admin could not hear of.
-    pub blind_recoveries: BTreeSet<MachineId>,
+    /// How often live keys were tried after `done`, and how often only an excuse covered their gains.
+    pub done_checks: u64,
+    pub done_checks_excused: u64,
     /// The furthest that any wall clock has been from true time.
     pub skew: Duration,
     pub rare: BTreeMap<&'static str, u64>,
@@ -69,6 +74,7 @@ pub(crate) struct History {
 /// One change that entered a device's chain.
 pub(crate) struct Write {
     pub author: DeviceId,
+    pub machine: MachineId,
     /// The file's path, or `None` for a deletion.
     pub path: Option<DocPath>,
     /// The file's bytes, or `None` for a deletion.
@@ -105,12 +111,6 @@ pub(crate) struct Strike {
     pub at: Duration,
     /// When its last blow must have shown, once that is known.
     pub shown_at: Option<Duration>,
-    pub blobs: bool,
-    pub pickups: bool,
-    /// The admins that had reached the newest epoch that the vandal could name.
-    pub abreast: BTreeSet<DeviceId>,
-    /// If it went for content after `done`: the devices whose uploads its keys still opened.
-    pub exposed: BTreeSet<DeviceId>,
 }
 
 impl History {
@@ -143,15 +143,6 @@ impl History {
             || children.iter().any(|child| self.is_seen(space, *child))
     }
 
-    /// A write, and those whose chunks it may reuse.
-    pub fn lineage(&self, version: VersionRef) -> Vec<&Write> {
-        let parents = self.writes.iter().filter(|(_, write)| write.children.contains(&version));
-        parents
-            .flat_map(|(parent, _)| self.lineage(*parent))
-            .chain([&self.writes[&version]])
-            .collect()
-    }
-
     /// The changes that were based on a write, directly or not.
     pub fn descendants(&self, version: VersionRef) -> BTreeSet<VersionRef> {
         let (mut found, mut next) = (BTreeSet::new(), vec![version]);
@@ -169,13 +160,6 @@ impl History {
                 .any(|(sponsor, joiner)| joiner == device && self.descends_from(sponsor, ancestor))
     }
 
-    /// Whether a write was still unsaved when its author first ran on two machines.
-    pub fn is_by_clone(&self, write: &Write) -> bool {
-        self.cloned_at
-            .get(&write.author)
-            .is_some_and(|at| write.saved_at.is_none_or(|it| it >= *at))
-    }
-
     /// Whether a device may be unable to carry a record of its own that a vandal erased.
     pub fn may_forget(&self, device: DeviceId) -> bool {
         // One that leaves puts back what is gone by then, and carries it if the epoch has closed.
@@ -186,7 +170,8 @@ impl History {
                     && done_at.is_none_or(|done| leaving.start < done)
             })
         };
-        self.is_leaving(device)
+        self.is_beyond_repair
+            || self.is_leaving(device)
             || self.copied.contains(&device)
             || self.harmful_strikes().any(left_during)
     }
@@ -203,14 +188,6 @@ impl History {
     pub fn is_lost(&self, device: DeviceId) -> bool {
         self.cases.get(&device).is_some_and(|case| case.stolen.is_some() || case.asked_at.is_some())
             || self.clones_are_lost && self.cloned.contains(&device)
-    }
-
-    /// Whether a vandal, or a copy of its sponsor, can have erased a device's enrolment.
-    pub fn may_be_unenrolled(&self, device: DeviceId) -> bool {
-        self.enrolments().any(|(sponsor, joiner)| {
-            let erased = self.cloned.contains(&sponsor) || self.harmful_strikes().next().is_some();
-            joiner == device && (erased || self.may_be_unenrolled(sponsor))
-        })
     }
 
     /// Whether this device is lost, or one that vouched for it is. No other may be revoked.
@@ -261,6 +238,11 @@ impl History {
         self.sponsors
             .iter()
             .filter_map(move |(machine, sponsor)| Some((*sponsor, joiner(machine)?)))
+    }
+
+    /// Whether a machine is a thief's own.
+    pub fn is_thief(&self, machine: MachineId) -> bool {
+        self.strikes.iter().any(|strike| strike.from == machine)
     }
 
     /// The attacks that were made before `done`, and so are allowed to do harm.

@@ -14,11 +14,9 @@ impl Node {
     pub async fn share(&self, path: &str) -> Result<Link> {
         let doc = self.entry(path).ok_or(Error::Missing)?.version.doc;
         let link = self.call(async |space| space.share(doc).await).await?;
-        let (device, mut history) = (self.id(), self.history());
-        history.links.insert(link.signer.id(), (doc, link.clone()));
-        if history.cloned.contains(&device) {
-            history.cloned_links.extend(link.key.places().map(|place| place.name));
-        }
+        let (id, mut history) = (link.signer.id(), self.history());
+        history.links.insert(id, (doc, link.clone()));
+        history.link_names.extend(link.key.places().map(|place| (place.name, id)));
         Ok(link)
     }
 

@@ -21,7 +21,10 @@ pub use node::{Node, Snapshot};
 use parking_lot::{Mutex, MutexGuard};
 pub use user::NOW;
 
-use crate::{DiskImage, SimStore, StoreProfile, World, promises};
+use crate::{
+    DiskImage, Excuse, SimStore, StoreProfile, Threat, World,
+    promises::{self, Excuses},
+};
 
 /// Longer than any run's faults last.
 const INVITES_VALID_FOR: Duration = Duration::from_secs(3600);
@@ -40,6 +43,8 @@ pub struct Setup {
     pub lease: Duration,
     /// The space's history period.
     pub history: Duration,
+    /// Limits the excuses to those of one threat. A script may meet any stated limit.
+    pub threat: Option<Threat>,
     /// Prints what happens to standard error.
     pub narrate: bool,
     /// Applies to each engine.
@@ -53,6 +58,7 @@ impl Default for Setup {
             profile: StoreProfile::default(),
             lease: Duration::from_secs(2),
             history: Duration::from_secs(30 * 86_400),
+            threat: None,
             narrate: false,
             adapt: Arc::new(|_| {}),
         }
@@ -74,7 +80,7 @@ pub struct Cluster {
     setup: Setup,
     history: Arc<Mutex<History>>,
     nodes: Arc<Mutex<Vec<Node>>>,
-    kit: Arc<Mutex<Option<Kit>>>,
+    excuses: Arc<Excuses>,
 }
 
 impl Cluster {
@@ -85,14 +91,14 @@ impl Cluster {
             lease: setup.lease,
             history: setup.history,
         };
-        let (history, nodes, kit) = Default::default();
-        let cluster = Self { world: world.clone(), setup, history, nodes, kit };
-        let (founder, kit) = (cluster.add_node(), cluster.kit.clone());
+        let ((history, nodes), excuses) = (Default::default(), Excuses::new(setup.threat).into());
+        let cluster = Self { world: world.clone(), setup, history, nodes, excuses };
+        let founder = cluster.add_node();
         founder.launch(true, move |node, env| {
-            let (new, kit) = (new.clone(), kit.clone());
+            let new = new.clone();
             async move {
-                let (space, made) = Space::create(env, node.profile(), new).await?;
-                *kit.lock() = Some(made);
+                let (space, kit) = Space::create(env, node.profile(), new).await?;
+                node.history().kit = Some(kit);
                 Ok(space)
             }
         });
@@ -199,12 +205,17 @@ impl Cluster {
 
     /// The recovery kit.
     pub fn kit(&self) -> Kit {
-        self.kit.lock().clone().expect("the space has been created")
+        self.history().kit.clone().expect("the space has been created")
     }
 
     /// How often the engines took each uncommon path.
     pub fn rare_paths(&self) -> BTreeMap<&'static str, u64> {
         self.history().rare.clone()
+    }
+
+    /// How often the checkers have granted each excuse.
+    pub fn excuses_used(&self) -> BTreeMap<Excuse, u64> {
+        self.excuses.used()
     }
 
     pub(crate) fn tell(&self, what: fmt::Arguments<'_>) {
@@ -223,7 +234,7 @@ impl Cluster {
     }
 
     fn add_node(&self) -> Node {
-        let node = Node::new(&self.world, &self.setup, &self.history);
+        let node = Node::new(self);
         self.nodes.lock().push(node.clone());
         node
     }

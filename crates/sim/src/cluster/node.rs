@@ -6,8 +6,11 @@ use cranny_engine::{Env, Error, Event, Result, Space, Status, VersionRef};
 use cranny_format::{DeviceId, DeviceTag, enrolment::Profile, manifest::Vector};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Setup, history::History};
-use crate::{DiskImage, Machine, Process, World, promises};
+use super::{Cluster, Setup, history::History};
+use crate::{
+    DiskImage, Machine, Process, World,
+    promises::{self, Excuses, LockOut},
+};
 
 /// How long a device waits before it tries an operation again.
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -20,6 +23,7 @@ struct Shared {
     world: World,
     setup: Setup,
     history: Arc<Mutex<History>>,
+    excuses: Arc<Excuses>,
     machine: Machine,
     state: Mutex<State>,
 }
@@ -30,8 +34,9 @@ pub(crate) struct State {
     space: Option<Space>,
     device: Option<DeviceId>,
     fate: Option<Error>,
-    /// Whether its pickup has been seen to be lost since it stopped. A backup can bring it back.
-    pub was_locked_out: bool,
+    /// Why its pickup was seen to be lost since it stopped. A backup can bring it back.
+    pub locked_out: Option<LockOut>,
+    pub is_fate_judged: bool,
     /// Whether its background duties run.
     pub tended: bool,
 
@@ -66,11 +71,12 @@ pub struct Snapshot {
 }
 
 impl Node {
-    pub(super) fn new(world: &World, setup: &Setup, history: &Arc<Mutex<History>>) -> Self {
+    pub(super) fn new(Cluster { world, setup, history, excuses, .. }: &Cluster) -> Self {
         Self(Arc::new(Shared {
             world: world.clone(),
             setup: setup.clone(),
             history: history.clone(),
+            excuses: excuses.clone(),
             machine: world.add_machine(),
             state: Mutex::default(),
         }))
@@ -143,10 +149,11 @@ impl Node {
     }
 
     /// Stops a device that has lost its pickup. Its engine only warns, and keeps trying.
-    pub(crate) fn give_up(&self) {
+    pub(crate) fn give_up(&self, cause: LockOut) {
         self.0.machine.boot();
         self.tell(format_args!("is given up"));
-        self.state().fate = Some(Error::PickupLost);
+        let mut state = self.state();
+        (state.fate, state.locked_out) = (Some(Error::PickupLost), Some(cause));
     }
 
     /// Ends a pause, or starts it again after a crash.
@@ -230,7 +237,7 @@ impl Node {
         {
             let mut state = self.state();
             (state.process, state.space, state.fate) = (Some(process.clone()), None, None);
-            (state.tended, state.was_locked_out) = (tended, false);
+            (state.tended, state.locked_out, state.is_fate_judged) = (tended, None, false);
         }
         let mut env = process.env();
         (self.0.setup.adapt)(&mut env);
@@ -246,7 +253,9 @@ impl Node {
                         if !tended {
                             return;
                         }
-                        break space.run().await;
+                        let fate = space.run().await;
+                        promises::clones::check_stopped(&node, &space, &fate);
+                        break fate;
                     }
                 }
             };
@@ -353,6 +362,10 @@ impl Node {
 
     pub(crate) fn world(&self) -> &World {
         &self.0.world
+    }
+
+    pub(crate) fn excuses(&self) -> &Excuses {
+        &self.0.excuses
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {

@@ -1,15 +1,15 @@
 //! What a thief does with a device.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_crack::{Kind, Loot, Reach, Report, Vandalism, crack, vandalise};
+use cranny_crack::{Loot, Reach, Report, Vandalism, crack, vandalise};
 use cranny_engine::{Connector, Disk, Traffic};
-use cranny_format::{DeviceId, Name, epoch::EpochId};
+use cranny_format::Name;
 use futures::FutureExt;
 
 use super::{Node, history::Strike};
-use crate::{Process, StoreProfile, Verb, World, Xray, world::Hindsight};
+use crate::{Process, StoreProfile, World, Xray, world::Hindsight};
 
 impl Node {
     /// Takes the device's live keys, or follows those taken earlier as far as they now lead.
@@ -40,7 +40,7 @@ impl Node {
     /// Spoils what the device's live keys can name, from a machine of the thief's own.
     pub async fn vandalise(&self, plan: Vandalism) {
         let Some(loot) = self.steal_keys() else { return };
-        let thief = self.begin_strike(plan.blobs, plan.pickups);
+        let thief = self.begin_strike();
         vandalise(&loot, &thief, plan).await;
         self.end_strike(&thief);
     }
@@ -48,7 +48,7 @@ impl Node {
     /// Puts or deletes one control object on every store, as a thief with the device's keys.
     pub async fn tamper(&self, name: Name, bytes: Option<Bytes>) {
         self.steal_keys();
-        let thief = self.begin_strike(false, false);
+        let thief = self.begin_strike();
         for store in self.world().stores().iter().map(|store| thief.connect(&store.spec())) {
             let outcome = match bytes.clone() {
                 Some(bytes) => store.put(name, bytes, Traffic::Control).await,
@@ -71,44 +71,10 @@ impl Node {
         strike.expect("it has begun").shown_at = shown_at;
     }
 
-    /// The devices that put content which this one's keys open although it is `done`.
-    fn exposed_after_done(&self) -> BTreeSet<DeviceId> {
-        let (device, history) = (self.id(), self.history());
-        let case = history.cases.get(&device).filter(|case| case.done_at.is_some());
-        let Some(mut loot) = case.and_then(|case| case.loot.clone()) else {
-            return BTreeSet::new();
-        };
-        let served = crack_at_once(self.world(), &mut loot, None, Reach::Everything).served;
-        let blobs = served.iter().filter(|it| it.opened && it.kind == Kind::Blob);
-        let names: BTreeSet<_> = blobs.map(|it| it.name).collect();
-        self.world().with_log(|log| {
-            let requests = log.iter().map(|exchange| exchange.request);
-            let puts = requests.filter(|it| it.verb == Verb::Put && names.contains(&it.name));
-            puts.filter_map(|put| history.devices.get(&put.from).copied()).collect()
-        })
-    }
-
-    fn begin_strike(&self, blobs: bool, pickups: bool) -> Process {
+    fn begin_strike(&self) -> Process {
         let process = self.world().add_machine().boot();
         let (from, keys_of, at) = (process.machine().id(), self.id(), self.world().now());
-        let exposed = if blobs { self.exposed_after_done() } else { BTreeSet::new() };
-        let mut history = self.history();
-        let loot = history.cases.get(&keys_of).and_then(|case| case.loot.as_ref());
-        let keys = || loot.into_iter().flat_map(Loot::epoch_keys);
-        let is_named = |epoch: &EpochId| keys().any(|key| EpochId::new(key, &[]).tag == epoch.tag);
-        let newest = history.admins_epochs.iter().map(|(epoch, _)| *epoch).rfind(is_named);
-        let abreast = history.admins_epochs.iter().filter(|(epoch, _)| Some(*epoch) >= newest);
-        let abreast = abreast.map(|(_, admin)| *admin).collect();
-        history.strikes.push(Strike {
-            from,
-            keys_of,
-            at,
-            shown_at: None,
-            blobs,
-            pickups,
-            abreast,
-            exposed,
-        });
+        self.history().strikes.push(Strike { from, keys_of, at, shown_at: None });
         process
     }
 }

@@ -177,7 +177,9 @@ impl Node {
         let ((path, bytes), children) = (file.unzip(), Vec::new());
         self.state().queued.push(version);
         let writes = &mut self.history().writes;
-        let write = Write { author, path, bytes, children, written_at, wall, saved_at: None };
+        let machine = self.machine().id();
+        let write =
+            Write { author, machine, path, bytes, children, written_at, wall, saved_at: None };
         writes.insert(version, write);
         for parent in base {
             writes.entry(parent).and_modify(|parent| parent.children.push(version));

@@ -1,20 +1,17 @@
 //! A saved write is never lost, and every device that is online sees it within 30 s.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use cranny_engine::{Space, VersionRef};
 use cranny_format::DeviceId;
 
 use super::{
-    demand,
-    limits::{
-        is_beyond_repair, is_short_of_shares, may_be_erased, may_be_lost, may_have_lost_pickup,
-    },
+    Excuse, LockOut,
+    harm::NEVER,
+    judge,
+    limits::{is_short_of_shares, lock_out, may_be_lost, may_be_undone},
 };
-use crate::{Cluster, MachineId, Node, SimStore};
+use crate::{Cluster, MachineId, Node, SimStore, cluster::history::History};
 
 /// The promise.
 const SEEN_WITHIN: Duration = Duration::from_secs(30);
@@ -23,17 +20,14 @@ const SEEN_WITHIN: Duration = Duration::from_secs(30);
 const FAILURE_CHANCE_MAX: f64 = 0.02;
 
 /// Holds each device to the deadline. Its 30 s start when the write is saved, the device is running
-/// and online, and the stores are fit, whichever comes last. A write whose author's enrolment was
-/// erased can be lost. If the enrolment comes back, the 30 s start then.
+/// and online, and the stores are fit, whichever comes last. An excuse starts them anew when it ends.
 #[derive(Default)]
 pub(super) struct Watch {
     unfit_at: Option<Duration>,
-    /// When each device was last kept from its pickup by an outage.
-    stranded_at: BTreeMap<MachineId, Duration>,
-    /// When each device was last a stranger to an admin, with an enrolment that may be erased.
-    unlisted_at: BTreeMap<DeviceId, Duration>,
-    /// For each device, the places among the saved writes of those whose 30 s started later.
-    deferred: BTreeMap<MachineId, BTreeSet<usize>>,
+    /// When each device was last kept from its pickup by an outage, and why.
+    stranded_at: BTreeMap<MachineId, (Excuse, Duration)>,
+    /// For each device, the places among the saved writes of those that are late by an excuse.
+    deferred: BTreeMap<MachineId, BTreeMap<usize, Option<Excuse>>>,
     /// For each device: since when it has been steady, and how many saved writes it was checked for.
     checked: BTreeMap<MachineId, (Duration, usize)>,
 }
@@ -42,58 +36,86 @@ impl Watch {
     /// Checks the writes that are due, and returns the time until the next is.
     pub fn check(&mut self, cluster: &Cluster, nodes: &[Node]) -> Option<Duration> {
         let now = cluster.world().now();
-        if !stores_are_fit(cluster) || is_beyond_repair(cluster) {
+        if !stores_are_fit(cluster) {
             self.unfit_at = Some(now);
         }
         let all_up = cluster.world().stores().iter().all(SimStore::is_up);
-        for node in nodes.iter().filter(|node| !all_up && is_short_of_shares(node)) {
-            self.stranded_at.insert(node.machine().id(), now);
+        for node in nodes.iter().filter(|_| !all_up) {
+            let stranded = is_short_of_shares(node).map(|excuse| (excuse, now));
+            self.stranded_at.extend(stranded.map(|it| (node.machine().id(), it)));
         }
-        self.unlisted_at.extend(cluster.history().ghosts.iter().map(|ghost| (*ghost, now)));
         let is_due = |since: Duration| since + SEEN_WITHIN <= now;
         let due = cluster.history().saved.partition_point(|(at, _)| is_due(*at));
-        for node in nodes.iter().filter(|_| self.unfit_at.is_none_or(is_due)) {
+        let is_fit = self.unfit_at.is_none_or(is_due);
+        for node in nodes.iter().filter(|_| is_fit) {
             let steady =
                 node.machine().steady_since().map(|since| since.max(node.state().entered_at));
-            let steady = steady.map(|since| {
-                self.stranded_at.get(&node.machine().id()).map_or(since, |at| since.max(*at))
-            });
             let steady = steady.filter(|since| is_due(*since));
             let (Some(since), Some(space)) = (steady, node.try_space()) else { continue };
             let checked = self.checked.entry(node.machine().id()).or_default();
             let from = if checked.0 == since { checked.1 } else { 0 };
             *checked = (since, due);
-            let deferred = self.deferred.entry(node.machine().id()).or_default();
-            let mut places = std::mem::take(deferred);
-            places.extend(from..due);
-            if places.is_empty()
-                || !node.state().tended
-                || node.is_leaving()
-                || came_too_late(node, nodes)
-                || may_have_lost_pickup(node)
+            let mut places = self.deferred.remove(&node.machine().id()).unwrap_or_default();
+            places.extend((from..due).map(|place| (place, None)));
+            places.retain(|place, _| {
+                let history = node.history();
+                !history.is_seen(&space, history.saved[*place].1)
+            });
+            if !places.is_empty()
+                && node.state().tended
+                && !node.is_leaving()
+                && !came_too_late(node, nodes)
             {
-                continue;
-            }
-            let history = node.history();
-            for place in places {
-                let (at, version) = &history.saved[place];
-                let unlisted_at = self.unlisted_at.get(&history.writes[version].author);
-                if unlisted_at.is_some_and(|at| !is_due(*at)) {
-                    deferred.insert(place);
-                    continue;
-                }
-                demand!(
-                    Delivery,
-                    history.is_seen(&space, *version)
-                        || may_be_lost(&history, *version)
-                        || may_be_erased(&history, *version),
-                    "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}: {:?}",
-                    space.status().warnings
-                );
+                self.judge_late(node, &space, places);
             }
         }
         cluster.history().saved.get(due).map(|(at, _)| *at + SEEN_WITHIN - now)
     }
+
+    /// Demands an excuse for each write that is due and unseen. One that it had is not counted again.
+    fn judge_late(&mut self, node: &Node, space: &Space, places: BTreeMap<usize, Option<Excuse>>) {
+        let (machine, now) = (node.machine().id(), node.world().now());
+        let stranded = match lock_out(node) {
+            Some(LockOut::OutdatedBackup) => return,
+            Some(LockOut::Excused(excuse)) => Some((excuse, NEVER)),
+            None => self.stranded_at.get(&machine).copied(),
+        };
+        let history = node.history();
+        for (place, earlier) in places {
+            let (at, version) = history.saved[place];
+            let excuse = excuse_for_delay(node, &history, space.device(), version, stranded);
+            judge!(
+                Delivery,
+                node,
+                excuse.is_some() && excuse == earlier,
+                excuse,
+                "at {now:?} {node} has not seen {version:?}, which was saved at {at:?}: {:?}",
+                space.status().warnings
+            );
+            self.deferred.entry(machine).or_default().insert(place, excuse);
+        }
+    }
+}
+
+/// What has kept a write from a reader within the last 30 s.
+fn excuse_for_delay(
+    node: &Node,
+    history: &History,
+    reader: DeviceId,
+    version: VersionRef,
+    stranded: Option<(Excuse, Duration)>,
+) -> Option<Excuse> {
+    let world = node.world();
+    let lasts = |until: Duration| until.saturating_add(SEEN_WITHIN) > world.now();
+    let done_at = |keys_of| history.cases[keys_of].done_at.unwrap_or(NEVER);
+    if history.harmful_strikes().any(|strike| lasts(done_at(&strike.keys_of))) {
+        return Some(Excuse::ThiefAtWork);
+    }
+    let harm = history.harm(world);
+    let hidden = [harm.version(version), harm.enrolment(reader)].into_iter().flatten();
+    let mut excuses = hidden.map(|it| (it.excuse, it.until)).chain(stranded);
+    let excuse = excuses.find(|(_, until)| lasts(*until)).map(|(excuse, _)| excuse);
+    excuse.or_else(|| excuse_for_lack(node, history, version))
 }
 
 /// Whether a device is revoked unawares: it came in through one whose revocation was already
@@ -118,18 +140,34 @@ fn came_too_late(node: &Node, nodes: &[Node]) -> bool {
 
 /// Checks that a device that has settled holds every saved write.
 pub(super) fn check_none_lost(node: &Node) {
-    let lacking = lacking(node);
-    demand!(Delivery, lacking.is_none(), "{node} lacks a write that was saved: {lacking:?}");
+    for (at, version) in lacking(node) {
+        judge!(
+            Delivery,
+            node,
+            false,
+            excuse_for_lack(node, &node.history(), version),
+            "{node} lacks {version:?}, which was saved at {at:?}"
+        );
+    }
 }
 
-/// The first saved write that a device should hold and does not, with when it was saved.
-pub(super) fn lacking(node: &Node) -> Option<(Duration, VersionRef)> {
+/// Whether a device holds every saved write that can still reach it.
+pub(super) fn has_all(node: &Node) -> bool {
+    lacking(node).iter().all(|(_, it)| excuse_for_lack(node, &node.history(), *it).is_some())
+}
+
+fn excuse_for_lack(node: &Node, history: &History, version: VersionRef) -> Option<Excuse> {
+    let undone = || may_be_undone(node.world(), history, &node.try_space()?, version);
+    may_be_lost(node.world(), history, version).or_else(undone)
+}
+
+/// The saved writes that a device does not hold, with when each was saved.
+fn lacking(node: &Node) -> Vec<(Duration, VersionRef)> {
     let (space, history) = (node.space(), node.history());
-    let lacks = |version| !history.is_seen(&space, version) && !may_be_lost(&history, version);
-    history.saved.iter().copied().find(|(_, version)| lacks(*version))
+    history.saved.iter().copied().filter(|(_, it)| !history.is_seen(&space, *it)).collect()
 }
 
-/// Whether at most one store of three or more is out or has lost data, and no vandal is at work.
+/// Whether at most one store of three or more is out, silent or has lost data.
 fn stores_are_fit(cluster: &Cluster) -> bool {
     let stores = cluster.world().stores();
     let unfit = stores.iter().filter(|store| {
@@ -137,8 +175,5 @@ fn stores_are_fit(cluster: &Cluster) -> bool {
             || store.damage().lost_at.is_some()
             || store.profile().failure_chance > FAILURE_CHANCE_MAX
     });
-    let history = cluster.history();
-    unfit.count() <= usize::from(cluster.setup().stores >= 3)
-        && !cluster.world().is_obstructed()
-        && history.strikes.iter().all(|strike| history.cases[&strike.keys_of].done_at.is_some())
+    unfit.count() <= usize::from(cluster.setup().stores >= 3) && !cluster.world().is_obstructed()
 }

@@ -1,43 +1,42 @@
-//! The stated limits: what a vandal, a clone or a store that lost its disk is allowed to cost.
-//!
-//! A checker excuses nothing else, apart from the copies that `revocation` lists.
+//! Which excuse, if any, covers a write that is lost, content that is gone, or a device that is
+//! locked out. `revocation` has those for objects that outlast a revocation.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
-use cranny_engine::{Error, Traffic, VersionRef};
+use cranny_engine::{Error, Space, VersionRef};
 use cranny_format::{
-    Name,
+    DeviceId, Name,
     enrolment::Role,
     pickup::{Share, read_quorum},
 };
 
+use super::{
+    Excuse::{self, *},
+    harm::NEVER,
+    revocation::may_have_pickup_back,
+};
 use crate::{
-    Cluster, MachineId, Node, Request, SimStore, Verb, World,
-    cluster::history::{History, Strike, Write},
+    Cluster, Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim,
 };
 
-/// Notes who is locked out, who is an admin, who is listed as revoked, and whom an admin has never
-/// heard of.
+/// Notes who is locked out, who is an admin, who is listed as revoked, and whose enrolment no admin
+/// can find.
 pub(super) fn take_census(cluster: &Cluster) {
     let mut unlisted = None::<BTreeSet<_>>;
     for node in cluster.nodes() {
-        if node.fate() == Some(Error::PickupLost) && may_have_lost_pickup(&node) {
-            node.state().was_locked_out = true;
+        if node.fate() == Some(Error::PickupLost)
+            && let Some(cause) = lock_out(&node)
+        {
+            node.state().locked_out = Some(cause);
         }
         let Some(space) = node.try_space() else { continue };
         let devices = space.devices();
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
-        let status = is_admin.then(|| space.status());
         // One that no epoch names yet can do nothing without the kit.
         let is_unnamed =
             |it: &String| it.contains("no admin's device") || it.contains("becomes an admin when");
-        node.state().is_admin =
-            status.as_ref().is_some_and(|status| !status.warnings.iter().any(is_unnamed));
+        node.state().is_admin = is_admin && !space.status().warnings.iter().any(is_unnamed);
         let mut history = cluster.history();
-        history.admins_epochs.extend(status.map(|status| (status.epoch, status.device)));
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));
         if is_admin && space.is_caught_up() && !history.is_leaving(space.device()) {
             let entered = history.devices.values().copied();
@@ -47,176 +46,174 @@ pub(super) fn take_census(cluster: &Cluster) {
     }
     let mut history = cluster.history();
     if let Some(mut unlisted) = unlisted {
-        unlisted.retain(|device| history.may_be_unenrolled(*device));
+        unlisted.retain(|device| may_be_unenrolled(cluster.world(), &history, *device).is_some());
         history.ghosts = unlisted;
     }
 }
 
-/// Whether a vandal has struck, and no admin from before remains. Only an admin's database can
-/// replace what was erased, so the kit recovers no more than the vandal left.
-pub(super) fn is_beyond_repair(cluster: &Cluster) -> bool {
-    let struck_at = cluster.history().harmful_strikes().map(|strike| strike.at).min();
-    let Some(struck_at) = struck_at else { return false };
+/// Only an admin's database can replace an epoch, a closing or an enrolment that a thief has erased.
+/// If no admin from before remains, the kit recovers no more than the thief left.
+pub(super) fn may_be_beyond_repair(cluster: &Cluster) -> Option<Excuse> {
+    let struck_at = cluster.history().harmful_strikes().map(|strike| strike.at).max()?;
+    let harm = cluster.history().harm(cluster.world());
+    let staying = cluster.nodes().into_iter().filter(|it| it.fate().is_none() && !it.is_leaving());
+    let staying: Vec<_> = staying.collect();
+    // It slept through its demotion, whose commit is erased.
+    let is_demoted = |admin: &Node| {
+        staying.iter().filter_map(Node::try_space).any(|space| {
+            space.devices().iter().any(|it| it.id == admin.id() && it.role != Role::Admin)
+                && harm.is_lost(space.status().epoch)
+        })
+    };
     let is_elder = |node: &Node| {
         let was_admin = {
             let state = node.state();
             state.is_admin && state.entered_at < struck_at
         };
-        was_admin
-            && node.fate().is_none()
-            && !node.is_leaving()
-            && !may_have_lost_pickup(node)
-            && !is_demoted_unawares(cluster, node)
+        was_admin && !is_demoted(node)
     };
-    !cluster.nodes().iter().any(is_elder)
+    (harm.has_cut_the_way() && !staying.iter().any(is_elder)).then_some(ErasedRecord)
 }
 
-/// Whether a vandal struck at an epoch that this admin had not reached, and a member that stays is in
-/// one that has demoted it and has no admin left.
-fn is_demoted_unawares(cluster: &Cluster, admin: &Node) -> bool {
-    let id = admin.id();
-    let was_behind = cluster.history().harmful_strikes().any(|it| !it.abreast.contains(&id));
-    let has_demoted = |member: &Node| {
-        member.try_space().filter(|_| !member.is_leaving()).is_some_and(|space| {
-            let status = space.status();
-            space.devices().iter().any(|it| it.id == id && it.role != Role::Admin)
-                && status.warnings.iter().any(|it| it.contains("no admin's device is left"))
-                && admin.try_space().is_some_and(|it| it.status().epoch != status.epoch)
-        })
-    };
-    was_behind && cluster.nodes().iter().any(has_demoted)
+/// What hides a device's enrolment at present.
+pub(super) fn may_be_unenrolled(
+    world: &World,
+    history: &History,
+    device: DeviceId,
+) -> Option<Excuse> {
+    history.harm(world).enrolment(device).filter(|it| it.until == NEVER).map(|it| it.excuse)
 }
 
-/// A vandal can erase a manifest that nobody has read yet, and a clone can overwrite its twin's. But if
-/// somebody has read it, the check of views demands that all do.
-pub(super) fn may_be_lost(history: &History, version: VersionRef) -> bool {
+/// Whether a write was never reported saved, and its author then lost its disk or its place.
+pub(super) fn was_never_saved(history: &History, version: VersionRef) -> bool {
     let write = &history.writes[&version];
-    // A clone's compaction drops what its own write superseded, and that write may be overwritten.
-    let is_dropped_for = |later: &VersionRef| {
-        let later = &history.writes[later];
-        history.is_by_clone(later) && history.compactors.contains(&later.author)
+    write.saved_at.is_none()
+        && (history.copied.contains(&write.author) || history.is_leaving(write.author))
+}
+
+/// A write is lost if its manifest is hidden and its author cannot publish it again. But if somebody
+/// has read it, the check of views demands that all do.
+pub(super) fn may_be_lost(world: &World, history: &History, version: VersionRef) -> Option<Excuse> {
+    let (write, harm) = (&history.writes[&version], history.harm(world));
+    let is_orphan = history.may_forget(write.author);
+    let hidden = harm.version(version).filter(|it| it.until == NEVER);
+    let hidden = hidden.filter(|it| it.with_archive || is_orphan);
+    // A copy's compaction drops what its own write superseded, and its twin may overwrite that write.
+    let dropped_for = |later: VersionRef| {
+        let hidden = harm.version(later).filter(|it| it.excuse == TwinOverwrote)?;
+        history.compactors.contains(&history.writes[&later].author).then_some(hidden)
     };
-    // A device can run after its cut-off only if its shares were put back, and then writes for nobody.
+    let hidden = hidden.or_else(|| history.descendants(version).into_iter().find_map(dropped_for));
+    // A device can run after its cut-off only if its shares came back, and then writes for nobody.
     let cut_off_at = history.cases.get(&write.author).and_then(|case| case.cut_off_at);
-    history.is_by_clone(write)
-        || cut_off_at.is_some_and(|at| at <= write.written_at)
-        || !history.cloned.is_empty() && history.descendants(version).iter().any(is_dropped_for)
-        || write.saved_at.is_none() && history.copied.contains(&write.author)
-        || history.ghosts.contains(&write.author)
-        || history.may_forget(write.author) && may_be_erased(history, version)
+    let in_vain = cut_off_at.filter(|at| *at <= write.written_at);
+    (hidden.map(|it| it.excuse))
+        .or_else(|| in_vain.and_then(|_| may_have_pickup_back(world, history, write.author)))
 }
 
-/// Whether a vandal can have erased a write's manifest, so that it waits for its author to carry it.
-pub(super) fn may_be_erased(history: &History, version: VersionRef) -> bool {
-    let done_at = |strike: &Strike| history.cases[&strike.keys_of].done_at;
-    let written_at = history.writes[&version].written_at;
-    history.harmful_strikes().any(|strike| done_at(strike).is_none_or(|at| written_at < at))
-}
-
-/// Whether a vandal has deleted or overwritten a record that this machine put.
-pub(super) fn was_erased(world: &World, history: &History, author: MachineId) -> bool {
-    world.with_log(|log| {
-        let writes = || log.iter().map(|it| it.request).filter(|it| it.verb != Verb::Get);
-        let own = writes()
-            .filter(|it| (it.from, it.verb, it.traffic) == (author, Verb::Put, Traffic::Control));
-        let own: BTreeSet<_> = own.map(|it| it.name).collect();
-        writes().any(|it| {
-            own.contains(&it.name) && history.harmful_strikes().any(|strike| strike.from == it.from)
-        })
-    })
-}
-
-/// Whether this machine and a twin have put a record under one name. Names that other devices put
-/// too are hints.
-fn was_overwritten(world: &World, history: &History, author: MachineId) -> bool {
-    let mut putters = BTreeMap::<Name, BTreeSet<MachineId>>::new();
-    world.with_log(|log| {
-        for Request { from, verb, traffic, name, .. } in log.iter().map(|it| it.request) {
-            if (verb, traffic) == (Verb::Put, Traffic::Control) {
-                putters.entry(name).or_default().insert(from);
-            }
-        }
-    });
-    let is_same = |machine| history.devices.get(machine) == history.devices.get(&author);
-    putters.values().any(|all| all.len() > 1 && all.contains(&author) && all.iter().all(is_same))
-}
-
-/// Whether a vandal can have erased the record of a compaction by an admin that cannot carry it,
-/// or that admin's twin can have overwritten it.
-pub(super) fn may_hide_a_compaction(world: &World, history: &History) -> bool {
-    history.devices.iter().any(|(machine, admin)| {
-        history.compactors.contains(admin)
-            && history.may_forget(*admin)
-            && (was_erased(world, history, *machine) || was_overwritten(world, history, *machine))
-    })
-}
-
-/// Until `done`, a vandal can destroy content, and simulated devices hold no copy to repair it from.
-/// Erasing the way to the epoch that it was moved to does the same, if no admin that stays is there.
-/// It can also erase the record of an upload by a lost device, which no move then carries. Clones
-/// erase each other's records too, and one's view can release chunks that the other reuses.
-pub(super) fn may_be_destroyed(history: &History, version: VersionRef) -> bool {
-    let done_at = |keys_of| history.cases[keys_of].done_at;
-    let sources = history.lineage(version);
-    // A move leaves what an erased record named under the vandal's key.
-    let was_left = |source: &&Write| {
-        history.strikes.iter().any(|strike| {
-            strike.exposed.contains(&source.author)
-                && done_at(&strike.keys_of).is_some_and(|at| source.written_at < at)
-                && history.harmful_strikes().next().is_some()
-        })
-    };
-    if sources.iter().any(|source| history.is_by_clone(source) || was_left(source)) {
-        return true;
+/// What destroyed the content of a version that a device shows only by a successor of the engine's
+/// own, which put an earlier one back.
+pub(super) fn may_be_undone(
+    world: &World,
+    history: &History,
+    space: &Space,
+    version: VersionRef,
+) -> Option<Excuse> {
+    fn is_seen(history: &History, space: &Space, version: VersionRef) -> bool {
+        let children = history.writes.get(&version).into_iter().flat_map(|it| &it.children);
+        let mut later = children.chain(history.revival_links.get(&version).into_iter().flatten());
+        space.revision(version).is_ok_and(|revision| revision.is_some())
+            || later.any(|next| is_seen(history, space, *next))
     }
-    history.harmful_strikes().any(|strike| {
-        let until = done_at(&strike.keys_of).unwrap_or(Duration::MAX);
-        let is_gone = |admin| {
-            history.is_disowned(admin, until)
-                || history.ghosts.contains(&admin)
-                || history.copied.contains(&admin)
-                || history.journeys.get(&admin).is_some_and(|leaving| leaving.start < until)
-        };
-        let hides_keys = strike.abreast.iter().copied().all(is_gone);
-        sources.iter().any(|source| {
-            (strike.blobs || hides_keys || history.is_leaving(source.author))
-                && done_at(&strike.keys_of).is_none_or(|at| source.written_at < at)
-        })
-    })
+    let line = history.descendants(version).into_iter().chain([version]);
+    let mut line = line.filter(|_| is_seen(history, space, version));
+    line.find_map(|it| may_be_destroyed(world, history, it))
 }
 
-/// Whether too few shares remain, and enough would but for the stated limits.
-pub(super) fn may_have_lost_pickup(node: &Node) -> bool {
-    let Some(shares) = shares_of(node) else { return false };
+/// What destroyed the archive that held a version, if nobody has written it anew.
+pub(super) fn may_be_unarchived(
+    world: &World,
+    history: &History,
+    version: VersionRef,
+) -> Option<Excuse> {
+    let hidden = history.harm(world).version(version);
+    hidden.filter(|it| it.with_archive && it.until == NEVER).map(|it| it.excuse)
+}
+
+/// What hides the record that a version was dropped, so that it stays listed.
+pub(super) fn may_hide_its_drop(
+    world: &World,
+    history: &History,
+    version: VersionRef,
+) -> Option<Excuse> {
+    let hidden = history.harm(world).claim(|_, claim| *claim == Claim::Drop(version));
+    hidden.filter(|it| it.until == NEVER).map(|it| it.excuse)
+}
+
+/// What destroyed a version's content. Simulated devices hold no copy to repair it from.
+pub(super) fn may_be_destroyed(
+    world: &World,
+    history: &History,
+    version: VersionRef,
+) -> Option<Excuse> {
+    history.harm(world).content(version)
+}
+
+/// Why a device cannot gather its pickup.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LockOut {
+    /// Its disk is a backup that names only stores which have since left the space.
+    OutdatedBackup,
+    Excused(Excuse),
+}
+
+/// Says why too few shares remain, if enough would but for a stated cause.
+pub(super) fn lock_out(node: &Node) -> Option<LockOut> {
+    let shares = shares_of(node)?;
     let needed = read_quorum(shares.len());
-    shares.iter().filter(|share| share.whole).count() < needed
-        && shares.iter().filter(|share| share.whole || may_be_gone(node, share)).count() >= needed
+    let whole = shares.iter().filter(|share| share.whole).count();
+    let gone = shares.iter().filter(|share| !share.whole && whole < needed);
+    let causes: Vec<_> = gone.filter_map(|share| why_gone(node, share)).collect();
+    let is_attack = |cause: &&LockOut| matches!(cause, LockOut::Excused(it) if *it != TwoShares);
+    let is_backup = |cause: &&LockOut| **cause == LockOut::OutdatedBackup;
+    let all_outdated = causes.iter().all(|cause| is_backup(&cause));
+    let cause = causes.iter().find(is_attack).copied();
+    let cause = cause.or(all_outdated.then_some(LockOut::OutdatedBackup));
+    (whole < needed && whole + causes.len() >= needed)
+        .then(|| cause.unwrap_or(LockOut::Excused(TwoShares)))
 }
 
-/// Whether a share's store has lost data, or a vandal has spoiled the share. A backup may also name
-/// a store that has since stopped being a home, and a clone that leaves destroys its twin's shares.
-fn may_be_gone(node: &Node, share: &HeldShare) -> bool {
-    let (Some(device), history) = (node.device(), node.history()) else { return true };
+/// A thief may have spoiled a share, or a twin that leaves, or its store may have lost it.
+fn why_gone(node: &Node, share: &HeldShare) -> Option<LockOut> {
+    let (Some(device), history) = (node.device(), node.history()) else {
+        return Some(LockOut::OutdatedBackup);
+    };
+    let spoils = |Mark { request, .. }: &Mark| {
+        let is_twin = request.from != node.machine().id()
+            && history.devices.get(&request.from) == Some(&device);
+        let twin = (is_twin && request.verb == Verb::Delete).then_some(TwinUnaware);
+        history.is_thief(request.from).then_some(ThiefTouched).or(twin)
+    };
+    let spoiled = node.world().with_ledger(|ledger| ledger.of(share.name).iter().find_map(spoils));
     let mut anchors = history.anchors.get(&device).into_iter().flatten();
     let is_rehoused = anchors.any(|anchor| !anchor.ticket.homes.contains(&share.home.spec().id));
-    let is_twin = |from| from != node.machine().id() && history.devices.get(&from) == Some(&device);
-    let spoils = |Request { from, store, verb, name, .. }| {
-        (store, name) == (share.home.index(), share.name)
-            && (verb == Verb::Delete && is_twin(from)
-                || verb != Verb::Get && history.strikes.iter().any(|strike| strike.from == from))
-    };
-    share.home.damage().lost_at.is_some()
-        || is_rehoused && history.copied.contains(&device)
-        || node.world().with_log(|log| log.iter().any(|exchange| spoils(exchange.request)))
+    let is_outdated = is_rehoused && history.copied.contains(&device);
+    let is_lost = share.home.damage().lost_at.is_some();
+    (spoiled.map(LockOut::Excused))
+        .or(is_outdated.then_some(LockOut::OutdatedBackup))
+        .or(is_lost.then_some(LockOut::Excused(TwoShares)))
 }
 
-/// Whether a store is out that the device cannot do without. One that joined during an outage, or
-/// has lost a share, depends on the other two home stores until all three are up.
-pub(super) fn is_short_of_shares(node: &Node) -> bool {
-    shares_of(node).is_some_and(|shares| {
-        let at_hand = shares.iter().filter(|share| share.whole && share.home.is_up());
-        shares.iter().any(|share| !share.home.is_up())
-            && at_hand.count() < read_quorum(shares.len())
+/// Why a device cannot do without a store that is out: it lacks the share of another.
+pub(super) fn is_short_of_shares(node: &Node) -> Option<Excuse> {
+    let shares = shares_of(node)?;
+    let at_hand = shares.iter().filter(|share| share.whole && share.home.is_up());
+    let is_short = shares.iter().any(|share| !share.home.is_up())
+        && at_hand.count() < read_quorum(shares.len());
+    let mut gone = shares.iter().filter(|share| !share.whole && is_short);
+    gone.next().map(|share| match why_gone(node, share) {
+        Some(LockOut::Excused(excuse)) => excuse,
+        _ => TwoShares,
     })
 }
 

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use cranny_crack::{Kind, Served};
-use cranny_engine::{LinkStage, Result, Space};
+use cranny_engine::{LinkInfo, LinkStage, Result, Space};
 use cranny_format::{DocId, link::Link};
 
 use super::{
-    demand,
-    revocation::{Excuse, is_excused},
+    Excuse, demand, judge,
+    leftovers::{Moment, excuse_for},
 };
-use crate::{Cluster, Node};
+use crate::{Cluster, Node, records::Claim};
 
 /// Far longer than the last keeper in a healthy world waits for its turn.
 const RENEWAL_TIME_MAX: Duration = Duration::from_secs(300);
@@ -35,9 +35,11 @@ pub(crate) fn check_reports(node: &Node, space: &Space) {
                     opened: true,
                     fresh: true,
                 };
-                demand!(
+                judge!(
                     Revocation,
-                    !store.may_serve(name) || is_excused(node, &served, Excuse::UntilSweep),
+                    node,
+                    !store.may_serve(name),
+                    excuse_for(node, info.id, &served, Moment::Reported),
                     "{node} reports a link ended, but its holder can fetch {served:?}"
                 );
             }
@@ -62,29 +64,37 @@ pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
     let links: Vec<_> = cluster.history().links.values().cloned().collect();
     for (doc, link) in links {
         while !is_settled(cluster, witness, doc, &link).await {
-            let links = witness.space().links();
-            demand!(
-                Progress,
-                cluster.world().now() < deadline,
-                "a link of {doc:?} lags: {links:?}"
-            );
+            let (links, excuse) = (witness.space().links(), may_be_spoiled(witness, &link));
+            let is_ending =
+                |it: &LinkInfo| it.id == link.signer.id() && it.stage == LinkStage::Ending;
+            let excuse = excuse.filter(|_| !links.iter().any(is_ending));
+            if excuse.is_some() || cluster.world().now() >= deadline {
+                judge!(Progress, witness, false, excuse, "a link of {doc:?} lags: {links:?}");
+                break;
+            }
             cluster.world().sleep(LOOK_EVERY).await;
         }
     }
+}
+
+/// What spoiled a link's copy, hid its record, or destroyed the content that it is to show.
+fn may_be_spoiled(witness: &Node, link: &Link) -> Option<Excuse> {
+    let (history, id) = (witness.history(), link.signer.id());
+    let (harm, doc) = (history.harm(witness.world()), history.links.get(&id)?.0);
+    let mut names = link.key.places().map(|place| place.name);
+    let mut versions = history.writes.keys().filter(|version| version.doc == doc);
+    (names.any(|name| harm.is_touched(name)).then_some(Excuse::ThiefTouched))
+        .or_else(|| harm.claim(|_, claim| *claim == Claim::Link(id)).map(|it| it.excuse))
+        .or_else(|| versions.find_map(|version| harm.content(*version)))
 }
 
 async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) -> bool {
     let space = witness.space();
     let stage =
         space.links().into_iter().find(|info| info.id == link.signer.id()).map(|it| it.stage);
-    // Nothing mends a link's copy until the next edit or `share`, and a vandal or clone can erase its record.
-    let spoiled = cluster.world().stores().iter().any(|store| store.damage().lost_at.is_some())
-        || !cluster.history().strikes.is_empty()
-        || !cluster.history().cloned.is_empty();
     match stage {
         Some(LinkStage::Ended) => true,
         Some(LinkStage::Ending) => false,
-        _ if spoiled => true,
         None => false,
         Some(LinkStage::Open) => {
             let live = space.history(doc).unwrap_or_default().into_iter();

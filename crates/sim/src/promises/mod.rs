@@ -1,7 +1,11 @@
 //! One checker for each promise. They see only the engine's public interface, the history of what
 //! users were told, and the stores.
 
+pub(crate) mod clones;
 pub(crate) mod delivery;
+mod excuses;
+mod harm;
+mod leftovers;
 mod limits;
 pub(crate) mod links;
 pub(crate) mod past;
@@ -11,6 +15,11 @@ mod settle;
 pub(crate) mod views;
 
 use std::time::Duration;
+
+pub(crate) use excuses::Excuses;
+pub use excuses::{Excuse, Threat};
+pub(crate) use harm::Harm;
+pub(crate) use limits::LockOut;
 
 use crate::Cluster;
 
@@ -41,6 +50,16 @@ macro_rules! demand {
     };
 }
 pub(crate) use demand;
+
+/// As [`demand`], unless there is an excuse that the run of `node` may plead.
+macro_rules! judge {
+    ($promise:ident, $node:expr, $condition:expr, $excuse:expr, $($why:tt)+) => {
+        if !$condition && let Err(note) = $node.excuses().plead($excuse) {
+            $crate::promises::demand!($promise, false, "{}{note}", format_args!($($why)+));
+        }
+    };
+}
+pub(crate) use judge;
 
 /// Checks every device, round after round.
 pub(crate) async fn watch(cluster: Cluster) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use cranny_engine::{Error, Result, VersionRef};
 
 use super::{
-    demand,
-    limits::{may_be_destroyed, may_be_lost, may_hide_a_compaction},
+    demand, judge,
+    limits::{may_be_destroyed, may_be_lost, may_hide_its_drop, was_never_saved},
 };
 use crate::Node;
 
@@ -18,22 +18,24 @@ pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u
         _ if !node.history().writes.contains_key(&version) => {
             let history = node.history();
             let mut earlier = history.writes.iter().filter(|(it, _)| it.doc == version.doc);
+            let excuse =
+                earlier.clone().find_map(|(it, _)| may_be_destroyed(node.world(), &history, *it));
             let is_earlier = |bytes| earlier.any(|(_, it)| it.bytes.as_deref() == Some(bytes));
-            let has_cause = !history.strikes.is_empty() || !history.cloned.is_empty();
-            demand!(
-                Views,
-                has_cause && answer.as_ref().map_or(true, is_earlier),
-                "nobody wrote {version:?}"
-            );
+            let is_revival = answer.as_ref().map_or(true, is_earlier);
+            judge!(Views, node, false, excuse.filter(|_| is_revival), "nobody wrote {version:?}");
         }
         Ok(bytes) => {
             let written = node.bytes_of(version);
             demand!(Retention, written.as_deref() == Some(bytes), "{version:?} has wrong bytes");
         }
         Err(Error::Missing | Error::Invalid(_) | Error::Format(_)) => {
-            let excused =
-                may_be_dropped(node, version) || may_be_destroyed(&node.history(), version);
-            demand!(Retention, excused, "{node} cannot read {version:?}: {answer:?}");
+            judge!(
+                Retention,
+                node,
+                may_be_dropped(node, version),
+                may_be_destroyed(node.world(), &node.history(), version),
+                "{node} cannot read {version:?}: {answer:?}"
+            );
         }
         Err(_) => {}
     }
@@ -43,12 +45,14 @@ pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u
 pub(super) async fn check_everything_opens(node: &Node, period: Duration) {
     let reads = kept_files(node, period).into_iter().map(async |version| {
         let answer = node.read_version(version).await;
-        let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none())
-            || may_be_dropped(node, version)
-                && may_hide_a_compaction(node.world(), &node.history());
-        demand!(
+        let dropped = node.space().revision(version).is_ok_and(|revision| revision.is_none());
+        let (world, history) = (node.world(), node.history());
+        judge!(
             Retention,
-            answer.is_ok() || dropped || may_be_destroyed(&node.history(), version),
+            node,
+            answer.is_ok() || dropped,
+            may_hide_its_drop(world, &history, version)
+                .or_else(|| may_be_destroyed(world, &history, version)),
             "{node} keeps {version:?} and cannot read it: {answer:?}"
         );
     });
@@ -66,10 +70,11 @@ fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
             let kept = space.revision(*version).is_ok_and(|revision| revision.is_some());
             let children = write.children.iter().map(|child| history.writes[child].written_at);
             let expired = children.min().is_some_and(|at| at + period <= now + slack);
-            let never_came = may_be_lost(&history, *version);
-            demand!(
+            judge!(
                 Retention,
-                kept || expired || never_came,
+                node,
+                kept || expired || was_never_saved(&history, *version),
+                may_be_lost(node.world(), &history, *version),
                 "{version:?} was dropped within the period"
             );
             kept.then_some(*version)

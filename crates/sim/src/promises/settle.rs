@@ -12,11 +12,10 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::{
-    delivery, demand,
-    limits::{is_beyond_repair, may_have_lost_pickup, take_census},
-    retention,
-    revocation::{self, Excuse},
-    views,
+    Excuse, LockOut, delivery, demand, judge,
+    leftovers::Moment,
+    limits::{lock_out, may_be_beyond_repair, take_census},
+    retention, revocation, views,
 };
 use crate::{Cluster, NOW, Node};
 
@@ -32,15 +31,11 @@ impl Cluster {
     /// Returns the devices that are still in the space.
     pub async fn settle(&self) -> Vec<Node> {
         self.heal();
+        self.history().clones_are_lost = true;
         let deadline = self.world().now() + SETTLE_TIME_MAX;
         let mut swept = false;
         let members = loop {
             self.world().sleep(LOOK_EVERY).await;
-            if is_beyond_repair(self) {
-                self.history().count("limit: a vandal outlasted every admin");
-                self.nodes().iter().for_each(revocation::check_client_fetched_nothing);
-                return Vec::new();
-            }
             match self.attend().await {
                 Ok(members) if !swept && self.needs_sweep() => {
                     swept = sweep(&members).await;
@@ -49,15 +44,18 @@ impl Cluster {
                 // Equal heads can hide the two sides of a fork, which take a while to be exchanged.
                 // A restored device can also be alone with a write of its own that is still stale.
                 Ok(members)
-                    if views::agree(&members)
-                        && members.iter().all(|it| delivery::lacking(it).is_none())
+                    if views::agree(&members) && members.iter().all(delivery::has_all)
                         || self.world().now() >= deadline =>
                 {
                     break members;
                 }
                 Ok(_) => {}
-                Err(why) => {
-                    demand!(Progress, self.world().now() < deadline, "{why}");
+                Err(why) if self.world().now() >= deadline => {
+                    judge!(Progress, self.node(0), false, may_be_beyond_repair(self), "{why}");
+                    self.check_what_is_left().await;
+                    return Vec::new();
+                }
+                Err(_) => {
                     if self.world().now() + SETTLE_TIME_MAX / 2 >= deadline {
                         self.leave_one_admin().await;
                     }
@@ -71,10 +69,8 @@ impl Cluster {
             // What a vandal hid from the move is deleted just after its record has been carried.
             self.world().sleep(LOOK_EVERY + self.setup().profile.staleness).await;
         }
-        self.check_revocations(witness);
-        let opened = retention::check_everything_opens(witness, self.setup().history);
-        let finished = timeout(SETTLE_TIME_MAX, opened).await.is_ok();
-        demand!(Progress, finished, "{witness} cannot read in a healthy world");
+        self.check_revocations(witness, Moment::End);
+        self.check_reads(witness).await;
         super::links::check_settled(self, witness).await;
         members
     }
@@ -82,7 +78,6 @@ impl Cluster {
     /// Ends every outage, pause and rule, and restarts what crashed.
     pub fn heal(&self) {
         self.world().release_all();
-        self.history().clones_are_lost = true;
         for store in self.world().stores() {
             store.tune(|profile| profile.failure_chance = 0.0);
             store.start();
@@ -104,8 +99,9 @@ impl Cluster {
         let is_anyone_leaving = self.history().departures > 0;
         take_census(self);
         nodes.iter().for_each(check_fate);
-        let is_stranded = |node: &&Node| node.fate().is_none() && may_have_lost_pickup(node);
-        nodes.iter().filter(is_stranded).for_each(Node::give_up);
+        for node in nodes.iter().filter(|node| node.fate().is_none()) {
+            lock_out(node).inspect(|cause| node.give_up(*cause));
+        }
         let open: Vec<_> = nodes.iter().filter(|node| node.try_space().is_some()).collect();
         let is_opening = |node: &&Node| {
             node.try_space().is_none() && node.fate().is_none() && !node.state().away
@@ -227,14 +223,35 @@ impl Cluster {
         self.world().stores().iter().any(|store| store.damage().lost_at.is_some())
     }
 
-    fn check_revocations(&self, witness: &Node) {
+    /// Makes the final checks in a space that a thief has left beyond repair. Its devices cannot
+    /// converge, so each is held to them alone, and no admin sweeps a restored store.
+    async fn check_what_is_left(&self) {
+        self.history().is_beyond_repair = true;
+        self.history().count("a thief outlasted every admin");
+        self.check_revocations(&self.node(0), Moment::Reported);
+        for node in self.nodes().iter().filter(|it| it.try_space().is_some() && !it.is_leaving()) {
+            views::check_versions(node, &node.space());
+            delivery::check_none_lost(node);
+            self.check_reads(node).await;
+        }
+    }
+
+    async fn check_reads(&self, witness: &Node) {
+        let opened = retention::check_everything_opens(witness, self.setup().history);
+        let finished = timeout(SETTLE_TIME_MAX, opened).await.is_ok();
+        // A read that misses waits for the move, which waits for an admin.
+        let excuse = self.history().is_beyond_repair.then_some(Excuse::ErasedRecord);
+        judge!(Progress, witness, finished, excuse, "{witness} cannot read in a healthy world");
+    }
+
+    fn check_revocations(&self, witness: &Node, moment: Moment) {
         self.nodes().iter().for_each(revocation::check_client_fetched_nothing);
         let done: Vec<_> = (self.history().cases.iter())
             .filter_map(|(device, case)| case.done_at.map(|_| *device))
             .collect();
         for device in done {
-            revocation::check_disk_opens_nothing(witness, device, Excuse::None);
-            revocation::check_keys_open_nothing(witness, device, Excuse::None);
+            revocation::check_disk_opens_nothing(witness, device, moment);
+            revocation::check_keys_open_nothing(witness, device, moment);
         }
     }
 }
@@ -266,12 +283,19 @@ async fn sweep(members: &[Node]) -> bool {
 /// Checks that a device stopped only for a stated cause.
 fn check_fate(node: &Node) {
     let Some(fate) = node.fate() else { return };
+    if std::mem::replace(&mut node.state().is_fate_judged, true) {
+        return;
+    }
+    let locked_out = node.state().locked_out.filter(|_| fate == Error::PickupLost);
     let justified = match &fate {
         _ if node.device().is_none() => true,
-        Error::Revoked => node.history().is_suspect(node.id()),
+        Error::Revoked | Error::PickupLost if node.history().is_suspect(node.id()) => true,
         Error::Cloned => node.history().copied.contains(&node.id()),
-        Error::PickupLost => node.state().was_locked_out || node.history().is_suspect(node.id()),
-        _ => false,
+        _ => locked_out == Some(LockOut::OutdatedBackup),
     };
-    demand!(Progress, justified, "{node} stopped: {fate}");
+    let excuse: Option<Excuse> = match locked_out {
+        Some(LockOut::Excused(excuse)) => Some(excuse),
+        _ => None,
+    };
+    judge!(Progress, node, justified, excuse, "{node} stopped: {fate}");
 }

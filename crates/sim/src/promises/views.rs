@@ -1,12 +1,12 @@
 //! Views converge, and none moves back.
 
-use cranny_engine::{Space, VersionRef};
+use cranny_engine::Space;
 
 use super::{
-    demand,
-    limits::{may_be_destroyed, may_be_lost},
+    demand, judge,
+    limits::{may_be_destroyed, may_be_lost, may_be_unarchived, may_be_undone, was_never_saved},
 };
-use crate::{Node, cluster::history::History};
+use crate::Node;
 
 /// Checks that no head is below one that the device has shown before.
 pub(crate) fn check_heads(node: &Node, space: &Space) {
@@ -43,17 +43,24 @@ pub(super) fn check_converged(nodes: &[Node]) {
         entries.iter().any(|entry| entry.version == version || entry.twins.contains(&version))
     };
     for (version, write) in history.writes.iter().filter(|(_, write)| write.bytes.is_some()) {
-        let superseded = write.children.iter().any(|child| history.is_seen(&space, *child));
-        let live = history.is_seen(&space, *version) && !superseded;
-        let undone = live && may_be_destroyed(&history, *version);
-        let revived = !live
-            && write
-                .children
-                .iter()
-                .all(|child| may_be_lost(&history, *child) || !history.is_seen(&space, *child));
-        demand!(
+        let mut successors = write.children.iter().filter(|it| history.is_seen(&space, **it));
+        let live = history.is_seen(&space, *version) && successors.clone().next().is_none();
+        // A successor that is lost may be known only by one of its own.
+        let is_revived = shown(*version)
+            && successors.clone().next().is_some()
+            && successors.clone().all(|child| was_never_saved(&history, *child));
+        let excuse = || match live {
+            true => may_be_destroyed(first.world(), &history, *version),
+            false => successors.try_fold(None, |found, child| {
+                let excuse = may_be_lost(first.world(), &history, *child);
+                (excuse.is_some() || was_never_saved(&history, *child)).then(|| found.or(excuse))
+            })?,
+        };
+        judge!(
             Views,
-            shown(*version) == live || undone || revived && superseded,
+            first,
+            shown(*version) == live || is_revived,
+            { excuse }(),
             "{version:?} should be live: {live}"
         );
     }
@@ -61,21 +68,15 @@ pub(super) fn check_converged(nodes: &[Node]) {
 
 fn check_shows(node: &Node, space: &Space, witness: &Node) {
     let versions = witness.state().view.versions.clone();
-    let history = node.history();
+    let (world, history) = (node.world(), node.history());
     for version in versions.into_iter().filter(|version| history.writes.contains_key(version)) {
-        let seen = shows_or_supersedes(&history, space, version);
-        demand!(Views, seen, "{node} lacks {version:?}, which {witness} has shown");
+        judge!(
+            Views,
+            node,
+            history.is_seen(space, version),
+            may_be_undone(world, &history, space, version)
+                .or_else(|| may_be_unarchived(world, &history, version)),
+            "{node} lacks {version:?}, which {witness} has shown"
+        );
     }
-}
-
-/// Like [`History::is_seen`], but the line may pass through the version with which the engine
-/// undid one whose content was destroyed.
-fn shows_or_supersedes(history: &History, space: &Space, version: VersionRef) -> bool {
-    let write = history.writes.get(&version);
-    let links = history.revival_links.get(&version);
-    let links = links.filter(|_| write.is_none() || may_be_destroyed(history, version));
-    let mut later =
-        write.into_iter().flat_map(|it| &it.children).chain(links.into_iter().flatten());
-    space.revision(version).is_ok_and(|revision| revision.is_some())
-        || later.any(|next| shows_or_supersedes(history, space, *next))
 }

@@ -17,7 +17,9 @@ use cranny_format::enrolment::Role;
 use plan::{Plan, Step};
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::{Adapt, Backup, Cluster, MachineId, Node, SimRng, Snapshot, World, simulate};
+use crate::{
+    Adapt, Backup, Cluster, Excuse, MachineId, Node, SimRng, Snapshot, Threat, World, simulate,
+};
 
 /// What one run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,17 +34,32 @@ pub struct Summary {
     pub saved: u64,
     /// The revocations that were reported done.
     pub done: u64,
+    /// How often a revoked device's live keys were tried after its `done`.
+    pub done_checks: u64,
+    /// How many of those checks passed only by an excuse.
+    pub done_checks_excused: u64,
+    /// How often each excuse was granted.
+    pub excuses: BTreeMap<Excuse, u64>,
     /// How often the engines took each uncommon path.
     pub rare: BTreeMap<&'static str, u64>,
 }
 
-/// How to run a seed. None of this changes what the seed draws.
+/// How to run a seed.
 #[derive(Clone, Default)]
 pub struct Options {
+    /// What the run is up against, in place of [`Threat::of_seed`].
+    pub threat: Option<Threat>,
     /// Prints each step and each uncommon path to standard error.
     pub narrate: bool,
     /// As [`crate::Setup::adapt`].
     pub adapt: Option<Adapt>,
+}
+
+impl Options {
+    /// What a seed's run is up against.
+    pub fn threat_of(&self, seed: u64) -> Threat {
+        self.threat.unwrap_or(Threat::of_seed(seed))
+    }
 }
 
 /// Runs one seed to its end.
@@ -53,7 +70,7 @@ pub struct Options {
 pub fn run_seed(seed: u64, options: &Options) -> Summary {
     simulate(seed, async |world| {
         let mut rng = world.fork_rng();
-        let mut plan = Plan::draw(&mut rng);
+        let mut plan = Plan::draw(options.threat_of(seed), &mut rng);
         plan.setup.narrate = options.narrate;
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
         let cluster = Cluster::create(&world, plan.setup.clone()).await;
@@ -62,6 +79,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         run.populate().await;
         run.play().await;
         cluster.tell(format_args!("healing"));
+        cluster.await_clones().await;
         cluster.settle().await;
         summarise(&cluster)
     })
@@ -186,6 +204,9 @@ fn summarise(cluster: &Cluster) -> Summary {
         requests,
         saved: history.saved.len() as u64,
         done: history.cases.values().filter(|case| case.done_at.is_some()).count() as u64,
+        done_checks: history.done_checks,
+        done_checks_excused: history.done_checks_excused,
+        excuses: cluster.excuses_used(),
         rare: history.rare.clone(),
     }
 }

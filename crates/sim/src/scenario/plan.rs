@@ -8,7 +8,7 @@ use std::{fmt, time::Duration};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{errands::Errand, faults::Fault, membership::Change, workload::Work};
-use crate::{Setup, SimRng, StoreProfile};
+use crate::{Setup, SimRng, StoreProfile, Threat};
 
 /// One thing that happens.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +19,7 @@ pub(super) enum Step {
     Errand(Errand),
 }
 
-/// Each kind of step, the share of seeds that have it, and its weight in those.
+/// Each kind of honest step, the share of seeds that have it, and its weight in those.
 const MENU: &[(Step, f64, u32)] = &[
     (Step::Work(Work::Write), 1.0, 24),
     (Step::Work(Work::WriteLarge), 0.05, 2),
@@ -34,8 +34,6 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Membership(Change::Revoke), 0.7, 4),
     (Step::Membership(Change::RevokeMany), 0.2, 2),
     (Step::Membership(Change::RevokeOwn), 0.3, 3),
-    (Step::Membership(Change::Theft), 0.25, 3),
-    (Step::Membership(Change::Vandal), 0.15, 5),
     (Step::Membership(Change::Recover), 0.1, 1),
     (Step::Membership(Change::SetRole), 0.25, 3),
     (Step::Membership(Change::AddStore), 0.15, 2),
@@ -46,7 +44,6 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Fault(Fault::Offline), 0.5, 4),
     (Step::Fault(Fault::ClockJump), 0.2, 2),
     (Step::Fault(Fault::RestoreDevice), 0.15, 4),
-    (Step::Fault(Fault::CloneDevice), 0.08, 3),
     (Step::Fault(Fault::Outage), 0.5, 4),
     (Step::Fault(Fault::LatePuts), 0.3, 3),
     (Step::Fault(Fault::Wipe), 0.2, 2),
@@ -55,9 +52,19 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Work(Work::Link), 0.2, 8),
     (Step::Errand(Errand::Restore), 0.25, 4),
     (Step::Errand(Errand::Rewind), 0.2, 3),
-    (Step::Errand(Errand::Undo), 0.15, 3),
     (Step::Errand(Errand::Travel), 0.2, 5),
 ];
+
+/// What a thief adds. A vandal needs a device whose revocation was asked for.
+const THIEF_MENU: &[(Step, f64, u32)] = &[
+    (Step::Membership(Change::Revoke), 1.0, 1),
+    (Step::Membership(Change::Theft), 0.5, 3),
+    (Step::Membership(Change::Vandal), 0.5, 5),
+    (Step::Errand(Errand::Undo), 0.3, 3),
+];
+
+/// What clones add.
+const CLONES_MENU: &[(Step, f64, u32)] = &[(Step::Fault(Fault::CloneDevice), 1.0, 3)];
 
 /// The share of seeds with enough devices for relays. Such a run costs as much as ten others.
 const CROWDED_SHARE: f64 = 0.015;
@@ -84,7 +91,7 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn draw(rng: &mut SimRng) -> Self {
+    pub fn draw(threat: Threat, rng: &mut SimRng) -> Self {
         let millis = Duration::from_millis;
         let latency = millis(one_of(rng, &[2, 20, 40, 120]));
         let (crowded, sharded) = (rng.random_bool(CROWDED_SHARE), rng.random_bool(SHARDED_SHARE));
@@ -102,11 +109,16 @@ impl Plan {
             lateness: millis(one_of(rng, &[500, 5000, 60_000])),
         };
         let history = Duration::from_secs(one_of(rng, &[0, 0, 20, 86_400]));
-        let menu = MENU.iter().filter(|(_, share, _)| rng.random_bool(*share));
+        let added = match threat {
+            Threat::Faults => &[],
+            Threat::Thief => THIEF_MENU,
+            Threat::Clones => CLONES_MENU,
+        };
+        let menu = MENU.iter().chain(added).filter(|(_, share, _)| rng.random_bool(*share));
         let huge = sharded.then_some((Step::Work(Work::WriteHuge), HUGE_WEIGHT));
         Self {
             menu: menu.map(|(step, _, weight)| (*step, *weight)).chain(huge).collect(),
-            setup: Setup { stores, profile, history, ..Setup::default() },
+            setup: Setup { stores, profile, history, threat: Some(threat), ..Setup::default() },
             devices: rng.random_range(devices),
             machines_max,
             steps: rng.random_range(20..80),

@@ -1,6 +1,9 @@
 //! All that was ever written to each name, so that a checker can tell who put or erased what.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_engine::Traffic;
@@ -12,6 +15,8 @@ use super::Request;
 #[derive(Default)]
 pub struct Ledger {
     marks: BTreeMap<Name, Vec<Mark>>,
+    /// The names that a script removed behind the stores' backs.
+    pub(super) removed: BTreeSet<Name>,
     count: usize,
 }
 
@@ -37,9 +42,14 @@ impl Ledger {
         self.marks.iter().map(|(name, marks)| (*name, &marks[..]))
     }
 
+    /// Whether a script has removed a name with [`super::SimStore::poke`].
+    pub fn was_removed(&self, name: Name) -> bool {
+        self.removed.contains(&name)
+    }
+
     /// How many writes it holds. It only grows.
     pub fn count(&self) -> usize {
-        self.count
+        self.count + self.removed.len()
     }
 
     pub(super) fn note(&mut self, request: Request, at: Duration, body: Option<Bytes>) {

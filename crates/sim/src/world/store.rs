@@ -272,6 +272,7 @@ impl SimStore {
     /// Sets or removes an object directly, with no request.
     pub fn poke(&self, name: Name, value: Option<Bytes>) {
         let now = self.world.now();
+        self.world.0.ledger.lock().removed.extend(value.is_none().then_some(name));
         self.with(|state| state.write(now, name, value));
     }
 

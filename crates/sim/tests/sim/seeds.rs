@@ -9,9 +9,10 @@ const THREADS: usize = 4;
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let totals = sweep(0..64, THREADS, &Options::default(), |_, _| {});
-    assert_eq!(totals.failed, [].into());
-    assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
+    for (threat, totals) in sweep(0..64, THREADS, &Options::default(), |_, _| {}) {
+        assert_eq!(totals.failed, [].into(), "against {threat}");
+        assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
+    }
 }
 
 #[test]
@@ -29,5 +30,6 @@ fn drawn_runs_notice_a_missing_safeguard() {
         Arc::new(|env: &mut cranny_engine::Env| env.sabotage = Some(Safeguard::StalenessWait));
     let options = Options { adapt: Some(adapt), ..Options::default() };
     let totals = sweep(0..16, THREADS, &options, |_, _| {});
-    assert!(totals.failed.values().any(|why| why.starts_with("Revocation is broken")));
+    let mut failures = totals.values().flat_map(|totals| totals.failed.values());
+    assert!(failures.any(|why| why.starts_with("Revocation is broken")));
 }

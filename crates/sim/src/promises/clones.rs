@@ -1,0 +1,68 @@
+//! Of two copies of a device that both write, one stops and says why, and it keeps its files.
+
+use std::time::Duration;
+
+use cranny_engine::{Error, Space};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::demand;
+use crate::{Cluster, Node};
+
+/// How long copies get to notice each other in a healthy world.
+const NOTICE_TIME_MAX: Duration = Duration::from_secs(300);
+const SYNC_EVERY: Duration = Duration::from_secs(10);
+
+impl Cluster {
+    /// Heals the world, and checks that the copies of each device stop before anyone revokes them.
+    pub(crate) async fn await_clones(&self) {
+        self.heal();
+        let deadline = self.world().now() + NOTICE_TIME_MAX;
+        while let Some(why) = self.nodes().iter().find_map(|node| why_it_must_stop(self, node)) {
+            demand!(Progress, self.world().now() < deadline, "{why}");
+            let copies = self.nodes().into_iter().filter(is_running_copy);
+            // A failure shows in the next round.
+            drop(timeout(SYNC_EVERY, join_all(copies.map(async |copy| copy.sync().await))).await);
+            self.world().sleep(SYNC_EVERY).await;
+        }
+    }
+}
+
+/// Checks that a copy which has stopped still shows what was written on it, so its folder keeps that.
+pub(crate) fn check_stopped(node: &Node, space: &Space, fate: &Error) {
+    if *fate != Error::Cloned {
+        return;
+    }
+    let (entered_at, history) = (node.state().entered_at, node.history());
+    let own = history.writes.iter().filter(|(_, write)| {
+        write.machine == node.machine().id()
+            && write.written_at > entered_at
+            && write.saved_at.is_some()
+    });
+    for (version, _) in own.filter(|(_, write)| write.children.is_empty()) {
+        let is_live = space.revision(*version).is_ok_and(|it| it.is_some_and(|it| it.live));
+        demand!(Retention, is_live, "{node} stopped as a copy, and no longer shows {version:?}");
+    }
+}
+
+fn why_it_must_stop(cluster: &Cluster, node: &Node) -> Option<String> {
+    let has_saved = |copy: &Node| {
+        let (device, entered_at, history) = (copy.id(), copy.state().entered_at, copy.history());
+        let since = entered_at.max(history.cloned_at[&device]);
+        let mut writes = history.writes.values().filter(|it| it.machine == copy.machine().id());
+        writes.any(|write| write.saved_at.is_some() && write.written_at > since)
+    };
+    let is_busy = |copy: &Node| is_running_copy(copy) && has_saved(copy);
+    let is_twin =
+        |it: &Node| it.device() == node.device() && it.machine().id() != node.machine().id();
+    let twin = cluster.nodes().into_iter().find(|it| is_twin(it) && is_busy(it));
+    twin.filter(|_| is_busy(node)).map(|twin| {
+        let warnings = [node, &twin].map(|copy| copy.space().status().warnings);
+        format!("{node} and its copy {twin} have both saved, and neither stops: {warnings:?}")
+    })
+}
+
+fn is_running_copy(node: &Node) -> bool {
+    node.try_space().is_some_and(|space| node.history().cloned.contains(&space.device()))
+        && !node.is_leaving()
+}

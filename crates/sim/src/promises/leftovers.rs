@@ -1,0 +1,201 @@
+//! Which excuse, if any, covers an object that is still served when it should be gone.
+
+use std::time::Duration;
+
+use cranny_crack::{Kind, Served};
+use cranny_format::{DeviceId, Name};
+
+use super::{
+    Excuse::{self, *},
+    harm::NEVER,
+    revocation::may_hide_a_pickup,
+};
+use crate::{Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim};
+
+/// A rotation that ends this near to the entry of a device can have missed it.
+const JOINING_TIME: Duration = Duration::from_secs(10);
+
+/// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
+const EPOCH_LEASE_MAX: Duration = Duration::from_secs(8);
+
+/// When an object is looked for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Moment {
+    /// A device has just said that it is gone.
+    Reported,
+    /// A device has just destroyed its own pickups.
+    Leaving,
+    /// The world has healed, every store is swept, and all work has finished.
+    End,
+}
+
+/// Finds the excuse for a copy that `node` said was out of reach of `target`, a device or a link.
+pub(super) fn excuse_for(
+    node: &Node,
+    target: DeviceId,
+    served: &Served,
+    moment: Moment,
+) -> Option<Excuse> {
+    let (world, entered_at) = (node.world(), node.state().entered_at);
+    let store = world.store(u32::from_be_bytes(served.store.0) as usize);
+    let marks = world.with_ledger(|ledger| ledger.of(served.name).to_vec());
+    let on_store = |mark: &&Mark| mark.request.store == store.index();
+    let put = marks.iter().filter(on_store).rfind(|mark| mark.request.verb == Verb::Put)?;
+    let mut history = node.history();
+    let is_deletion =
+        |it: &&Mark| it.request.verb == Verb::Delete && !history.is_thief(it.request.from);
+    let deletions = marks.iter().filter(on_store).filter(is_deletion).map(|it| it.at).collect();
+    let copy = Leftover { world, target, served, moment, store, marks: &marks, put, deletions };
+    if history.is_thief(put.request.from) {
+        Some(ThiefTouched)
+    } else if copy.was_on_its_way(&history) {
+        Some(PutOnItsWay)
+    } else if copy.is_from_a_backup() {
+        (moment != Moment::End).then_some(BackupBroughtBack)
+    } else if copy.was_deleted() {
+        None
+    } else {
+        (copy.is_unrecorded(node, &history))
+            .or_else(|| copy.is_of_a_blind_recovery(node, &history))
+            .or_else(|| copy.is_by_the_revoked(&history))
+            .or_else(|| copy.is_of_an_epoch_that_missed(entered_at, &mut history))
+    }
+}
+
+/// Every put and delete of a name.
+pub(super) fn tell_writes(world: &World, name: Name) -> String {
+    let tell = |Mark { request: it, at, .. }: &Mark| {
+        format!(
+            "{:?} by node {} on {} from {:.3?} to {at:.3?}",
+            it.verb, it.from, it.store, it.sent_at
+        )
+    };
+    world.with_ledger(|ledger| Vec::from_iter(ledger.of(name).iter().map(tell)).join(", "))
+}
+
+/// One copy on one store.
+struct Leftover<'a> {
+    world: &'a World,
+    target: DeviceId,
+    served: &'a Served,
+    moment: Moment,
+    store: SimStore,
+    /// What was written to its name on any store.
+    marks: &'a [Mark],
+    /// The last put on this store.
+    put: &'a Mark,
+    /// When honest machines deleted it there.
+    deletions: Vec<Duration>,
+}
+
+impl Leftover<'_> {
+    fn was_on_its_way(&self, history: &History) -> bool {
+        let (sent_at, at, profile) = (self.put.request.sent_at, self.put.at, self.store.profile());
+        let case = history.cases.get(&self.target);
+        let done_at = case.and_then(|case| case.done_at).unwrap_or(NEVER);
+        // A move deletes each log only as far as its closing saw, and no epoch that it has not heard of.
+        let is_unknown = match self.served.kind {
+            Kind::Log => history.cases.values().any(|it| it.asked_at.is_some_and(|it| it < at)),
+            // The revocation is taken up again, so a commit must be gone in the end.
+            Kind::Commit => {
+                self.moment != Moment::End && done_at < at + profile.staleness + EPOCH_LEASE_MAX
+            }
+            _ => false,
+        };
+        at - sent_at > profile.latency_tail
+            && !self.was_deleted()
+            && (self.deletions.iter().any(|deleted_at| (sent_at..=at).contains(deleted_at))
+                || is_unknown && sent_at < done_at)
+    }
+
+    fn is_from_a_backup(&self) -> bool {
+        let restored_at = self.store.damage().restored_at;
+        let writes = self.marks.iter().filter(|mark| mark.request.store == self.store.index());
+        writes.into_iter().any(|mark| mark.at > self.put.at && Some(mark.at) <= restored_at)
+    }
+
+    /// Whether a deletion has followed the put, and must show by now.
+    fn was_deleted(&self) -> bool {
+        let staleness = self.store.profile().staleness;
+        self.deletions.iter().any(|at| *at > self.put.at && *at + staleness < self.world.now())
+    }
+
+    /// Nobody knows to delete an object whose only record a thief or a twin has erased. An author that
+    /// still has the record deletes the object when it next runs.
+    fn is_unrecorded(&self, node: &Node, history: &History) -> Option<Excuse> {
+        let (harm, name) = (history.harm(self.world), self.served.name);
+        let hidden = match self.served.kind {
+            Kind::Share => {
+                let from = self.put.request.from;
+                let is_twins = self.moment == Moment::Leaving
+                    && from != node.machine().id()
+                    && history.cloned_at.get(&self.target).is_some_and(|at| *at < self.put.at);
+                may_hide_a_pickup(self.world, history, self.target)
+                    .or(is_twins.then_some(TwinUnaware))
+            }
+            Kind::Link => {
+                let id = history.link_names.get(&name);
+                let is_it =
+                    |it: &Claim| matches!(it, Claim::Link(link) if id.is_none_or(|id| id == link));
+                harm.claim(|_, claim| is_it(claim)).map(|hidden| hidden.excuse)
+            }
+            _ => harm.unrecorded(name).and_then(|(hidden, author)| {
+                let stays = hidden.with_archive || history.may_forget(author);
+                (self.moment != Moment::End || stays).then_some(hidden.excuse)
+            }),
+        };
+        hidden
+            .or_else(|| harm.in_lost_epoch(name))
+            .or(harm.is_touched(name).then_some(ThiefTouched))
+    }
+
+    /// The kit can give no grant to an admin whose enrolment is erased, so that admin cannot name the
+    /// commit and hints of the kit's epoch.
+    fn is_of_a_blind_recovery(&self, node: &Node, history: &History) -> Option<Excuse> {
+        let first = self.marks.first()?;
+        let kit = first.request.from;
+        let is_the_kits = self.is_fixture()
+            && self.marks.iter().all(|mark| mark.request.from == kit)
+            && !history.devices.contains_key(&kit)
+            && !history.sponsors.contains_key(&kit);
+        let hidden =
+            history.harm(self.world).enrolment(*history.devices.get(&node.machine().id())?);
+        hidden.filter(|it| is_the_kits && it.until > first.at).map(|it| it.excuse)
+    }
+
+    fn is_by_the_revoked(&self, history: &History) -> Option<Excuse> {
+        let mut puts = self.marks.iter().filter(|mark| mark.request.verb == Verb::Put);
+        let is_disowned = |put: &Mark| {
+            history
+                .devices
+                .get(&put.request.from)
+                .is_some_and(|id| history.is_disowned(*id, put.at))
+        };
+        puts.any(is_disowned).then_some(PutByTheRevoked)
+    }
+
+    /// Whether this is the commit or a hint of an epoch that was issued while the reporter joined, and
+    /// that only devices which are being revoked ever knew. The last check excuses only what an earlier
+    /// one did.
+    fn is_of_an_epoch_that_missed(
+        &self,
+        entered_at: Duration,
+        history: &mut History,
+    ) -> Option<Excuse> {
+        let name = self.served.name;
+        let is_leaving =
+            |from| history.devices.get(&from).is_some_and(|id| history.is_leaving(*id));
+        let is_unheard = self.is_fixture()
+            && self.world.with_log(|log| {
+                log.iter().all(|it| it.request.name != name || is_leaving(it.request.from))
+            });
+        if is_unheard && self.marks[0].at.abs_diff(entered_at) < JOINING_TIME {
+            history.unheard.extend((self.moment != Moment::End).then_some(name));
+        }
+        (is_unheard && history.unheard.contains(&name)).then_some(EpochMissedAdmin)
+    }
+
+    fn is_fixture(&self) -> bool {
+        matches!(self.served.kind, Kind::Commit | Kind::News | Kind::Marker)
+    }
+}

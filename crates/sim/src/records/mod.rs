@@ -1,0 +1,294 @@
+//! The stored formats, as the simulator knows them. Checkers and scenarios reach records only through
+//! this module, so a new format changes nothing else.
+//!
+//! [`Records`] decodes all that honest machines ever put, with every key in hand.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_engine::VersionRef;
+use cranny_format::{
+    DeviceId, Hash, Name, Signed,
+    code::Kit,
+    document::{BlobId, UploadId},
+    envelope::{Place, unwrap},
+    epoch::{Epoch, EpochId, Grant},
+    keys::DeviceKeys,
+    link::LinkId,
+    manifest::{Fact, LogEntry, Manifest, Vector},
+    names::EpochKey,
+    news::{DIGEST_SLOTS, LANES},
+    pickup::{Anchor, Share},
+};
+
+use crate::{Ledger, MachineId, Mark};
+
+/// How many unused numbers in a row end a series of names.
+const LOOKAHEAD: usize = 4;
+
+/// Every epoch and log entry.
+#[derive(Default)]
+pub(crate) struct Records {
+    pub rotations: Vec<Rotation>,
+    /// In the order in which they were first put.
+    pub entries: Vec<Entry>,
+}
+
+/// One epoch that was drafted.
+pub(crate) struct Rotation {
+    pub id: EpochId,
+    pub issuer: DeviceId,
+    /// Its place among its issuer's.
+    pub number: u32,
+    pub from: MachineId,
+    pub ancestors: BTreeSet<EpochId>,
+    pub commit: Name,
+    /// The grants that lead others to it.
+    pub grants: Vec<Name>,
+    key: EpochKey,
+}
+
+/// One entry in a device's log.
+pub(crate) struct Entry {
+    pub name: Name,
+    pub epoch: EpochId,
+    pub position: u64,
+    /// Who first put it, and when.
+    pub from: MachineId,
+    pub at: Duration,
+    pub own: Statement,
+    pub carried: Vec<Statement>,
+}
+
+/// One signed manifest.
+pub(crate) struct Statement {
+    pub hash: Hash,
+    pub author: DeviceId,
+    pub sequence: u64,
+    pub epoch: EpochId,
+    pub claims: Vec<Claim>,
+    pub archive: Option<Archive>,
+}
+
+/// What a manifest tells its readers of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Claim {
+    Version { version: VersionRef, parents: Vec<VersionRef>, blobs: Vec<BlobId> },
+    Upload { upload: UploadId, blobs: u32 },
+    Release(UploadId),
+    Drop(VersionRef),
+    Free(UploadId),
+    Enrol(DeviceId),
+    Revoke(DeviceId),
+    Pickup,
+    Link(LinkId),
+}
+
+/// A closing.
+pub(crate) struct Archive {
+    /// It stands in for the logs of this epoch's ancestors.
+    pub below: EpochId,
+    pub heads: Vector,
+    pub blobs: Vec<BlobId>,
+}
+
+impl Records {
+    /// Reads the puts that `is_honest` accepts. `anchors` lead to the keys of every device.
+    pub fn read<'a>(
+        ledger: &Ledger,
+        kit: &Kit,
+        anchors: impl Iterator<Item = &'a Anchor>,
+        is_honest: impl Fn(MachineId) -> bool,
+    ) -> Self {
+        let reader = Reader { ledger, is_honest: &is_honest };
+        let kit_keys = DeviceKeys::new(kit.secret.clone());
+        let keys = anchors.filter_map(|anchor| reader.keys(anchor)).chain([kit_keys.clone()]);
+        let keys: BTreeMap<_, _> = keys.map(|keys| (keys.id(), keys)).collect();
+        let drafts = keys.values().flat_map(|keys| reader.series(|at| keys.draft(at as u32)));
+        let epochs: Vec<_> = reader.founding(kit, &kit_keys).into_iter().chain(drafts).collect();
+        let mut records = Self::default();
+        for (mark, epoch) in &epochs {
+            records.rotations.push(Rotation::of(epoch, mark.request.from, &keys));
+            for device in keys.keys() {
+                let log = reader.series(|at| epoch.stratum.key.log(*device, at));
+                records.entries.extend(log.iter().filter_map(|(mark, it)| Entry::of(mark, it)));
+            }
+        }
+        records.entries.sort_by_key(|entry| entry.at);
+        records
+    }
+
+    /// Every manifest in every entry.
+    pub fn statements(&self) -> impl Iterator<Item = (&Entry, &Statement)> {
+        self.entries.iter().flat_map(|entry| {
+            entry.carried.iter().chain([&entry.own]).map(move |statement| (entry, statement))
+        })
+    }
+
+    /// Whether the epoch `later` follows `earlier`.
+    pub fn follows(&self, later: EpochId, earlier: EpochId) -> bool {
+        self.rotations.iter().any(|it| it.id == later && it.ancestors.contains(&earlier))
+    }
+}
+
+impl Rotation {
+    fn of(epoch: &Epoch, from: MachineId, keys: &BTreeMap<DeviceId, DeviceKeys>) -> Self {
+        let (issuer, key) = (epoch.issuer, epoch.stratum.key.clone());
+        let number = epoch.rotations.get(&issuer).copied().unwrap_or(0);
+        let grant = |to: &DeviceKeys| {
+            Some(keys.get(&issuer)?.pair(&to.identity()).grant(
+                epoch.settings.space,
+                issuer,
+                number,
+            ))
+        };
+        Self {
+            id: epoch.id(),
+            issuer,
+            number,
+            from,
+            ancestors: epoch.ancestors.iter().map(|stratum| stratum.id).collect(),
+            commit: key.commit().name,
+            grants: keys.values().filter(|to| to.id() != issuer).filter_map(grant).collect(),
+            key,
+        }
+    }
+
+    /// The name of a blob in this epoch.
+    pub fn blob(&self, blob: BlobId) -> Name {
+        self.key.blob(blob).name
+    }
+
+    /// Whether the epoch's key alone gives this name.
+    pub fn is_fixture(&self, name: Name) -> bool {
+        let key = &self.key;
+        let lanes = (0..LANES).flat_map(|lane| {
+            (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
+        });
+        let hints = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];
+        let mut places = [key.commit(), key.marker()].into_iter().chain(hints).chain(lanes);
+        places.any(|place| place.name == name)
+    }
+}
+
+impl Entry {
+    fn of(mark: &Mark, entry: &LogEntry) -> Option<Self> {
+        let Manifest { epoch, position, .. } = entry.manifest.unverified().ok()?;
+        Some(Self {
+            name: mark.request.name,
+            epoch,
+            position,
+            from: mark.request.from,
+            at: mark.at,
+            own: Statement::of(&entry.manifest)?,
+            carried: entry.carried.iter().filter_map(Statement::of).collect(),
+        })
+    }
+}
+
+impl Statement {
+    fn of(signed: &Signed<Manifest>) -> Option<Self> {
+        let Manifest { author, sequence, epoch, facts, closing, .. } = signed.unverified().ok()?;
+        let mut claims: Vec<_> = facts.iter().filter(|it| it.is_valid()).flat_map(claims).collect();
+        let archive = closing.map(|closing| {
+            let mut blobs = Vec::new();
+            for upload in closing.layers.iter().flat_map(|layer| &layer.uploads) {
+                let count = upload.blobs.len() as u32;
+                claims.push(Claim::Upload { upload: upload.id, blobs: count });
+                blobs.extend((0..count).map(|index| upload.id.blob(index)));
+            }
+            let heads = closing.heads.iter().map(|(device, head)| (*device, head.sequence));
+            Archive { below: closing.below, heads: heads.collect(), blobs }
+        });
+        Some(Self { hash: signed.hash(), author, sequence, epoch, claims, archive })
+    }
+}
+
+impl Archive {
+    /// Whether it holds a manifest, or another of the same number.
+    pub fn covers(&self, statement: &Statement) -> bool {
+        self.heads.get(&statement.author).is_some_and(|head| statement.sequence <= *head)
+    }
+}
+
+fn claims(fact: &Fact) -> Vec<Claim> {
+    match fact {
+        Fact::Version(version) => {
+            let (doc, content) = (version.doc, version.content().into_iter());
+            vec![Claim::Version {
+                version: VersionRef { doc, id: version.id },
+                parents: version.parents.iter().map(|id| VersionRef { doc, id: *id }).collect(),
+                blobs: content.flat_map(|it| &it.chunks).flat_map(|chunk| chunk.blobs()).collect(),
+            }]
+        }
+        Fact::Reserve { upload, blobs, .. } => {
+            vec![Claim::Upload { upload: *upload, blobs: *blobs }]
+        }
+        Fact::Upload(it) => vec![Claim::Upload { upload: it.id, blobs: it.blobs.len() as u32 }],
+        Fact::Copied { upload, .. } => vec![Claim::Upload { upload: *upload, blobs: 0 }],
+        Fact::Release(upload) => vec![Claim::Release(*upload)],
+        Fact::Freed { upload, .. } => vec![Claim::Free(*upload)],
+        Fact::Drop { versions, .. } => {
+            versions.iter().map(|&(doc, id)| Claim::Drop(VersionRef { doc, id })).collect()
+        }
+        Fact::Enrol(joiner) => vec![Claim::Enrol(joiner.identity.id())],
+        Fact::Revoke(revocations) => revocations.keys().copied().map(Claim::Revoke).collect(),
+        Fact::Pickup { .. } => vec![Claim::Pickup],
+        Fact::Share(shared) => vec![Claim::Link(shared.id)],
+        _ => Vec::new(),
+    }
+}
+
+struct Reader<'a> {
+    ledger: &'a Ledger,
+    is_honest: &'a dyn Fn(MachineId) -> bool,
+}
+
+impl<'a> Reader<'a> {
+    /// Each different record that was put at a place, with its first put.
+    fn open<T: PartialEq + serde::de::DeserializeOwned>(&self, at: &Place) -> Vec<(&'a Mark, T)> {
+        let mut found: Vec<(&Mark, T)> = Vec::new();
+        for mark in self.ledger.of(at.name).iter().filter(|it| (self.is_honest)(it.request.from)) {
+            let is_new = |bytes: &_| found.iter().all(|(it, _)| it.record.as_ref() != Some(bytes));
+            let record = mark.record.clone().filter(is_new).and_then(|it| at.open(it).ok());
+            let record = record.filter(|record| found.iter().all(|(_, known)| known != record));
+            found.extend(record.map(|record| (mark, record)));
+        }
+        found
+    }
+
+    /// The same for each place of a numbered series.
+    fn series<T: PartialEq + serde::de::DeserializeOwned>(
+        &self,
+        place: impl Fn(u64) -> Place,
+    ) -> Vec<(&'a Mark, T)> {
+        let (mut found, mut unused) = (Vec::new(), 0);
+        for number in 0.. {
+            let records = self.open(&place(number));
+            unused = if records.is_empty() { unused + 1 } else { 0 };
+            found.extend(records);
+            if unused == LOOKAHEAD {
+                break;
+            }
+        }
+        found
+    }
+
+    fn keys(&self, Anchor { ticket, unwrap_key, .. }: &Anchor) -> Option<DeviceKeys> {
+        let homes = ticket.homes.len();
+        let shares = (0..homes).flat_map(|at| self.open::<Share>(&ticket.share(at, unwrap_key)));
+        let shares: Vec<_> = shares.map(|(_, share)| share).collect();
+        Share::combine(&shares, homes).ok().map(DeviceKeys::new)
+    }
+
+    /// The first epoch, which has no draft.
+    fn founding(&self, Kit { signpost, .. }: &Kit, kit: &DeviceKeys) -> Option<(&'a Mark, Epoch)> {
+        let name = kit.pair(&signpost.issuer).grant(signpost.space, signpost.issuer.id(), 1);
+        let wrapped = self.ledger.of(name).first()?.record.as_ref()?;
+        let offer = unwrap::<Signed<Grant>>(kit, name, wrapped).ok()?.unverified().ok()?.offer?;
+        let (mark, epoch) = self.open::<Signed<Epoch>>(&offer.key.commit()).pop()?;
+        Some((mark, epoch.unverified().ok()?))
+    }
+}
