@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Error, Request, Result};
+use crate::{Error, Request, Result, runtime::system_rng};
 
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
@@ -91,7 +91,7 @@ impl DeviceFile {
         let body = match key {
             None => Body { salt: None, bytes: encode(&record) },
             Some(key) => {
-                let bytes = key.place().seal(&record, &mut rand::rng()).into();
+                let bytes = key.place().seal(&record, &mut system_rng()).into();
                 Body { salt: Some(key.salt), bytes }
             }
         };

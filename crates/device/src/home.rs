@@ -15,10 +15,12 @@ use std::{
 use cranny_format::{DeviceTag, enrolment::Profile};
 use cranny_platform::files;
 use parking_lot::Mutex;
+use rand::RngExt;
 
 use crate::{
     Database, DeviceFile, Error, Result, SlotId,
     device_file::{PassphraseKey, Stored},
+    runtime::system_rng,
 };
 
 /// The directory of the spaces' databases, inside the home.
@@ -133,7 +135,7 @@ impl Home {
 
     /// Seals the device file under a new passphrase, or under none.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
-        let new_key = passphrase.map(|text| PassphraseKey::derive(text, rand::random()));
+        let new_key = passphrase.map(|text| PassphraseKey::derive(text, system_rng().random()));
         let new_key = new_key.transpose()?;
         let mut contents = self.contents.lock();
         let (file, key) = contents.open()?;

@@ -6,10 +6,17 @@ use cranny_engine::Runtime;
 use cranny_format::Hash;
 use cranny_platform::clock::{boot_id, time_since_boot};
 use futures::future::BoxFuture;
+use rand::{CryptoRng, RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use tokio::runtime::Handle;
 
 /// Tokio's timers stand still during suspend, so a long sleep looks at the real clock this often.
 const SLEEP_SLICE_MAX: Duration = Duration::from_secs(5);
+
+/// Asks the kernel at each draw. A generator in this process would repeat its keys and salts in every
+/// copy of a virtual machine that is resumed from one snapshot, while the kernel notices and reseeds.
+pub(crate) fn system_rng() -> impl CryptoRng {
+    UnwrapErr(SysRng)
+}
 
 /// Runs the engine on Tokio, with a clock that counts suspend.
 #[derive(Clone, Debug)]
@@ -53,7 +60,7 @@ impl Runtime for SystemRuntime {
     }
 
     fn seed(&self) -> [u8; 32] {
-        rand::random()
+        system_rng().random()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -62,5 +69,31 @@ impl Runtime for SystemRuntime {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.tokio.spawn_blocking(work);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[tokio::test]
+    #[allow(unsafe_code, reason = "a fork is the only copy of its memory that a process can make")]
+    async fn two_copies_of_a_process_draw_different_seeds() {
+        let (runtime, (mut reader, mut writer)) = (SystemRuntime::new(), std::io::pipe().unwrap());
+        runtime.seed();
+        // SAFETY: the child takes no lock and allocates nothing before it ends.
+        let child = unsafe { libc::fork() };
+        let mine = runtime.seed();
+        if child == 0 {
+            let failed = writer.write_all(&mine).is_err();
+            // SAFETY: it only ends the child.
+            unsafe { libc::_exit(failed.into()) }
+        }
+        drop(writer);
+        let mut theirs = [0; 32];
+        reader.read_exact(&mut theirs).unwrap();
+        assert_ne!(mine, theirs);
     }
 }

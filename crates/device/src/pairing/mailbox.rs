@@ -7,7 +7,7 @@ use cranny_engine::{Error, Result, Store, StoreError, Traffic};
 use cranny_format::{envelope::Place, epoch::StoreSpec, pickup::write_quorum};
 use futures::future::join_all;
 
-use crate::Device;
+use crate::{Device, runtime::system_rng};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Room for invites to a thousand spaces.
@@ -29,7 +29,7 @@ impl Mailbox {
     }
 
     pub(super) async fn put(&self, place: &Place, record: &impl Serialize) -> Result<()> {
-        let sealed = place.seal(record, &mut rand::rng());
+        let sealed = place.seal(record, &mut system_rng());
         self.ask(|store| store.put(place.name, sealed.clone(), Traffic::Control)).await.map(drop)
     }
 

@@ -28,6 +28,9 @@ use crate::{Device, Error, Result, Session, Slot};
 /// Six words hold 66 bits, too many to match by trying keys while someone waits at a prompt.
 const WORDS: usize = 6;
 
+/// The English list of BIP 39, from the `bip39` crate (CC0). Both devices must have the same.
+const WORD_LIST: &str = include_str!("words.txt");
+
 /// Both devices are on the desk, so the first invites are used within moments.
 const INVITES_VALID_FOR: Duration = Duration::from_secs(3600);
 
@@ -231,7 +234,7 @@ impl PairCode {
     /// The words for a caller. They cover its key and its names.
     pub fn words(&self, caller: &Caller) -> String {
         let digest = self.secret.derive("pairing words", caller);
-        let list = bip39::Language::English.word_list();
+        let list = Vec::from_iter(WORD_LIST.lines());
         let word =
             |pair: &[u8]| list[usize::from(u16::from_le_bytes([pair[0], pair[1]])) % list.len()];
         digest.expose().chunks(2).take(WORDS).map(word).collect::<Vec<_>>().join(" ")
