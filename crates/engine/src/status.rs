@@ -57,7 +57,9 @@ impl Space {
             .values()
             .filter(|store| store.state != StoreState::Destroyed && in_use(&store.id));
         let unfinished = state.standing.revoked.iter().filter(|device| {
-            !state.is_locked_out(**device) || !state.outstanding_credentials(&[**device]).is_empty()
+            !state.is_locked_out(**device)
+                || !state.outstanding_credentials(&[**device]).is_empty()
+                || !state.strangers(**device).is_empty()
         });
         let revoked: std::collections::BTreeSet<_> =
             state.local.intents.keys().chain(unfinished).collect();
@@ -176,12 +178,16 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
         && !knows_a_link
         && devices.iter().all(|id| state.is_locked_out(*id) && !owed.contains(id))
         && intent.is_none_or(|intent| intent.stated)
-        && undecided.is_empty();
+        && undecided.is_empty()
+        && state.strangers(device).is_empty();
     let credential = state.outstanding_credentials(&devices).into_iter().next();
     let allows = |stage| credential.as_ref().is_none_or(|credential| stage < credential.delays);
+    // A pickup that no ticket leads to opens nothing only once the old keys do not.
+    let keeps_a_pickup =
+        |id: &DeviceId| state.doubts.uncut.contains(id) && !state.is_locked_out(*id);
     let stage = if done && allows(Stage::Done) {
         Stage::Done
-    } else if cut_off && allows(Stage::CutOff) {
+    } else if cut_off && allows(Stage::CutOff) && !devices.iter().any(keeps_a_pickup) {
         Stage::CutOff
     } else {
         Stage::Pending
@@ -208,12 +214,14 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
         "the links that the device could know to end"
     } else if !undecided.is_empty() {
         "you to say since when the device is lost, because it enrolled other devices recently"
+    } else if !state.strangers(device).is_empty() {
+        "an admin to revoke the device too, because it let other people's devices in after it was lost"
     } else {
         "every home store to confirm the deletion of the device's keys"
     };
     let waiting_for = trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}"));
     let waiting_for = match credential {
-        Some(credential) if done || cut_off && stage == Stage::Pending => Some(credential.step()),
+        Some(credential) if done || cut_off && !allows(Stage::CutOff) => Some(credential.step()),
         _ => (!done).then_some(waiting_for),
     };
     Revocation { device, stage, waiting_for, undecided }

@@ -43,7 +43,8 @@ pub enum Table {
     Device,
     /// Device: its `Enrolment` and later tickets.
     Enrolment,
-    /// Author: the author and the revocations that it asked for.
+    /// Author, epoch: the author, the revocations that it asked for there, and the epoch. Older rows
+    /// have no epoch.
     Request,
     /// Device: the device and the end of its chain.
     Chain,
@@ -117,6 +118,10 @@ pub enum Table {
     LostFiles,
     /// Upload: how far an interrupted one of this device's had come.
     Interrupted,
+    /// No key: what this device has only on another's word.
+    Doubts,
+    /// Manifest hash: the facts of it that its author, since demoted, may state no longer.
+    Withheld,
 }
 
 /// A database key.

@@ -9,7 +9,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DocId, DocPath, Hash, VersionId,
+    DeviceId, DocId, DocPath, Hash, VersionId, encode,
     epoch::EpochId,
     layout::{SHARDED_BYTES_STEP, SHARDED_SHIFT_MIN},
     limits::{BLOB_SHIFT_MAX, CHUNK_BYTES_MAX, FILE_BYTES_MAX, UPLOAD_BLOBS_MAX},
@@ -85,7 +85,7 @@ pub struct Chunk {
 /// An upload. Ids are never used twice, so a deleted name is never put again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UploadId {
-    /// Random bytes.
+    /// Random bytes, of which the second half may name the owner.
     pub nonce: [u8; 12],
     /// Every blob but the last holds `1 << shift` bytes.
     pub shift: u8,
@@ -163,6 +163,19 @@ impl UploadId {
         let mut nonce = [0; 12];
         rng.fill_bytes(&mut nonce);
         Self { nonce, shift }
+    }
+
+    /// The id with the same first half whose second half names `owner`.
+    pub fn owned_by(mut self, owner: DeviceId) -> Self {
+        let (drawn, tag) = self.nonce.split_at_mut(6);
+        let digest = blake3::derive_key("cranny upload owner", &encode(&(owner, &*drawn)));
+        tag.copy_from_slice(&digest[..tag.len()]);
+        self
+    }
+
+    /// Whether it names this device as its owner. Ids from the first release name nobody.
+    pub fn names(self, device: DeviceId) -> bool {
+        self.owned_by(device) == self
     }
 
     /// The size of a full blob.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DeviceTag, MemberId, Signable, Signed,
+    DeviceId, DeviceTag, MemberId, Signable, Signed, SpaceId,
     epoch::{Epoch, EpochId},
     keys::{Identity, MemberKey, Secret, WrapKey},
     manifest::Vector,
@@ -103,6 +103,13 @@ pub struct Welcome {
     pub warden: Option<Secret>,
     /// What the sponsor had seen. The joiner reads this far before it writes.
     pub seen: Vector,
+}
+
+impl Signed<Consent> {
+    /// Whether `joiner` gave this consent to `sponsor`, and has a pairing key that may be enrolled.
+    pub fn admits(&self, space: SpaceId, joiner: &Identity, sponsor: DeviceId) -> bool {
+        self.open(space, joiner) == Ok(Consent(Some(sponsor))) && joiner.has_plain_pairing_key()
+    }
 }
 
 impl Signable for Consent {

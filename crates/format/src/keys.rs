@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use blake3::hazmat::{self, HasherExt};
 use bytes::Bytes;
+use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signer, SigningKey};
 use hpke::{Kem, Serializable, kem::XWing};
 use rand::CryptoRng;
@@ -185,6 +186,13 @@ impl Identity {
         DeviceId::from_digest(&blake3::derive_key("cranny device id", &encode(self)))
     }
 
+    /// Whether the pairing key is written as [`DeviceKeys`] would. X25519 gives one secret for sixteen
+    /// or more spellings of a key, and equal keys must have equal bytes to be found out.
+    pub fn has_plain_pairing_key(&self) -> bool {
+        let point = MontgomeryPoint(self.pairing).to_edwards(0);
+        point.is_some_and(|it| it.is_torsion_free() && it.to_montgomery().0 == self.pairing)
+    }
+
     /// The id of the space whose recovery kit holds these keys.
     pub fn space(&self) -> SpaceId {
         SpaceId::from_digest(&blake3::derive_key("cranny space id", &encode(self)))
@@ -266,3 +274,23 @@ fn pairing_key(root: &Secret) -> StaticSecret {
 /// A secret between two devices. It names the grants that one issues to the other.
 #[derive(Clone, Debug)]
 pub struct PairSecret(pub(crate) Secret);
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    use super::*;
+
+    #[test]
+    fn one_spelling_of_a_pairing_key_is_plain() {
+        let [admin, owner] = [1, 2].map(|seed| DeviceKeys::new(Secret::from_bytes([seed; 32])));
+        let real = owner.identity();
+        let point = MontgomeryPoint(real.pairing).to_edwards(0).unwrap();
+        for (torsion, top_bit) in EIGHT_TORSION.iter().flat_map(|it| [(it, 0), (it, 0x80)]) {
+            let mut copy = Identity { pairing: (point + torsion).to_montgomery().0, ..real };
+            copy.pairing[31] |= top_bit;
+            assert_eq!(admin.pair(&copy).0, admin.pair(&real).0);
+            assert_eq!(copy.has_plain_pairing_key(), copy == real);
+        }
+    }
+}

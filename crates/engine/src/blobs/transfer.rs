@@ -61,7 +61,20 @@ impl Transfer {
         Ok(latest.insert(row.into()).clone())
     }
 
-    /// Draws an upload id that this run answers for.
+    /// Draws the id of a new upload of this device's. Only half is random, so it may be in use.
+    fn draw(&self, shift: u8) -> UploadId {
+        let space = &self.space;
+        loop {
+            let upload = UploadId::random(shift, &mut space.rng()).owned_by(space.me);
+            // A failing disk is reported when the reservation is written.
+            let is_known = matches!(space.db.get(&Table::Upload.key(upload).0), Ok(Some(_)));
+            if !is_known && !space.claims.holds(upload) {
+                return self.claim(upload);
+            }
+        }
+    }
+
+    /// Has this run answer for an upload.
     fn claim(&self, upload: UploadId) -> UploadId {
         self.space.claims.reserved.lock().insert(upload);
         self.reserved.lock().push(upload);
@@ -70,7 +83,7 @@ impl Transfer {
 
     /// A reservation for this device's next small save, which then needs only one manifest.
     pub fn spare(&self, epoch: EpochId) -> (UploadId, Fact) {
-        let upload = self.claim(UploadId::random(SMALL_SHIFT, &mut self.space.rng()));
+        let upload = self.draw(SMALL_SHIFT);
         (upload, Fact::Reserve { upload, blobs: 1, epoch })
     }
 
@@ -99,11 +112,7 @@ impl Blobs for Transfer {
             ));
         }
         let epoch = space.hold_clean_epoch().await?.epoch.id();
-        let mut rng = space.rng();
-        let uploads: Vec<_> = wanted
-            .iter()
-            .map(|(shift, _)| self.claim(UploadId::random(*shift, &mut rng)))
-            .collect();
+        let uploads = Vec::from_iter(wanted.iter().map(|(shift, _)| self.draw(*shift)));
         let facts = uploads.iter().zip(wanted).map(|(&upload, (_, blobs))| Fact::Reserve {
             upload,
             blobs,

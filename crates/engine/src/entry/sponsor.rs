@@ -5,7 +5,7 @@ use std::time::Duration;
 use cranny_format::{
     DeviceTag, Signed, StoreId,
     code::Invite,
-    enrolment::{Answer, Consent, Request, Role, Welcome},
+    enrolment::{Answer, Request, Role, Welcome},
     envelope::wrap,
     keys::{MemberKey, Secret},
     manifest::Fact,
@@ -84,6 +84,14 @@ impl Offered {
                 Stage::Enrolled(_) => true,
                 Stage::Answered => false,
             }
+    }
+
+    fn is_sure_to_count(&self, state: &State) -> bool {
+        let Stage::Enrolled(request) = &self.stage else { return false };
+        let (joiner, role) = (request.identity.id(), state.role(state.me));
+        role == Role::Admin
+            || self.owner == state.local.member_key && state.role(joiner) <= role
+            || state.standing.top.recipients.contains(&joiner)
     }
 
     fn homes(&self) -> Vec<StoreId> {
@@ -227,7 +235,8 @@ impl Space {
     async fn read_request(&self, offered: Offered) -> Result<Option<(Offered, Request)>> {
         let place = offered.invite.request();
         let sound = |request: &Request| {
-            request.consent.open(self.space, &request.identity) == Ok(Consent(Some(self.me)))
+            request.consent.admits(self.space, &request.identity, self.me)
+                && self.with(|state| state.key_sharers(&request.identity).next().is_none())
                 && offered.only.is_none_or(|tag| tag == request.profile.tag)
                 && request.ticket.is_valid()
                 && request.profile.device.len().max(request.profile.member.len()) <= NAME_BYTES_MAX
@@ -300,6 +309,8 @@ impl Space {
         }
         self.flush().await?;
         self.hold_clean_epoch().await?;
+        // Others may not count an enrolment that this device has since lost the right to make.
+        self.with(|state| enrolled.retain(|offered| offered.is_sure_to_count(state)));
         let answers =
             concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|offered| self.answer(offered)))
                 .await;

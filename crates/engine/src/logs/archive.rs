@@ -24,7 +24,7 @@ use crate::{
     save::Buffer,
     state::{
         State, Update,
-        chains::{ManifestRow, is_report},
+        chains::{ManifestRow, Withheld, is_report},
         facts::raise,
         forks::Comparison,
         snapshot,
@@ -216,10 +216,14 @@ impl Space {
         let head = Head { sequence, hash: row.signed.hash() };
         let (proven, mut facts): (Vec<_>, Vec<_>) =
             manifest.facts.into_iter().partition(Fact::is_membership);
+        let withheld = Withheld::of(&*self.db, head.hash)?;
         facts.retain(|fact| {
-            !(row.late && is_report(fact) || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_)))
+            !(row.late && is_report(fact)
+                || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_))
+                || withheld.contains(fact))
         });
-        let identity = self.with(|state| state.identity(author)).filter(|_| !proven.is_empty());
+        let needs_proof = !proven.is_empty() && !withheld.iter().any(Fact::is_membership);
+        let identity = self.with(|state| state.identity(author)).filter(|_| needs_proof);
         let proof = identity.map(|identity| (identity, row.signed));
         if facts.is_empty() && proof.is_none() {
             return Ok(None);

@@ -45,10 +45,9 @@ impl State {
             return BTreeSet::new();
         }
         let waiting = &standing.revoked - &standing.top.stratum.excluded;
-        let requests = self.roster.requests.iter();
-        let askers = requests.filter(|(_, targets)| targets.keys().any(|id| waiting.contains(id)));
+        let askers = self.roster.requests.targets().filter(|(_, id)| waiting.contains(id));
         let sponsors = waiting.iter().filter_map(|id| self.roster.devices.get(id)?.sponsor);
-        askers.map(|(id, _)| *id).chain(sponsors).flat_map(|id| self.forebears(id)).collect()
+        askers.map(|(id, _)| id).chain(sponsors).flat_map(|id| self.forebears(id)).collect()
     }
 }
 

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 
 use super::share::{Crew, owner};
 use crate::{
-    Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
     state::{
-        State,
+        State, Update,
+        doubts::Evidence,
         jobs::{HELPERS_MAX, JobState},
     },
     tasks::try_concurrently,
@@ -33,6 +34,10 @@ const LONG_JOB: Duration = Duration::from_secs(120);
 /// For how many drains' time a volunteer watches for its job, which may wait for an earlier one.
 const DRAINS_WATCHED: u32 = 3;
 const STORES_AT_ONCE: usize = 64;
+
+const CANNOT_CUT_OFF: Error = Error::Waiting(
+    "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`",
+);
 
 impl Space {
     /// Offers to help with the move that the newest epoch will bring. About [`HELPERS_MAX`] offer.
@@ -255,8 +260,16 @@ impl Space {
             let excluded = self.stratum(job.below).excluded.clone();
             // A branch that is not merged by then would be shunned, and its objects never deleted.
             let is_branched = self.with(|state| state.standing.tips.len() > 1);
-            if is_branched || !self.with(State::cuts_owed).is_disjoint(&excluded) {
+            let owes_a_cut = || !self.with(State::cuts_owed).is_disjoint(&excluded);
+            if is_branched || owes_a_cut() {
                 return Ok(Next::Idle);
+            }
+            let is_beyond_reach = |state: &State| {
+                let mut leavers = state.leavers(job).into_iter();
+                leavers.any(|id| state.roster.devices.contains_key(&id) && !state.can_cut(id))
+            };
+            if self.with(is_beyond_reach) {
+                return Err(CANNOT_CUT_OFF);
             }
             self.mend_archive().await?;
             let mut markers = Vec::new();
@@ -272,7 +285,10 @@ impl Space {
             let deletions =
                 markers.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
             try_concurrently(STORES_AT_ONCE, deletions).await?;
-            self.wait_out_staleness(job).await;
+            tokio::join!(biased; self.wait_out_staleness(job), self.check_hearsay(job)).1?;
+            if owes_a_cut() {
+                return Ok(Next::Idle);
+            }
             // A closing that has just come out lets the next job do more in one pass. This job
             // does not depend on it.
             if self.with(|state| state.standing.open.len() > 1) {
@@ -287,7 +303,13 @@ impl Space {
             let next = state.job_after(job).map(Fact::Clear);
             Ok(Draft::from(Vec::from_iter([cleared].into_iter().chain(next))))
         };
-        self.publish_with(draft, |_, _| Ok(())).await?;
+        let note_reporters = |state: &mut State, update: &mut Update| {
+            let reports = Evidence::Reports(progress.tallies.keys().copied().collect());
+            let emptied = job.from.iter().filter(|_| job.moves).map(|it| (*it, reports.clone()));
+            state.doubts.edit(update, |doubts| doubts.evidence.extend(emptied));
+            Ok(())
+        };
+        self.publish_with(draft, note_reporters).await?;
         Ok(Next::Again)
     }
 

@@ -4,6 +4,7 @@ mod clear;
 mod cut_off;
 mod drain;
 mod gaps;
+mod hearsay;
 mod leeway;
 mod pieces;
 mod read_back;

@@ -136,11 +136,15 @@ impl Space {
                 add(piece_of(&name), Task::Control(name, stratum.clone()));
             }
         }
+        // A stolen admin can say that a blob was freed long ago.
+        let doubts_all = self.with(|state| state.follows_an_admin(job));
         for row in uploads::stored(&self.db).take_while(|_| job.moves) {
             let row = Arc::new(row?);
             self.with(|state| {
-                if job.from.iter().any(|epoch| state.may_hold(&row, *epoch)) {
-                    for blob in row.blobs().filter(|blob| !state.is_forgotten(&row, blob.index)) {
+                if job.from.iter().any(|epoch| state.may_have_tried(&row, *epoch)) {
+                    let is_due =
+                        |blob: &BlobId| doubts_all || !state.is_forgotten(&row, blob.index);
+                    for blob in row.blobs().filter(is_due) {
                         add(piece_of(&blob), Task::Blob(row.clone(), blob));
                     }
                 }
@@ -214,17 +218,18 @@ impl Round {
         let sites = match task {
             Task::Control(name, stratum) => vec![(name, space.reach.existing(&stratum.homes))],
             Task::Blob(row, blob) => {
-                let holds = |state: &State| {
-                    self.job.from.iter().copied().filter(|it| state.may_hold(&row, *it)).collect()
-                };
-                let from: Vec<_> = space.with(holds);
-                if row.is_wanted(blob.index) {
+                let (mut from, mut tried) = (self.job.from.clone(), self.job.from.clone());
+                space.with(|state| {
+                    from.retain(|epoch| state.may_hold(&row, *epoch));
+                    tried.retain(|epoch| state.may_have_tried(&row, *epoch));
+                });
+                if row.is_wanted(blob.index) && !from.is_empty() {
                     self.move_blob(piece, &row, blob, &from).await?;
                 }
                 if self.is_finished(piece) {
                     return Ok(Deleted::new());
                 }
-                from.into_iter().map(|epoch| self.old_sites(epoch, blob)).collect()
+                tried.into_iter().map(|epoch| self.old_sites(epoch, blob)).collect()
             }
         };
         let mut deleted = Deleted::new();

@@ -32,23 +32,25 @@ impl Space {
     /// carries it out, and [`Self::revocation`] says how far it is. Repeating it is harmless.
     ///
     /// Devices that they enrolled at or after `since`, in seconds from 1970, go with them.
-    /// `u64::MAX` means now, and `None` that the user has not said.
+    /// Any later time than the present means now, and `None` that the user has not said.
     pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
         self.update(|state, update| {
             devices.iter().try_for_each(|device| state.check_revocable(*device))?;
             let asked_at = update.wall;
-            state.edit_local(update, |local| {
-                for device in devices {
-                    let intent = local.intents.entry(*device).or_insert(Intent {
-                        since,
-                        asked_at,
-                        stated: false,
-                    });
+            for device in devices {
+                // The request may wait for days, and "now" must not move on meanwhile.
+                let enrolled = state.roster.children(*device).map(|(_, child)| child.seen_at);
+                let now = enrolled.fold(asked_at, u64::max).saturating_add(1);
+                let (since, decides) = (since.map(|it| it.min(now)), state.must_decide(*device));
+                state.edit_local(update, |local| {
+                    let new = Intent { since, asked_at, stated: false };
+                    let intent = local.intents.entry(*device).or_insert(new);
+                    intent.stated &= !decides;
                     if since.is_some_and(|since| intent.since.is_none_or(|old| since < old)) {
                         (intent.since, intent.stated) = (since, false);
                     }
-                }
-            });
+                });
+            }
             Ok(())
         })
     }
@@ -70,6 +72,12 @@ impl Space {
             }
             if stores[&spec.id].state != spec.state || spec.staleness > WAIT_MAX {
                 return Err(Error::Invalid("that store was removed for good, or its staleness is over 7 days; use another path on it".into()));
+            }
+            if spec.state == StoreState::Destroyed {
+                state.doubts.edit(update, |doubts| {
+                    doubts.written_off.insert(spec.id);
+                    doubts.answering.remove(&spec.id);
+                });
             }
             state.edit_local(update, |local| local.store_changes.insert(spec.id, spec));
             Ok(())
@@ -98,7 +106,8 @@ impl Space {
         })
     }
 
-    /// Puts this device's new revocations in its log, where any admin can take them up.
+    /// Puts this device's new revocations in its log, where any admin can take them up, and
+    /// acknowledges its own demotion there.
     pub(crate) async fn state_revocations(&self) -> Result<Next> {
         let unstated = |state: &State| -> Vec<_> {
             state
@@ -111,6 +120,9 @@ impl Space {
         };
         let intents = self.with(unstated);
         if intents.is_empty() {
+            if self.is_caught_up() && self.with(State::owes_word_as_reader) {
+                self.publish_view().await?;
+            }
             return Ok(Next::Idle);
         }
         // Whatever the targets enrolled that this device has not seen goes with them.
@@ -125,11 +137,17 @@ impl Space {
             let revocations: Revocations =
                 intents.iter().map(|(id, intent)| (*id, state.spared(*id, intent))).collect();
             // Another device's request is void once that device is revoked, so it is no substitute.
-            let mut settled = state.roster.requests.get(&self.me).cloned().unwrap_or_default();
-            accumulate(&mut settled, &state.standing.top.revocations);
+            let (top, is_admin) = (&state.standing.top, state.role(self.me) == Role::Admin);
+            let mut settled = top.revocations.clone();
+            for asked in state.roster.asked(&state.epochs, &top.stratum) {
+                if asked.author == self.me && asked.as_admin == is_admin {
+                    accumulate(&mut settled, asked.revocations);
+                }
+            }
             let mut all = settled.clone();
             accumulate(&mut all, &revocations);
-            Ok(Draft::from(Vec::from_iter((all != settled).then_some(Fact::Revoke(revocations)))))
+            let is_news = all != settled || revocations.keys().any(|id| state.must_decide(*id));
+            Ok(Draft::from(Vec::from_iter(is_news.then_some(Fact::Revoke(revocations)))))
         };
         let mark = |state: &mut State, update: &mut Update| {
             state.edit_local(update, |local| {
@@ -175,7 +193,7 @@ impl State {
     }
 
     /// The devices that `lost` enrolled and that stay in.
-    fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
+    pub(super) fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
         let forebears = self.forebears(self.me);
         let stays = |(id, device): &(DeviceId, &Device)| {
             intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
@@ -183,8 +201,22 @@ impl State {
         self.roster.children(lost).filter(stays).map(|(id, _)| id).collect()
     }
 
+    /// Other people's devices that `lost` enrolled after it went missing, by its owner's word. Only
+    /// an admin can say whether they stay.
+    pub fn strangers(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let met = self.standing.descendants.get(&lost).into_iter().flat_map(|it| &it.strangers);
+        met.filter(|id| !self.standing.revoked.contains(id)).copied().collect()
+    }
+
+    fn must_decide(&self, lost: DeviceId) -> bool {
+        self.role(self.me) == Role::Admin && !self.strangers(lost).is_empty()
+    }
+
     /// The devices that `lost` enrolled lately, and that the user has said nothing about.
     pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
+        if self.must_decide(lost) && !self.local.intents.contains_key(&lost) {
+            return self.strangers(lost);
+        }
         let Some(intent) = self.local.intents.get(&lost).filter(|intent| intent.since.is_none())
         else {
             return Vec::new();
@@ -209,11 +241,11 @@ impl State {
     /// `lost`, and the devices that are revoked only because it enrolled them.
     pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
         let standing = &self.standing;
-        let implied = standing
-            .revoked
-            .iter()
-            .copied()
-            .filter(|id| *id != lost && !standing.revocations.contains_key(id));
+        let is_implied = |id: &DeviceId| {
+            !standing.revocations.contains_key(id)
+                || standing.descendants.get(&lost).is_some_and(|it| it.named.contains(id))
+        };
+        let implied = standing.revoked.iter().copied().filter(|id| *id != lost && is_implied(id));
         [lost].into_iter().chain(implied.filter(|id| self.forebears(*id).contains(&lost))).collect()
     }
 }

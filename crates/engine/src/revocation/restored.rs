@@ -69,7 +69,7 @@ impl Space {
     }
 
     /// Has the cut-offs repeated whose pickup shares a store serves again.
-    async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
+    pub(super) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
                 let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
@@ -143,7 +143,7 @@ impl Space {
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
     /// that an unfinished job is emptying.
-    async fn sweep_again(
+    pub(super) async fn sweep_again(
         &self,
         stratum: &Stratum,
         store: StoreId,
@@ -169,7 +169,7 @@ impl Space {
     }
 
     /// Every name that an epoch may have had on a store, but for its marker.
-    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
+    pub(super) fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
         let mut names = Vec::new();
         if stratum.homes.contains(&store) {
             names = self.log_names(stratum)?;
@@ -177,7 +177,7 @@ impl Space {
         }
         for row in uploads::stored(&self.db) {
             let row = row?;
-            if self.with(|state| state.may_hold(&row, stratum.id)) {
+            if self.with(|state| state.may_have_tried(&row, stratum.id)) {
                 let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
                 names.extend(
                     sites.filter(|(_, stores)| stores.contains(&store)).map(|(name, _)| name),

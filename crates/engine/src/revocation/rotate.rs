@@ -59,6 +59,13 @@ impl Space {
         }) {
             self.catch_up().await?;
         }
+        if !self.with(State::knows_issuers) {
+            self.catch_up().await?;
+            self.update(|state, update| {
+                state.doubt_unknown_issuers(update);
+                Ok(())
+            })?;
+        }
         self.issue_next(draft).await?;
         self.lookout.note_own_rotation();
         Ok(Next::Again)
@@ -369,7 +376,10 @@ impl Space {
             // The kit's grant may be there and not show yet, and the kit may be the last to hold it.
             let own = self.with(|state| state.own_epoch(earlier)).filter(|_| identity == *kit);
             let pointer = Grant { to, number: earlier, offer: own.as_deref().map(offer) };
-            match self.gaps_in_grant(&identity, earlier, places).await? {
+            // What is there may be the grant of a device that had copied this one's key.
+            let is_copied = |state: &State| state.key_sharers(&identity).next().is_some();
+            let gaps = self.gaps_in_grant(&identity, earlier, places).await?;
+            match gaps.filter(|_| !(is_owed && self.with(is_copied))) {
                 Some(gaps) => patches.extend(gaps.into_iter().map(|gap| (pointer.clone(), gap))),
                 None if is_owed => {
                     self.reach.rare("a rotation had missed a device");

@@ -68,8 +68,8 @@ impl State {
             return 0;
         }
         let has_asked = |admin: &DeviceId| {
-            let targets = self.roster.requests.get(admin);
-            *admin != self.me && targets.is_some_and(|targets| targets.keys().any(is_unmet))
+            let mut asked = self.roster.requests.targets();
+            *admin != self.me && asked.any(|(author, target)| author == *admin && is_unmet(&target))
         };
         let askers = BTreeSet::from_iter(self.acting_admins().filter(has_asked));
         u32::from(!askers.is_empty()) + self.admin_rank_without(&askers)

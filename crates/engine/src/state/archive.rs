@@ -9,7 +9,6 @@ use cranny_format::{
     DeviceId, Hash, Signed,
     checkpoint::{Closing, Head, Record},
     document::UploadId,
-    enrolment::Consent,
     epoch::EpochId,
     keys::Identity,
     manifest::{Fact, Manifest, Vector},
@@ -158,16 +157,14 @@ impl State {
             Origin { author, sequence: head.sequence, time, seen_at: seen_at.min(update.wall) };
         let proven = record.proof.as_ref().and_then(|(identity, signed)| {
             let manifest: Manifest = signed.open(self.space, identity).ok()?;
-            (identity.id() == author && manifest.author == author).then_some(manifest.facts)
+            (identity.id() == author && manifest.author == author).then_some(manifest)
         });
         if let Some((identity, signed)) = record.proof.as_ref().filter(|_| proven.is_some()) {
             keep_proof(update, origin, *identity, signed);
         }
         let space = self.space;
         let is_proven = |fact: &&Fact| match fact {
-            Fact::Enrol(joiner) => {
-                joiner.consent.open(space, &joiner.identity) == Ok(Consent(Some(author)))
-            }
+            Fact::Enrol(joiner) => joiner.consent.admits(space, &joiner.identity, author),
             other => other.is_membership(),
         };
         let mut vouched =
@@ -179,8 +176,10 @@ impl State {
         let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
         self.note_stray_uploads(update, &record.facts)?;
         let known = self.extent(update);
-        for fact in proven.iter().flatten().filter(is_proven) {
-            self.apply(update, recent, fact)?;
+        if let Some(Manifest { facts, epoch, .. }) = &proven {
+            for fact in facts.iter().filter(is_proven) {
+                self.apply_signed(update, (recent, *epoch), fact)?;
+            }
         }
         vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
         let brought_news = self.extent(update) != known;

@@ -56,6 +56,14 @@ impl Epochs {
         true
     }
 
+    /// Has an epoch count as one whose key every revoked device holds.
+    pub fn forget_exclusions(&mut self, tx: &mut Tx, epoch: EpochId) {
+        if let Some(stratum) = self.strata.get_mut(&epoch) {
+            Arc::make_mut(stratum).excluded.clear();
+            tx.put(Table::Stratum.key(epoch), stratum);
+        }
+    }
+
     /// The epochs that nothing follows, lowest first.
     pub fn tips(&self) -> Vec<Arc<Epoch>> {
         let parents: BTreeSet<_> = self.strata.values().flat_map(|s| &s.parents).collect();

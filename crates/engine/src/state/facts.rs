@@ -2,6 +2,7 @@
 
 use cranny_format::{
     DeviceId, Hash,
+    epoch::EpochId,
     manifest::{Fact, Vector},
 };
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,20 @@ pub(crate) struct ViewRow {
 }
 
 impl State {
+    /// Applies a fact that its author signed in `epoch`.
+    pub(super) fn apply_signed(
+        &mut self,
+        update: &mut Update,
+        (origin, epoch): (Origin, EpochId),
+        fact: &Fact,
+    ) -> Result<()> {
+        if let Fact::Revoke(revocations) = fact {
+            self.roster.requests.add(&mut update.tx, origin.author, epoch, revocations);
+        }
+        self.apply(update, origin, fact)
+    }
+
+    /// Applies a fact, apart from what depends on the epoch that it was stated in.
     pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, fact: &Fact) -> Result<()> {
         let Origin { author, sequence, .. } = origin;
         match fact {
@@ -67,9 +82,7 @@ impl State {
             Fact::Pickup { ticket, lease } => {
                 self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;
             }
-            Fact::Revoke(revocations) => {
-                self.roster.add_request(&mut update.tx, author, revocations);
-            }
+            Fact::Revoke(_) => {}
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);
                 return Ok(());

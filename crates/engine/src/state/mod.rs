@@ -7,6 +7,7 @@ pub(crate) mod archive;
 pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;
+pub(crate) mod doubts;
 pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod forks;
@@ -30,8 +31,8 @@ use std::{
 use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
-    archive::Archive, calendar::Calendar, chains::Chains, epochs::Epochs, jobs::Jobs, links::Links,
-    local::Local, roster::Roster, standing::Standing, uploads::Totals,
+    archive::Archive, calendar::Calendar, chains::Chains, doubts::Doubts, epochs::Epochs,
+    jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing, uploads::Totals,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -48,6 +49,7 @@ pub(crate) struct State {
     pub chains: Chains,
     pub archive: Archive,
     pub jobs: Jobs,
+    pub doubts: Doubts,
     pub links: Links,
     pub totals: Totals,
     pub calendar: Calendar,
@@ -89,6 +91,7 @@ impl State {
             standing: Standing::of(&epochs, &roster, &archive, &jobs),
             chains: Chains::load(db)?,
             links: Links::load(db)?,
+            doubts: Doubts::load(&**db)?,
             calendar: Calendar::load(&**db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
             epochs,

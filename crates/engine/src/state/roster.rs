@@ -1,5 +1,8 @@
 //! Who is in a space, and who has been asked to leave it.
 
+mod pairing_keys;
+mod requests;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -16,6 +19,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::requests::{Descendants, Requests};
 use crate::{
     Db, Result,
     tables::{self, Table, Tx},
@@ -25,8 +29,9 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Roster {
     pub devices: BTreeMap<DeviceId, Device>,
-    /// The revocations that each device has asked for.
-    pub requests: BTreeMap<DeviceId, Revocations>,
+    pub requests: Requests,
+    /// The devices that are enrolled with each pairing key.
+    by_pairing_key: BTreeMap<[u8; 32], Vec<DeviceId>>,
 }
 
 /// The part of an enrolment that is kept in memory.
@@ -55,11 +60,17 @@ pub(crate) struct Papers {
 
 impl Roster {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
-        let devices = tables::values::<(DeviceId, Device)>(db, Table::Device.key(()));
-        Ok(Self {
-            devices: devices.collect::<Result<_>>()?,
-            requests: tables::values(db, Table::Request.key(())).collect::<Result<_>>()?,
-        })
+        let mut roster = Self { requests: Requests::load(db)?, ..Self::default() };
+        for row in tables::values(db, Table::Device.key(())) {
+            let (id, device) = row?;
+            roster.insert(id, device);
+        }
+        Ok(roster)
+    }
+
+    fn insert(&mut self, id: DeviceId, device: Device) {
+        self.by_pairing_key.entry(device.identity.pairing).or_default().push(id);
+        self.devices.insert(id, device);
     }
 
     /// Adds a device. Only one sponsor can have its consent, so the first enrolment is the same
@@ -92,7 +103,7 @@ impl Roster {
         tx.put(Table::Device.key(id), &(id, &device));
         let papers = Papers { enrolment: enrolment.clone(), later_tickets: Vec::new() };
         tx.put(Table::Enrolment.key(id), &papers);
-        self.devices.insert(id, device);
+        self.insert(id, device);
         early.iter().try_for_each(|(ticket, lease)| self.add_pickup(tx, id, ticket, *lease))
     }
 
@@ -120,12 +131,6 @@ impl Roster {
         Ok(())
     }
 
-    pub fn add_request(&mut self, tx: &mut Tx, author: DeviceId, revocations: &Revocations) {
-        let all = self.requests.entry(author).or_default();
-        accumulate(all, revocations);
-        tx.put(Table::Request.key(author), &(author, &*all));
-    }
-
     /// Whether an epoch comes from the kit or from a device that is known to have been enrolled.
     ///
     /// A stolen admin can list any keys as an admin's. No revocation would name them, so nothing is
@@ -142,9 +147,12 @@ impl Roster {
 
     /// An admin may revoke any device, and a member any of their own.
     pub fn may_revoke(&self, author: DeviceId, target: DeviceId, epoch: &Stratum) -> bool {
-        let member = |device| self.devices.get(&device).map(|device: &Device| device.member);
         self.role(author, epoch) == Some(Role::Admin)
-            || member(author).is_some_and(|owner| member(target) == Some(owner))
+            || self.member(author).is_some_and(|owner| self.member(target) == Some(owner))
+    }
+
+    fn member(&self, device: DeviceId) -> Option<MemberId> {
+        self.devices.get(&device).map(|device| device.member)
     }
 
     /// The devices that these revocations put out: those named, and those with no line of sponsors

@@ -20,7 +20,7 @@ use super::{
     archive::Archive,
     epochs::{self, Epochs},
     jobs::Jobs,
-    roster::{Roster, accumulate},
+    roster::{Descendants, Roster, accumulate},
 };
 use crate::{Error, Result};
 
@@ -66,6 +66,8 @@ pub(crate) struct Standing {
     pub revocations: Revocations,
     /// The devices that those put out.
     pub revoked: BTreeSet<DeviceId>,
+    /// What each member's request has met below its target.
+    pub descendants: BTreeMap<DeviceId, Descendants>,
     pub stores: BTreeMap<StoreId, StoreSpec>,
     /// The largest staleness bound of any open epoch.
     pub staleness: Duration,
@@ -108,7 +110,9 @@ impl Standing {
         let frozen = trusted.is_empty();
         let choices = if frozen { &tips } else { &trusted };
         let highest = choices.last().expect("a space has an epoch");
-        let revocations = revocations(&tips, &uncontested, highest, roster);
+        let (mut revocations, accused) = revocations(&tips, &uncontested, roster);
+        let descendants =
+            roster.count_requests(&mut revocations, (epochs, &highest.stratum), &accused);
         let revoked = roster.revoked_by(&revocations);
         let top = choices.iter().rfind(|tip| revoked.is_subset(&tip.stratum.excluded));
         let top = top.unwrap_or(highest).clone();
@@ -116,10 +120,12 @@ impl Standing {
         let flagged = trusted.iter().flat_map(|tip| &tip.ancestors);
         let flagged = flagged.chain(epochs.strata.values().map(|stratum| &**stratum));
         let mut emptied: BTreeSet<_> = flagged.filter(|s| s.emptied).map(|s| s.id).collect();
-        emptied.extend(jobs.cleared(true).flat_map(|below| epochs.ancestors(below)));
+        // What was moved into a branch that is given up is still to be moved.
+        let cleared = |moves| jobs.cleared(moves).filter(|below| lineage.contains(below));
+        emptied.extend(cleared(true).flat_map(|below| epochs.ancestors(below)));
         emptied.retain(|id| tips.iter().all(|tip| tip.id() != *id));
         let mut purged = emptied.clone();
-        purged.extend(jobs.cleared(false).flat_map(|below| epochs.ancestors(below)));
+        purged.extend(cleared(false).flat_map(|below| epochs.ancestors(below)));
 
         let open: BTreeSet<_> = lineage
             .into_iter()
@@ -153,6 +159,7 @@ impl Standing {
             emptied,
             revocations,
             revoked,
+            descendants,
             stores,
             staleness,
         }
@@ -182,8 +189,11 @@ fn contests(other: &Epoch, tip: &Epoch) -> bool {
 /// admin looks for that issuer's grants any more, so none will merge its branch.
 fn is_left_behind(tip: &Epoch, tips: &[Arc<Epoch>], jobs: &Jobs) -> bool {
     let outlasts = |other: &Epoch, tip: &Epoch| {
-        let demotes =
-            |it: &&Stratum| it.roles.get(&tip.issuer).is_some_and(|it| *it != Role::Admin);
+        // A demotion that the tip itself follows has been undone since.
+        let demotes = |it: &&Stratum| {
+            it.roles.get(&tip.issuer).is_some_and(|it| *it != Role::Admin)
+                && tip.ancestors.iter().all(|ancestor| ancestor.id != it.id)
+        };
         let is_cleared =
             |it: &Stratum| jobs.cleared(true).chain(jobs.cleared(false)).any(|id| id == it.id);
         other.id() != tip.id()
@@ -195,13 +205,13 @@ fn is_left_behind(tip: &Epoch, tips: &[Arc<Epoch>], jobs: &Jobs) -> bool {
     tips.iter().any(|other| outlasts(other, tip) && !is_disputed(other))
 }
 
-/// The revocations in uncontested epochs, and those made or asked for by devices that are still in.
+/// The revocations in uncontested epochs and those made by admins that are still in, and the devices
+/// whose requests count no longer.
 fn revocations(
     tips: &[Arc<Epoch>],
     uncontested: &[Arc<Epoch>],
-    highest: &Epoch,
     roster: &Roster,
-) -> Revocations {
+) -> (Revocations, BTreeSet<DeviceId>) {
     let mut counted = Revocations::new();
     let mut accused = Revocations::new();
     for tip in if uncontested.is_empty() { tips } else { uncontested } {
@@ -220,12 +230,7 @@ fn revocations(
         &mut counted,
         accused.iter().filter(|(id, _)| !uncontested.is_empty() || agreed(*id)),
     );
-    let silenced = roster.revoked_by(&accused);
-    for (author, requests) in roster.requests.iter().filter(|(id, _)| !silenced.contains(id)) {
-        let allowed = |target: &DeviceId| roster.may_revoke(*author, *target, &highest.stratum);
-        accumulate(&mut counted, requests.iter().filter(|(target, _)| allowed(target)));
-    }
-    counted
+    (counted, roster.revoked_by(&accused))
 }
 
 /// Renewing costs a request per admin, so the lease grows with the space. It depends only on
@@ -247,11 +252,13 @@ impl State {
     }
 
     /// The stores as this device is to treat them. Its user's word that one is destroyed counts at
-    /// once, since the rotation that says so could otherwise wait for that very store.
+    /// once, since the rotation that says so could otherwise wait for that very store. Another's
+    /// word does not count against a store that has been seen to answer.
     pub fn reachable_stores(&self) -> impl Iterator<Item = &StoreSpec> {
         self.standing.stores.values().map(|store| {
             let declared = self.local.store_changes.get(&store.id);
-            declared.filter(|it| it.state == StoreState::Destroyed).unwrap_or(store)
+            let declared = declared.filter(|it| it.state == StoreState::Destroyed);
+            declared.or(self.doubts.answering.get(&store.id)).unwrap_or(store)
         })
     }
 
@@ -366,6 +373,7 @@ impl State {
         };
         self.standing.revoked.contains(&device)
             && self.live_epochs().all(excluded)
+            && self.knows_issuers()
             && self
                 .local
                 .resurfaced

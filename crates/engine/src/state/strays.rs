@@ -27,13 +27,25 @@ impl State {
             if let Fact::Reserve { upload, epoch, .. } = fact
                 && self.standing.closed.contains(epoch)
                 && self.is_acting_admin()
-                && update.tx.get::<UploadRow>(&Table::Upload.key(*upload))?.is_none()
+                && (update.tx.get::<UploadRow>(&Table::Upload.key(*upload))?)
+                    .is_none_or(|row| row.reserved.is_none())
             {
                 update.tx.put(Table::Stray.key(*upload), upload);
                 self.archive.strays.insert(*upload);
             }
         }
         Ok(())
+    }
+
+    /// Has an admin clear up after a manifest that its epoch's closing missed. Whoever carried it
+    /// does the same, and may be lost first.
+    pub(super) fn note_missed(&mut self, update: &mut Update, missed: &Manifest) -> Result<()> {
+        if self.standing.closed.contains(&missed.epoch) && self.is_acting_admin() {
+            let Stratum { key, homes, .. } = &*self.epochs.strata[&missed.epoch];
+            let entry = (key.log(missed.author, missed.position).name, homes.clone());
+            self.discard_once_saved(update, vec![entry]);
+        }
+        self.note_stray_uploads(update, &missed.facts)
     }
 
     /// Has the closings list the log that a carried manifest was first put in. If it was the first

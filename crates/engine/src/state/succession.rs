@@ -27,6 +27,7 @@ impl State {
         for root in &epoch.roots {
             self.roster.enrol(&mut update.tx, root, None, update.wall)?;
         }
+        self.release_withheld(update, &epoch)?;
         if self.epochs.adopt(&mut update.tx, epoch) {
             self.reconsider(update);
         }
@@ -50,6 +51,7 @@ impl State {
         let admins: BTreeSet<_> = top.admins.iter().map(Identity::id).collect();
         standing.tips.len() > 1
             || !standing.is_clean()
+            || !self.brought_back().is_empty()
             || self.wants_rotation()
             || self.has_unshared_cancellations()
             || self.misses_a_device(top)
@@ -177,6 +179,9 @@ impl State {
     fn revocations_to_issue(&self) -> Revocations {
         let standing = &self.standing;
         let mut revocations = standing.revocations.clone();
+        for device in &self.brought_back() | &self.key_copiers() {
+            revocations.insert(device, self.children_of(device));
+        }
         if !standing.frozen {
             return revocations;
         }
@@ -193,13 +198,27 @@ impl State {
         revocations
     }
 
+    /// The devices that were cut off here or reported `done`, and that no epoch lists as revoked any
+    /// more. Their pickups are gone, so only a thief could use their grants.
+    fn brought_back(&self) -> BTreeSet<DeviceId> {
+        let moved = self.jobs.cleared(true).filter(|below| !self.standing.shunned.contains(below));
+        let done = moved.filter_map(|id| self.epochs.strata.get(&id)).flat_map(|it| &it.excluded);
+        let is_in = |id: &&DeviceId| {
+            !self.standing.revoked.contains(id)
+                && **id != self.me
+                && self.roster.devices.contains_key(id)
+        };
+        self.local.cuts.keys().chain(done).filter(is_in).copied().collect()
+    }
+
     /// The devices that were enrolled after `draft` was made, and that it does not shut out. The
     /// rotation that lists them may never come, and they must still see what is saved in this one.
     pub fn joined_since(&self, draft: &Epoch) -> Vec<DeviceId> {
         let shut_out = self.roster.revoked_by(&draft.revocations);
         let is_new =
             |id: &DeviceId| !self.holds(*id, draft) && !draft.stratum.excluded.contains(id);
-        self.active().filter(|id| is_new(id) && !shut_out.contains(id)).collect()
+        let is_owed = |id: &DeviceId| !shut_out.contains(id) && !self.shares_grant_names(*id);
+        self.active().filter(|id| is_new(id) && is_owed(id)).collect()
     }
 
     /// The appointments of the open epochs, lowest first. A device that one of them missed is

@@ -80,6 +80,17 @@ impl UploadRow {
         !self.freed.contains_key(&index) && (self.complete.is_some() || !self.released)
     }
 
+    /// Whether `author` may speak for this upload. The device that its id names takes it from whoever
+    /// was read first, and all that they said of it is forgotten.
+    fn claim(&mut self, author: DeviceId) -> bool {
+        let Some((holder, ..)) = self.reserved else { return true };
+        let takes_over = holder != author && self.id.names(author) && !self.id.names(holder);
+        if takes_over {
+            (self.reserved, self.complete, self.released) = (None, None, false);
+        }
+        holder == author || takes_over
+    }
+
     /// The owner and the unfreed blobs of an unfinished upload. One of a single blob costs others
     /// no more than it cost its owner, and is not counted.
     fn unfinished(&self) -> Option<(DeviceId, u64)> {
@@ -145,6 +156,15 @@ impl State {
         }
     }
 
+    /// Whether even a put that its writer gave up may have left a copy under `epoch`. The writer
+    /// deletes those itself, unless it is lost first or a backup brings them back.
+    pub fn may_have_tried(&self, row: &UploadRow, epoch: EpochId) -> bool {
+        let since_reserved = |(_, _, born)| !self.epochs.follows(born, epoch);
+        let until_finished = |finished: &EpochId| !self.epochs.follows(epoch, *finished);
+        self.may_hold(row, epoch)
+            || row.reserved.is_some_and(since_reserved) && row.epochs.iter().any(until_finished)
+    }
+
     /// Whether a blob was freed, and a move has since swept every name that it had.
     pub fn is_forgotten(&self, row: &UploadRow, index: u32) -> bool {
         row.freed.get(&index).is_some_and(|epoch| self.standing.emptied.contains(epoch))
@@ -167,16 +187,21 @@ impl State {
         let key = Table::Upload.key(id);
         let mut row = update.tx.get(&key)?.unwrap_or_else(|| UploadRow::new(id));
         let (before, was_unfinished) = (row.totals(), row.unfinished());
-        let owns = row.reserved.is_none_or(|(owner, ..)| owner == author);
+        let owns = !matches!(fact, Fact::Copied { .. } | Fact::Freed { .. }) && row.claim(author);
         match fact {
             Fact::Reserve { blobs, epoch, .. } if owns => {
                 row.reserved = Some((author, *blobs, *epoch));
             }
             Fact::Upload(upload) if owns => {
+                let born = upload.epochs.iter().min().copied().unwrap_or_default();
+                row.reserved.get_or_insert((author, upload.blobs.len() as u32, born));
                 row.complete.get_or_insert_with(|| (upload.size, upload.blobs.clone()));
                 row.epochs.extend(&upload.epochs);
             }
-            Fact::Release(_) if owns => row.released = true,
+            Fact::Release(_) if owns => {
+                row.reserved.get_or_insert((author, 0, EpochId::default()));
+                row.released = true;
+            }
             Fact::Copied { epoch, .. } => row.epochs.extend([epoch]),
             Fact::Freed { blobs, epoch, .. } => {
                 for index in blobs {

@@ -29,7 +29,8 @@ impl Space {
         let published = self.view_of(self.me)?;
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.claims.is_reusing();
-        let is_current = self.with(|state| state.is_all_seen_in(&published));
+        let is_current =
+            self.with(|state| state.is_all_seen_in(&published) && !state.owes_word_as_reader());
         // It could only be queued.
         let is_frozen = self.with(|state| state.standing.frozen);
         if is_frozen || is_current && !self.has_unstated_holdings()? || held_back() {

@@ -281,7 +281,7 @@ fn a_put_that_was_given_up_is_deleted_though_it_lands_minutes_after_the_move() {
 }
 
 #[test]
-fn limit_only_the_forwarder_deletes_the_old_copies_of_what_an_erased_record_hid() {
+fn an_admin_deletes_the_old_copies_that_a_lost_forwarder_leaves() {
     play(setup(), async |cluster| {
         let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
         admin.machine().pause();
@@ -301,9 +301,8 @@ fn limit_only_the_forwarder_deletes_the_old_copies_of_what_an_erased_record_hid(
         sees(cluster, &admin, "plan").await;
         cluster.world().sleep(secs(120)).await;
         assert_eq!(admin.stage(&laptop), Some(Stage::Done));
-        assert!(blobs.iter().any(|name| is_stored(cluster, *name)));
-        writer.start();
-        assert_deleted(cluster, &blobs).await;
+        assert!(!blobs.iter().any(|name| is_stored(cluster, *name)));
+        assert_eq!(admin.read("plan").await.unwrap(), b"secret");
     });
 }
 

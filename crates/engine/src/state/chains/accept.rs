@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cranny_format::{
     DeviceId, Signed,
     checkpoint::Head,
-    enrolment::{Consent, Role},
+    enrolment::{Enrolment, Role},
     epoch::EpochId,
     manifest::{Fact, Manifest, Vector},
 };
@@ -50,18 +50,10 @@ impl State {
             let Some(carried) = signed.unverified().ok().filter(Manifest::is_valid) else {
                 continue;
             };
-            // A demoted device may still owe manifests from before, without which its chain has a
-            // gap. Once those are in, it cannot regain its role by backdating more.
-            let id = (carried.author, carried.sequence, signed.hash());
-            let owed = carried.sequence > self.chains.get(author).head.sequence
-                || update.tx.get::<ManifestRow>(&Table::Manifest.key(id))?.is_some();
-            if carried.author != author
-                || !known
-                || owed
-                || mine
-                || self.is_allowed(&carried, epoch)
-            {
-                self.note_closing(update, signed, &carried)?;
+            if mine || self.may_carry(update, manifest, (&carried, signed.hash()))? {
+                if self.reduced_role(&carried, epoch).is_none() {
+                    self.note_closing(update, signed, &carried)?;
+                }
                 self.note_carried_log(update, &carried)?;
                 self.admit(
                     update,
@@ -191,16 +183,25 @@ impl State {
         }
         self.chains.raise(update, author, head, row.seen_at);
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
-        if manifest.facts.iter().any(Fact::is_membership) {
+        let withheld = match trust {
+            Trust::Carried(_) => self.withhold(update, (row, origin), manifest)?,
+            Trust::Mine | Trust::Verified => Vec::new(),
+        };
+        if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {
+            self.note_missed(update, manifest)?;
+        }
+        self.note_reader(update, manifest);
+        let has_membership = |facts: &[Fact]| facts.iter().any(Fact::is_membership);
+        if has_membership(&manifest.facts) && !has_membership(&withheld) {
             keep_proof(update, origin, self.roster.devices[&author].identity, &row.signed);
         }
-        let heard = |fact: &&Fact| !(row.late && is_report(fact));
+        let heard = |fact: &&Fact| !(row.late && is_report(fact) || withheld.contains(fact));
         let known = self.extent(update);
         manifest
             .facts
             .iter()
             .filter(heard)
-            .try_for_each(|fact| self.apply(update, origin, fact))?;
+            .try_for_each(|fact| self.apply_signed(update, (origin, manifest.epoch), fact))?;
         // An archive that had this manifest would have brought the same.
         if sequence <= chain.archived && self.extent(update) != known {
             self.chains.note_fork(update, author, sequence);
@@ -219,21 +220,29 @@ impl State {
     }
 
     /// Whether the author's role in `epoch` allows all that a manifest says.
-    fn is_allowed(&self, manifest: &Manifest, epoch: EpochId) -> bool {
-        let author = &self.roster.devices[&manifest.author];
-        let role =
-            self.epochs.strata.get(&epoch).and_then(|s| self.roster.role(manifest.author, s));
-        let role = role.unwrap_or(author.first_role);
+    pub(super) fn is_allowed(&self, manifest: &Manifest, epoch: EpochId) -> bool {
+        let role = self.role_in(manifest, epoch);
         let may_state = |fact: &Fact| match fact {
             Fact::Enrol(joiner) => {
-                let consent = joiner.consent.open(self.space, &joiner.identity);
-                consent == Ok(Consent(Some(manifest.author)))
-                    && (role == Role::Admin
-                        || joiner.member == author.member && joiner.role <= role)
+                joiner.consent.admits(self.space, &joiner.identity, manifest.author)
+                    && self.may_enrol((manifest.author, role), joiner)
             }
             _ => true,
         };
         manifest.role_needed() <= role && manifest.facts.iter().all(may_state)
+    }
+
+    /// The role of a manifest's author in an epoch.
+    pub(super) fn role_in(&self, manifest: &Manifest, epoch: EpochId) -> Role {
+        let first = self.roster.devices.get(&manifest.author).map(|author| author.first_role);
+        let changed = self.epochs.strata.get(&epoch).and_then(|it| it.roles.get(&manifest.author));
+        changed.copied().or(first).unwrap_or(Role::ReadOnly)
+    }
+
+    /// An admin may enrol anyone, and any device its owner's with at most its own role.
+    pub(super) fn may_enrol(&self, (sponsor, role): (DeviceId, Role), joiner: &Enrolment) -> bool {
+        role == Role::Admin
+            || joiner.member == self.roster.devices[&sponsor].member && joiner.role <= role
     }
 
     /// Queues a manifest's closing to be read. A device that has slept needs the closing to learn

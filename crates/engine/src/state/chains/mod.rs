@@ -1,6 +1,7 @@
 //! Each device's chain of manifests, and how far each log has been read.
 
 mod accept;
+mod backdating;
 mod verified;
 
 use std::{
@@ -17,7 +18,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{accept::is_report, verified::Verified};
+pub(crate) use self::{accept::is_report, backdating::Withheld, verified::Verified};
 use super::Update;
 use crate::{
     Db, Result,

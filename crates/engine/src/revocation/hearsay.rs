@@ -1,0 +1,136 @@
+//! Looking for oneself. `done` must rest on nothing that only its target vouched for: that a piece
+//! was moved, that an epoch is empty, where a log ends, or that a store is destroyed.
+//!
+//! An admin looks at each emptied epoch once at most, and only at one that a leaver had a say in.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    epoch::{StoreSpec, StoreState, Stratum},
+    manifest::{Job, Vector},
+};
+
+use crate::{
+    Result, Space, Traffic,
+    state::{doubts::Evidence, facts::raise},
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+const LOOKS_AT_ONCE: usize = 256;
+const STORES_AT_ONCE: usize = 16;
+/// Logs are archived long before they are this long, and a thief must not keep an admin walking.
+const UNLISTED_ENTRIES_MAX: u64 = 10_000;
+
+impl Space {
+    /// Moves and deletes whatever a job's leavers have falsely said to be gone.
+    pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
+        let (doubted, follows_an_admin) =
+            self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
+        if follows_an_admin {
+            let answering = self.ask_destroyed_stores().await?;
+            let emptied = self.with(|state| state.standing.emptied.clone());
+            for epoch in emptied.iter().chain(&job.from) {
+                let (stratum, mut stores) = (self.stratum(*epoch), answering.clone());
+                let may_be_cut_short = doubted.contains(epoch) || job.from.contains(epoch);
+                if may_be_cut_short && self.measure_logs(&stratum).await? {
+                    stores.extend(&stratum.homes);
+                }
+                self.sweep_leftovers(&stratum, &stores, job).await?;
+            }
+            for store in answering {
+                self.withdraw_cuts_undone_by(store).await?;
+            }
+        }
+        for stratum in doubted.into_iter().map(|epoch| self.stratum(epoch)) {
+            self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), job).await?;
+            self.update(|state, update| {
+                state.doubts.edit(update, |it| it.evidence.insert(stratum.id, Evidence::Seen));
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Finds the stores that answer although another admin has declared them destroyed. For the rest
+    /// of this run they are only retired, so that deletions reach them.
+    pub(super) async fn ask_destroyed_stores(&self) -> Result<BTreeSet<StoreId>> {
+        let stores = self.with(|state| Vec::from_iter(state.destroyed_by_hearsay().cloned()));
+        if stores.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let asks = stores.into_iter().map(|store| async move {
+            let look = self.reach.holds(store.id, Name::random(&mut self.rng()), Traffic::Control);
+            let answer = self.clock().timeout(self.reach.lease_length(), look).await?;
+            answer.ok().map(|_| (store.id, StoreSpec { state: StoreState::Retired, ..store }))
+        });
+        let answering = concurrently(STORES_AT_ONCE, asks).await;
+        self.update(|state, update| {
+            state
+                .doubts
+                .edit(update, |it| it.answering = answering.into_iter().flatten().collect());
+            Ok(state.doubts.answering.keys().copied().collect())
+        })
+    }
+
+    /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
+    async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
+        let key = Table::ClosedLogs.key(stratum.id);
+        let known: &Vector = &tables::get(&*self.db, &key)?.unwrap_or_default();
+        let devices = self.with(|state| Vec::from_iter(state.roster.devices.keys().copied()));
+        let walks = devices.into_iter().map(|device| async move {
+            // A job deletes one entry more than its closing saw.
+            let first = known.get(&device).map_or(0, |length| length.saturating_add(1));
+            let end = self.log_end(stratum, device, first).await?;
+            Ok((end > first).then_some((device, end)))
+        });
+        let longer: Vector =
+            try_concurrently(LOOKS_AT_ONCE, walks).await?.into_iter().flatten().collect();
+        if !longer.is_empty() {
+            self.update(|_, update| {
+                let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
+                raise(&mut lengths, &longer);
+                update.tx.put(key, &lengths);
+                Ok(())
+            })?;
+        }
+        Ok(!longer.is_empty())
+    }
+
+    /// The first position of a log, from `first` on, that no home store holds.
+    async fn log_end(&self, stratum: &Stratum, device: DeviceId, first: u64) -> Result<u64> {
+        let (homes, mut end) = (self.reach.existing(&stratum.homes), first);
+        while end - first < UNLISTED_ENTRIES_MAX && end < u64::MAX {
+            let name = stratum.key.log(device, end).name;
+            let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Move));
+            if !try_concurrently(STORES_AT_ONCE, looks).await?.contains(&true) {
+                break;
+            }
+            end += 1;
+        }
+        Ok(end)
+    }
+
+    /// Asks stores for every name of an epoch, and sweeps each that serves one.
+    async fn sweep_leftovers(
+        &self,
+        stratum: &Stratum,
+        stores: &BTreeSet<StoreId>,
+        job: &Job,
+    ) -> Result<()> {
+        let mut stores = Vec::from_iter(stores.iter().copied());
+        stores.retain(|store| stratum.stores.contains(store));
+        let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
+            let names = self.names_on(stratum, store)?.into_iter();
+            let looks = names.map(|name| self.reach.holds(store, name, Traffic::Move));
+            let served = try_concurrently(LOOKS_AT_ONCE / 4, looks).await?;
+            Ok(served.contains(&true).then_some(store))
+        });
+        for store in try_concurrently(STORES_AT_ONCE, looks).await?.into_iter().flatten() {
+            self.reach.rare("an epoch was not as empty as reported");
+            self.sweep_again(stratum, store, &job.from).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! Carried manifests that claim a role which their author has lost.
+//!
+//! A manifest is judged by its author's role in the epoch that it names, and a demoted device may
+//! still owe some from before. One that it dates back looks just the same. So once that epoch is
+//! closed, such a manifest keeps only what a writer could say, which can be undone.
+
+use cranny_format::{
+    Hash,
+    enrolment::Role,
+    epoch::{Epoch, EpochId},
+    manifest::{Fact, Manifest},
+};
+use serde::{Deserialize, Serialize};
+
+use super::ManifestRow;
+use crate::{
+    Db, Result, VersionRef,
+    state::{State, Update, archive::keep_proof, catalogue::VersionRow, facts::Origin},
+    tables::{self, Table},
+};
+
+/// The facts of one manifest that were not applied.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Withheld {
+    row: ManifestRow,
+    origin: Origin,
+    facts: Vec<Fact>,
+}
+
+impl Withheld {
+    /// Those of the manifest with this hash. An archive must not pass them on.
+    pub fn of(db: &dyn Db, manifest: Hash) -> Result<Vec<Fact>> {
+        let withheld: Option<Self> = tables::get(db, &Table::Withheld.key(manifest))?;
+        Ok(withheld.map(|it| it.facts).unwrap_or_default())
+    }
+}
+
+impl State {
+    /// Whether this device has lost the right to write, and has yet to show in the newest epoch that
+    /// it owes nothing from before. Until then a thief could pass changes off as queued ones.
+    pub fn owes_word_as_reader(&self) -> bool {
+        self.role(self.me) == Role::ReadOnly
+            && self.ever_was(self.me, Role::Writer)
+            && self.check_writable().is_ok()
+            && self.chains.cursor(self.standing.top.id(), self.me) == 0
+    }
+
+    /// Notes where a former writer's chain has come to.
+    pub(super) fn note_reader(&mut self, update: &mut Update, manifest: &Manifest) {
+        let Manifest { author, epoch, .. } = *manifest;
+        if self.role_in(manifest, epoch) == Role::ReadOnly
+            && self.epochs.strata.contains_key(&epoch)
+            && self.doubts.reads_since.get(&author) < Some(&epoch)
+            && self.ever_was(author, Role::Writer)
+        {
+            self.doubts.edit(update, |doubts| doubts.reads_since.insert(author, epoch));
+        }
+    }
+
+    /// Whether a manifest may be taken in from `carrier`'s entry.
+    pub(super) fn may_carry(
+        &self,
+        update: &Update,
+        carrier: &Manifest,
+        (carried, hash): (&Manifest, Hash),
+    ) -> Result<bool> {
+        let key = Table::Manifest.key((carried.author, carried.sequence, hash));
+        let by_a_writer = carrier.author != carried.author
+            && self.role_in(carrier, carrier.epoch) >= Role::Writer;
+        if by_a_writer
+            || !self.roster.devices.contains_key(&carried.author)
+            || self.is_allowed(carried, carrier.epoch)
+            || update.tx.get::<ManifestRow>(&key)?.is_some()
+        {
+            return Ok(true);
+        }
+        // Nothing is owed once the chain has gone on in an epoch that took the role away.
+        let goes_back = |last: &EpochId| {
+            !self.epochs.strata.contains_key(&carried.epoch)
+                || self.epochs.follows(*last, carried.epoch)
+        };
+        Ok(carried.sequence > self.chains.get(carried.author).head.sequence
+            && !self.doubts.reads_since.get(&carried.author).is_some_and(goes_back))
+    }
+
+    /// The lesser role that counts for a manifest of a closed epoch, found in the logs of `found_in`.
+    pub(super) fn reduced_role(&self, manifest: &Manifest, found_in: EpochId) -> Option<Role> {
+        if self.is_unclosed(manifest.epoch) {
+            return None;
+        }
+        let now = if self.is_unclosed(found_in) { found_in } else { self.standing.top.id() };
+        Some(self.role_in(manifest, now)).filter(|it| *it < self.role_in(manifest, manifest.epoch))
+    }
+
+    /// Sets aside the facts of a carried manifest that its author may state no longer.
+    pub(super) fn withhold(
+        &self,
+        update: &mut Update,
+        (row, origin): (&ManifestRow, Origin),
+        manifest: &Manifest,
+    ) -> Result<Vec<Fact>> {
+        let Some(role) = self.reduced_role(manifest, row.epoch) else { return Ok(Vec::new()) };
+        let mut facts = Vec::new();
+        for fact in &manifest.facts {
+            let counts = match fact {
+                Fact::Enrol(joiner) => {
+                    self.standing.top.recipients.contains(&joiner.identity.id())
+                        || self.may_enrol((manifest.author, role), joiner)
+                }
+                Fact::Drop { versions, .. } => {
+                    let versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
+                    let garbage = versions.map(|version| self.is_garbage(update, version));
+                    !garbage.collect::<Result<Vec<_>>>()?.contains(&false)
+                }
+                other => other.role_needed() < Role::Admin,
+            };
+            facts.extend((!counts).then(|| fact.clone()));
+        }
+        if !facts.is_empty() {
+            update.rare.push("withheld what a demoted device had dated back");
+            let withheld = Withheld { row: row.clone(), origin, facts: facts.clone() };
+            update.tx.put(Table::Withheld.key(row.signed.hash()), &withheld);
+        }
+        Ok(facts)
+    }
+
+    /// Applies the withheld enrolments that an epoch grants to. Its issuer read them in time.
+    pub(in crate::state) fn release_withheld(
+        &mut self,
+        update: &mut Update,
+        epoch: &Epoch,
+    ) -> Result<()> {
+        for withheld in tables::values(&update.tx.db, Table::Withheld.key(())) {
+            let Withheld { row, origin, mut facts } = withheld?;
+            let is_granted = |fact: &mut Fact| matches!(fact, Fact::Enrol(it) if epoch.recipients.contains(&it.identity.id()));
+            let granted = Vec::from_iter(facts.extract_if(.., is_granted));
+            if granted.is_empty() || facts.iter().any(Fact::is_membership) {
+                continue;
+            }
+            granted.iter().try_for_each(|fact| self.apply(update, origin, fact))?;
+            keep_proof(update, origin, self.roster.devices[&origin.author].identity, &row.signed);
+            update.tx.put(Table::Withheld.key(row.signed.hash()), &Withheld { row, origin, facts });
+        }
+        Ok(())
+    }
+
+    /// Whether any admin's next compaction could drop this version.
+    fn is_garbage(&self, update: &Update, version: VersionRef) -> Result<bool> {
+        let row: VersionRow = update.tx.get(&Table::Version.key(version))?.unwrap_or_default();
+        let cutoff = update.wall.saturating_sub(self.standing.top.settings.history.as_secs());
+        Ok(row.dropped || row.superseded.is_some_and(|by| by.seen_at <= cutoff))
+    }
+}

@@ -1,0 +1,110 @@
+//! What this device has on another's word only. That word counts for nothing once its giver is revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, StoreId,
+    enrolment::Role,
+    epoch::{EpochId, StoreSpec, StoreState},
+    manifest::Job,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Doubts {
+    /// How this admin knows that an epoch is empty. One that is not listed was reported as a whole.
+    pub evidence: BTreeMap<EpochId, Evidence>,
+    /// The stores that this device's own user has declared destroyed.
+    pub written_off: BTreeSet<StoreId>,
+    /// The revoked devices with a ticket that does not open, and so a pickup that may remain.
+    pub uncut: BTreeSet<DeviceId>,
+    /// For each former writer, the latest epoch in which its chain went on as a reader's.
+    pub reads_since: BTreeMap<DeviceId, EpochId>,
+    /// Whether this disk is a backup, and has yet to read its own log on every home store.
+    pub is_restored: bool,
+    /// The stores that another admin has declared destroyed and that still answer.
+    #[serde(skip)]
+    pub answering: BTreeMap<StoreId, StoreSpec>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Evidence {
+    /// It finished the move, of which these devices reported pieces.
+    Reports(BTreeSet<DeviceId>),
+    /// It has asked the stores for every name.
+    Seen,
+}
+
+impl Doubts {
+    pub fn load(db: &dyn Db) -> Result<Self> {
+        Ok(tables::get(db, &Table::Doubts.key(()))?.unwrap_or_default())
+    }
+
+    pub fn edit<T>(&mut self, update: &mut Update, edit: impl FnOnce(&mut Self) -> T) -> T {
+        let result = edit(self);
+        update.tx.put(Table::Doubts.key(()), self);
+        update.standing_changed = true;
+        result
+    }
+}
+
+impl State {
+    /// Whether a device has ever had at least this role.
+    pub fn ever_was(&self, device: DeviceId, role: Role) -> bool {
+        let first = self.roster.devices.get(&device).map(|device| &device.first_role);
+        let later = self.epochs.strata.values().filter_map(|stratum| stratum.roles.get(&device));
+        first.into_iter().chain(later).any(|it| *it >= role)
+    }
+
+    /// The devices that a job shuts out, and no earlier one did.
+    pub fn leavers(&self, job: &Job) -> BTreeSet<DeviceId> {
+        let excluded = |epoch| self.epochs.strata.get(epoch).map(|stratum| &stratum.excluded);
+        let held_one =
+            |id: &&DeviceId| job.from.iter().filter_map(excluded).any(|it| !it.contains(id));
+        excluded(&job.below).into_iter().flatten().filter(held_one).copied().collect()
+    }
+
+    /// Whether a job shuts out a device that could sign epochs and archives, and so say anything.
+    pub fn follows_an_admin(&self, job: &Job) -> bool {
+        self.leavers(job).into_iter().any(|device| self.ever_was(device, Role::Admin))
+    }
+
+    /// The epochs that may count as empty only because one of a job's leavers said so.
+    pub fn empty_by_hearsay(&self, job: &Job) -> Vec<EpochId> {
+        let (leavers, any_admin) = (self.leavers(job), self.follows_an_admin(job));
+        let any_writer = leavers.iter().any(|device| self.ever_was(*device, Role::Writer));
+        let is_doubted = |epoch: &EpochId| match self.doubts.evidence.get(epoch) {
+            Some(Evidence::Seen) => false,
+            Some(Evidence::Reports(by)) => any_admin || !by.is_disjoint(&leavers),
+            None => any_writer,
+        };
+        self.standing.emptied.iter().copied().filter(is_doubted).collect()
+    }
+
+    /// The stores that are destroyed by another admin's word.
+    pub fn destroyed_by_hearsay(&self) -> impl Iterator<Item = &StoreSpec> {
+        self.standing.stores.values().filter(|store| {
+            store.state == StoreState::Destroyed && !self.doubts.written_off.contains(&store.id)
+        })
+    }
+
+    /// Whether every open epoch comes from the kit or from a device that was enrolled.
+    pub fn knows_issuers(&self) -> bool {
+        self.open_records().all(|epoch| self.roster.knows_issuer(epoch))
+    }
+
+    /// Takes the epochs of issuers that were never enrolled to shut nobody out. A stolen admin can
+    /// make such an issuer up, and have it claim that the thief lacks its key.
+    pub fn doubt_unknown_issuers(&mut self, update: &mut Update) {
+        let unknown = self.open_records().filter(|epoch| !self.roster.knows_issuer(epoch));
+        for epoch in Vec::from_iter(unknown.map(|epoch| epoch.id())) {
+            self.epochs.forget_exclusions(&mut update.tx, epoch);
+        }
+    }
+}

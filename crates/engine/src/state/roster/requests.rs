@@ -1,0 +1,143 @@
+//! Requests to revoke, and how far each reaches.
+//!
+//! A request has an admin's reach only if its author was an admin when it asked, and still is. Any
+//! other puts out its author's own member's devices, and nobody else's.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{
+    DeviceId, MemberId,
+    enrolment::Role,
+    epoch::{EpochId, Revocations, Stratum},
+};
+
+use super::{Roster, accumulate};
+use crate::{
+    Db, Result,
+    state::epochs::Epochs,
+    tables::{self, Table, Tx},
+};
+
+/// What each device has asked for, by the epoch that it asked in. Older databases do not say which.
+#[derive(Default)]
+pub(crate) struct Requests(BTreeMap<(DeviceId, Option<EpochId>), Revocations>);
+
+/// One author's requests from one epoch.
+pub(crate) struct Asked<'a> {
+    pub author: DeviceId,
+    pub revocations: &'a Revocations,
+    /// Whether the author was an admin then.
+    pub as_admin: bool,
+}
+
+/// What a member's request meets among the devices that its target enrolled and it does not spare.
+#[derive(Default)]
+pub(crate) struct Descendants {
+    /// The member's own that have to be named, since they enrolled other people's.
+    pub named: BTreeSet<DeviceId>,
+    /// Other people's. They stay, although a thief may have enrolled them.
+    pub strangers: BTreeSet<DeviceId>,
+}
+
+impl Requests {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let (mut all, undated) = (BTreeMap::new(), Table::Request.key(DeviceId::default()).0.len());
+        for row in tables::rows(db, Table::Request.key(())) {
+            let (key, value) = row?;
+            let (author, revocations, epoch) = match key.len() == undated {
+                true => tables::parse(&value).map(|(author, asked)| (author, asked, None))?,
+                false => tables::parse(&value)?,
+            };
+            all.insert((author, epoch), revocations);
+        }
+        Ok(Self(all))
+    }
+
+    pub fn add(&mut self, tx: &mut Tx, author: DeviceId, epoch: EpochId, more: &Revocations) {
+        let all = self.0.entry((author, Some(epoch))).or_default();
+        accumulate(all, more);
+        tx.put(Table::Request.key((author, epoch)), &(author, &*all, Some(epoch)));
+    }
+
+    /// Each author with a device that it has asked to revoke, rightly or not.
+    pub fn targets(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
+        self.0.iter().flat_map(|((author, _), all)| all.keys().map(|target| (*author, *target)))
+    }
+}
+
+impl Roster {
+    /// Every request. An undated one is judged by its author's role in `now`.
+    pub fn asked<'a>(&'a self, epochs: &'a Epochs, now: &'a Stratum) -> Vec<Asked<'a>> {
+        let all = self.requests.0.iter().map(|(&(author, epoch), revocations)| {
+            let role = match epoch.map_or(Some(now), |id| epochs.strata.get(&id).map(|it| &**it)) {
+                Some(then) => self.role(author, then),
+                None => self.devices.get(&author).map(|device| device.first_role),
+            };
+            Asked { author, revocations, as_admin: role == Some(Role::Admin) }
+        });
+        all.collect()
+    }
+
+    /// Adds to `counted` what the requests put out, apart from those by `silenced` devices. Returns
+    /// the descendants that members' requests have met, by target.
+    pub fn count_requests(
+        &self,
+        counted: &mut Revocations,
+        (epochs, now): (&Epochs, &Stratum),
+        silenced: &BTreeSet<DeviceId>,
+    ) -> BTreeMap<DeviceId, Descendants> {
+        let (mut met, asked) = (BTreeMap::<_, Descendants>::new(), self.asked(epochs, now));
+        for Asked { author, revocations, as_admin } in &asked {
+            let counts = !silenced.contains(author);
+            if *as_admin && self.role(*author, now) == Some(Role::Admin) {
+                accumulate(counted, revocations.iter().filter(|_| counts));
+                continue;
+            }
+            let Some(owner) = self.member(*author) else { continue };
+            for (target, spared) in *revocations {
+                let is_met = counted.get(target).is_some_and(|stay| stay.is_subset(spared));
+                if !is_met && self.member(*target) == Some(owner) {
+                    let met = met.entry(*target).or_default();
+                    let confined = self.confine(owner, (*target, spared), met);
+                    accumulate(counted, confined.iter().filter(|_| counts));
+                }
+            }
+        }
+        // An admin that names the same device has said who stays.
+        for target in asked.iter().filter(|it| it.as_admin).flat_map(|it| it.revocations.keys()) {
+            met.entry(*target).and_modify(|met| met.strangers.clear());
+        }
+        met
+    }
+
+    /// The revocations that put out `target` and its unspared descendants as far as they are `owner`'s.
+    fn confine(
+        &self,
+        owner: MemberId,
+        (target, spared): (DeviceId, &BTreeSet<DeviceId>),
+        met: &mut Descendants,
+    ) -> Revocations {
+        let mut confined = Revocations::from([(target, spared.clone())]);
+        let own_sponsor = |id: &DeviceId| {
+            let sponsor = self.devices.get(id).filter(|_| *id != target)?.sponsor?;
+            (self.member(sponsor) == Some(owner)).then_some(sponsor)
+        };
+        for (stranger, _) in self.devices.iter().filter(|(_, device)| device.member != owner) {
+            let line = std::iter::successors(Some(*stranger), own_sponsor);
+            let line = Vec::from_iter(line.take(self.devices.len()));
+            if !matches!(line[..], [.., child, last] if last == target && !spared.contains(&child))
+            {
+                continue;
+            }
+            met.strangers.insert(*stranger);
+            met.named.extend(&line[1..line.len() - 1]);
+            for pair in line.windows(2) {
+                confined.entry(pair[1]).or_default().insert(pair[0]);
+            }
+        }
+        confined
+    }
+}
