@@ -1,8 +1,9 @@
-//! Codes as people paste them.
+//! Codes as people paste, scan and copy them.
 
 use std::str::FromStr;
 
 use cranny_format::{FormatError, code::mentions_code};
+use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
 use crate::failure::Failure;
 
@@ -30,4 +31,23 @@ pub fn refusal(kind: &str, text: &str, error: FormatError) -> Failure {
              on a command line they need quotes around them."
         )),
     }
+}
+
+/// The code as text for a terminal, in black on white whatever the terminal's own colours.
+pub fn qr(code: &str, columns: usize) -> Option<String> {
+    // Capitals fit QR's alphanumeric mode, which is a third smaller. Parsing ignores case.
+    let qr = QrCode::with_error_correction_level(code.to_ascii_uppercase(), EcLevel::L).ok()?;
+    let picture = qr.render::<Dense1x2>().build();
+    let width = picture.lines().next()?.chars().count();
+    if width > columns {
+        return Some(format!("(A window {width} columns wide would also show a QR code.)"));
+    }
+    Some(picture.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m\n")).collect())
+}
+
+/// The code in short groups and lines, for copying by hand. Parsing ignores the gaps.
+pub fn for_paper(code: &str) -> String {
+    let (kind, body) = code.split_at(code.rfind('-').map_or(0, |dash| dash + 1));
+    let groups: Vec<_> = body.as_bytes().chunks(5).map(String::from_utf8_lossy).collect();
+    groups.chunks(10).fold(kind.to_owned(), |text, line| text + "\n" + &line.join(" "))
 }

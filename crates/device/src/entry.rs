@@ -1,12 +1,16 @@
 //! The three ways into a space: creating it, being invited, and the recovery kit.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use cranny_engine::{NewSpace, Space};
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, SpaceId,
     code::{Invite, Kit},
+    epoch::EpochId,
 };
 
 use crate::{Device, Error, Result, Session, Slot, SlotId, resolve};
@@ -29,7 +33,24 @@ impl Device {
 
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
-        let slot = self.make_room(folder, Some(kit.signpost.space), Selection::all()).await?;
+        self.recover_only(kit, folder, Selection::all()).await
+    }
+
+    /// The newest epoch that a kit leads to. Nothing changes, here or in the stores.
+    pub async fn try_kit(&self, kit: &Kit) -> Result<Option<EpochId>> {
+        let (env, _) =
+            self.env(&Slot::new(PathBuf::new(), Selection::names_only(), &mut self.rng()));
+        Ok(Space::try_kit(env, kit).await?)
+    }
+
+    /// [`Self::recover`], keeping only part of the space on this device.
+    pub async fn recover_only(
+        &self,
+        kit: Kit,
+        folder: &Path,
+        selection: Selection,
+    ) -> Result<Session> {
+        let slot = self.make_room(folder, Some(kit.signpost.space), selection).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {

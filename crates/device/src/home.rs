@@ -133,14 +133,20 @@ impl Home {
         Ok(Stored::read(&self.dir)?.salt().is_some())
     }
 
-    /// Seals the device file under a new passphrase, or under none.
+    /// Seals the device file under a new passphrase, or under none. Earlier copies of the file open its
+    /// spaces until [`crate::Session::retire_old_copies`] has succeeded for each.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let new_key = passphrase.map(|text| PassphraseKey::derive(text, system_rng().random()));
         let new_key = new_key.transpose()?;
         let mut contents = self.contents.lock();
         let (file, key) = contents.open()?;
-        self.write(file, new_key.as_ref())?;
-        *key = new_key;
+        let mut sealed = file.clone();
+        for slot in file.slots.values().filter(|_| new_key.is_some()) {
+            let seed = slot.anchor().map(|anchor| anchor.ticket.seed.clone());
+            sealed.memos.entry(slot.id).or_default().exposed_pickup = seed;
+        }
+        self.write(&sealed, new_key.as_ref())?;
+        (*file, *key) = (sealed, new_key);
         Ok(())
     }
 

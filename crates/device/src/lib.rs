@@ -12,6 +12,7 @@ mod exit;
 mod garbage;
 mod home;
 mod notices;
+mod old_copies;
 pub mod pairing;
 mod paths;
 mod revoke;

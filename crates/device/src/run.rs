@@ -107,6 +107,15 @@ impl Device {
             error = self.spawn(async move { space.run().await }) => error.into(),
             error = self.spawn(async move { folder.run(watch).await }) => error.into(),
             never = self.do_upkeep(session, observe) => never,
+            never = self.keep_retiring_old_copies(session) => never,
+        }
+    }
+
+    /// It may wait long for a store, so it holds up nothing else. `status` says while it is owed.
+    async fn keep_retiring_old_copies(&self, session: &Session) -> Error {
+        loop {
+            let _ = session.retire_old_copies().await;
+            self.options().runtime.sleep(TIDY_EVERY).await;
         }
     }
 

@@ -289,6 +289,15 @@ pub struct Revocation {
     pub undecided: Vec<DeviceId>,
 }
 
+/// How much a link gives away. The default is the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkTerms {
+    /// Whether it shows later edits even after the document has moved to another folder.
+    pub follows_moves: bool,
+    /// Whether it is on up to three stores, and so holds their credentials, or on one.
+    pub is_redundant: bool,
+}
+
 /// A link to one document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkInfo {
@@ -300,6 +309,9 @@ pub struct LinkInfo {
     pub sharer: DeviceId,
     /// Whether it can be opened.
     pub stage: LinkStage,
+    /// Whether the document has left the folder to which the link is confined. It then goes on
+    /// showing the last version from there.
+    pub is_left_behind: bool,
 }
 
 /// Whether a link can be opened. One that is ending never opens again.

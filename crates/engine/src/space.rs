@@ -61,6 +61,8 @@ pub struct Inner {
     pub(crate) freight: Freight,
     pub(crate) claims: Claims,
     pub(crate) sponsor: Sponsor,
+    /// Held while this device moves its pickup, or destroys its earlier ones.
+    pub(crate) pickup_turn: tokio::sync::Mutex<()>,
     pub(crate) revoker: Revoker,
     pub(crate) credential_tests: CredentialTests,
     pub(crate) keeper: Keeper,
@@ -125,6 +127,7 @@ impl Space {
             freight: Freight::default(),
             claims: Claims::default(),
             sponsor: Sponsor::default(),
+            pickup_turn: Default::default(),
             revoker: Revoker::default(),
             credential_tests: CredentialTests::default(),
             keeper: Keeper::default(),

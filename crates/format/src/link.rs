@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DocId, FormatError, Hash, Signable, Signed, SpaceId, VersionId,
+    DeviceId, DocId, DocPath, FormatError, Hash, Signable, Signed, SpaceId, VersionId, encode,
     envelope::Place,
     epoch::StoreSpec,
     keys::{DeviceKeys, Identity, Secret},
@@ -53,6 +53,7 @@ pub struct Shared {
     /// Its ticket, sealed to its keepers.
     pub ticket: SealedTicket,
     /// The devices that could open such a ticket, and were shut out before this one was made.
+    /// It may also hold two ids that no device has: see [`Self::confine`].
     pub postdates: BTreeSet<DeviceId>,
 }
 
@@ -65,6 +66,30 @@ pub struct Edition {
     pub version: VersionId,
     /// The plain hash of each part of the file, or `None` if there is now no file to show.
     pub parts: Option<Vec<Hash>>,
+}
+
+impl Shared {
+    /// Has the link follow its document only while that is in the same folder as `path`.
+    ///
+    /// The record has no field for this, so it lists its own id and one derived from the folder.
+    pub fn confine(&mut self, path: &DocPath) {
+        self.postdates.extend([self.id, self.folder_id(path)]);
+    }
+
+    /// Whether the link follows its document to any folder.
+    pub fn follows_moves(&self) -> bool {
+        !self.postdates.contains(&self.id)
+    }
+
+    /// Whether the link may show a version that has this path.
+    pub fn follows_to(&self, path: &DocPath) -> bool {
+        self.follows_moves() || self.postdates.contains(&self.folder_id(path))
+    }
+
+    fn folder_id(&self, path: &DocPath) -> DeviceId {
+        let hash = blake3::hash(&encode(&("link folder", self.id, path.parent())));
+        DeviceId::from_digest(hash.as_bytes())
+    }
 }
 
 impl Ticket {

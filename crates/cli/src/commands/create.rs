@@ -1,12 +1,20 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
+use cranny_device::resolve;
 use cranny_engine::NewSpace;
+use cranny_format::code::Kit;
+use cranny_platform::files;
 use cranny_store::probe;
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use super::store::typed_store_for;
-use crate::{context::Context, failure::Failure, when, words};
+use crate::{codes, context::Context, failure::Failure, when, words};
 
 /// Make a folder a space, and print its recovery kit
 ///
@@ -30,11 +38,15 @@ pub struct Args {
     /// How long to keep old versions
     #[arg(long, value_name = "T", value_parser = when::duration, default_value = "30d")]
     history: Duration,
+    /// Write the recovery kit to this new file, as on a memory stick, and do not show it
+    #[arg(long, value_name = "FILE")]
+    kit_file: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let folder = cx.path(&args.folder);
     cx.device().check_unused(&folder)?;
+    let kit_file = args.kit_file.map(|file| KitFile::reserve(&file, &folder, cx)).transpose()?;
     let specs =
         args.stores.iter().map(|url| typed_store_for(&folder, url, cx)).collect::<Result<_>>()?;
     let connector = cranny_store::Connector::new();
@@ -50,20 +62,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let stores = reports.into_iter().map(|report| report.spec).collect();
     let new = NewSpace { stores, lease, history: args.history };
     let (session, kit) = cx.retry(|| cx.device().create(&folder, new.clone())).await?;
-    cx.explain(format!(
-        "{} is now a space. This is its recovery kit:\n",
-        words::path(session.root())
-    ));
-    cx.say(json!({"recovery_kit": kit.to_string()}), kit.to_string());
-    if let Err(error) = cx.let_output_drain().await {
+    cx.explain(format!("{} is now a space.", words::path(session.root())));
+    let handed = match kit_file {
+        Some(file) => file.write(&kit, cx),
+        None => show(&kit, cx).await,
+    };
+    if let Err(error) = handed {
         // The kit cannot be shown later, and a space without one is a trap.
         cx.device().forget(session.slot).await?;
-        let failure = Failure::error(format!("cannot print the recovery kit: {error}"));
+        let failure = Failure::error(format!("cannot hand over the recovery kit: {error:#}"));
         return Err(failure.hint("No space was created.").into());
     }
     cx.explain(
         "\nPrint it or write it down, and keep it away from this device. It is not shown again.\n\
-         It restores the space if every device is lost, and whoever holds it can read everything.",
+         It restores the space if every device is lost, and whoever holds it can read everything.\n\
+         To test your copy, run `cranny recover --check --kit-file -` and type it in.",
     );
     if !cx.is_running() {
         cx.explain(
@@ -71,4 +84,46 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         );
     }
     Ok(())
+}
+
+async fn show(kit: &Kit, cx: &Context) -> Result<()> {
+    let code = kit.to_string();
+    cx.explain("This is its recovery kit:\n");
+    match cx.columns() {
+        Some(columns) => {
+            codes::qr(&code, columns).into_iter().for_each(|picture| cx.explain(picture));
+            cx.say(json!({"recovery_kit": code}), codes::for_paper(&code));
+        }
+        None => cx.say(json!({"recovery_kit": code}), &code),
+    }
+    cx.let_output_drain().await
+}
+
+/// A file that is to hold the kit. It has a temporary name until it does.
+struct KitFile {
+    path: PathBuf,
+    draft: NamedTempFile,
+}
+
+impl KitFile {
+    fn reserve(typed: &Path, folder: &Path, cx: &Context) -> Result<Self> {
+        let path = resolve(&cx.path(typed))?;
+        if path.starts_with(resolve(folder)?) || cx.device().slot_of(&path).is_ok() {
+            let failure = Failure::error("a kit in a synced folder would go to everyone there");
+            return Err(failure.hint("Choose a place outside your spaces.").into());
+        }
+        anyhow::ensure!(!path.exists(), "{typed:?} exists, and may hold another space's kit");
+        let draft = NamedTempFile::with_prefix_in(".cranny-kit-", path.parent().unwrap_or(&path));
+        Ok(Self { draft: draft.with_context(|| format!("cannot write {typed:?}"))?, path })
+    }
+
+    fn write(mut self, kit: &Kit, cx: &Context) -> Result<()> {
+        writeln!(self.draft, "{}", codes::for_paper(&kit.to_string()))?;
+        self.draft.as_file().sync_all()?;
+        self.draft.persist_noclobber(&self.path)?;
+        files::sync_dir(self.path.parent().unwrap_or(&self.path))?;
+        let path = words::path(&self.path);
+        cx.say(json!({"kit_file": path}), format!("Its recovery kit is in {path}."));
+        Ok(())
+    }
 }

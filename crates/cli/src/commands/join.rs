@@ -22,6 +22,13 @@ pub struct Args {
     invite: String,
     /// Where the space's files go
     folder: PathBuf,
+    #[command(flatten)]
+    keep: Keep,
+}
+
+/// How much of a space a new device keeps.
+#[derive(clap::Args)]
+pub struct Keep {
     /// Keep only this subfolder or file of the space here. It can be repeated
     #[arg(long, value_name = "PATH", value_parser = doc_path)]
     only: Vec<DocPath>,
@@ -30,13 +37,19 @@ pub struct Args {
     names_only: bool,
 }
 
+impl Keep {
+    /// What the options ask for, unless none was given.
+    pub fn selection(&self) -> Option<Selection> {
+        match self.only.is_empty() {
+            true => self.names_only.then(Selection::names_only),
+            false => Some(Selection::only(self.only.clone())),
+        }
+    }
+}
+
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let invite: Invite = cx.read_code(args.invite, "invite").await?;
-    let selection = match args.only.is_empty() {
-        true if args.names_only => Selection::names_only(),
-        true => Selection::all(),
-        false => Selection::only(args.only.clone()),
-    };
+    let selection = args.keep.selection().unwrap_or_else(Selection::all);
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     cx.check_proxy()?;
     cx.confirm_adoption(&folder, invite.space).await?;
@@ -61,7 +74,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             words::safe(me.profile.member)
         ));
     }
-    args.only.iter().try_for_each(|path| super::follow::warn_if_empty(&session, path, cx))?;
+    args.keep.only.iter().try_for_each(|path| super::follow::warn_if_empty(&session, path, cx))?;
     if !cx.is_running() {
         cx.explain(
             "Next, run `cranny sync` to fetch its files, or `cranny run` to keep it in step.",

@@ -8,12 +8,11 @@ use cranny_device::{
 use cranny_folder::Selection;
 use cranny_format::enrolment::Role;
 use futures::future::{select_all, try_join_all};
-use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::role::RoleName;
-use crate::{context::Context, failure::Failure, words};
+use crate::{codes, context::Context, failure::Failure, words};
 
 /// Someone is watching both screens.
 const POLL: Duration = Duration::from_millis(400);
@@ -79,7 +78,7 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     cx.check_can_confirm("Does the new device show the same six words?")?;
     let meeting = cx.retry(|| Meeting::new(cx.device(), first)).await?;
     let code = meeting.code().to_string();
-    if let Some(picture) = cx.columns().and_then(|columns| qr(&code, columns)) {
+    if let Some(picture) = cx.columns().and_then(|columns| codes::qr(&code, columns)) {
         cx.explain(picture);
     }
     cx.explain("On the new device, run `cranny init DEVICE`, and then:\n");
@@ -220,16 +219,4 @@ async fn poll<T, F: Future<Output = cranny_device::Result<Option<T>>>>(
         cx.progress(format!("Waiting for {whom}"));
         sleep(POLL).await;
     }
-}
-
-/// The code as text for a terminal, in black on white whatever the terminal's own colours.
-fn qr(code: &str, columns: usize) -> Option<String> {
-    // Capitals fit QR's alphanumeric mode, which is a third smaller. Parsing ignores case.
-    let qr = QrCode::with_error_correction_level(code.to_ascii_uppercase(), EcLevel::L).ok()?;
-    let picture = qr.render::<Dense1x2>().build();
-    let width = picture.lines().next()?.chars().count();
-    if width > columns {
-        return Some(format!("(A window {width} columns wide would also show a QR code.)"));
-    }
-    Some(picture.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m\n")).collect())
 }

@@ -1,12 +1,15 @@
 use anyhow::{Result, ensure};
+use cranny_device::Slot;
+use futures::future::join_all;
 use serde_json::json;
 
-use crate::{context::Context, failure::Failure};
+use crate::{context::Context, failure::Failure, words};
 
 /// Set, change or remove the passphrase on this device's keys
 ///
-/// With one, whoever takes this device while it is off or locked cannot reach its spaces. Files
-/// already fetched are not covered: encrypt the disk for those. Scripts give the new passphrase in
+/// With one, whoever takes this device while it is off or locked cannot reach its spaces. Setting
+/// one needs the stores, to make earlier copies of the keys worthless, in backups too. Files already
+/// fetched are not covered: encrypt the disk for those. Scripts give the new passphrase in
 /// CRANNY_NEW_PASSPHRASE, and the present one in CRANNY_PASSPHRASE.
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,5 +44,23 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         json!({"passphrase": true}),
         "The passphrase is set. If you forget it, join your spaces again.",
     );
-    Ok(())
+    let mut slots = cx.slots(None)?;
+    slots.retain(|slot| slot.anchor().is_some());
+    let retired = join_all(slots.iter().map(|slot| retire_old_copies(slot, cx)));
+    let retired = cx.showing(|| "Making the old keys worthless".to_owned(), retired).await;
+    for (slot, _) in slots.iter().zip(&retired).filter(|(_, outcome)| outcome.is_err()) {
+        let folder = words::path(slot.folder());
+        cx.warn(format!("What is read back from this disk can STILL OPEN {folder}."));
+    }
+    let unfinished = "`cranny run` or `cranny sync` finishes that once every store answers.";
+    Ok(Failure::unless_all(retired).map_err(|failure| failure.hint(unfinished))?)
+}
+
+async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
+    let session = cx.open(slot).await?;
+    // A change of keys that is under way must end first, and may need this device.
+    tokio::select! {
+        retired = cx.retry(|| session.retire_old_copies()) => retired,
+        error = session.space.run() => Err((&error).into()),
+    }
 }

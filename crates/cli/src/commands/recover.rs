@@ -3,29 +3,54 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cranny_device::Session;
 use cranny_engine::{DeviceInfo, Stage};
+use cranny_folder::Selection;
 use cranny_format::code::Kit;
 use serde_json::json;
 
-use crate::{codes, context::Context, words};
+use super::join::Keep;
+use crate::{
+    codes,
+    context::Context,
+    failure::{Failure, Kind},
+    words,
+};
+
+const FETCH_ALL: &str = "Download every file to this computer? On a borrowed one, say no: names are \
+                         enough to revoke a device, and `cranny follow` fetches files later.";
 
 /// Restore a space from its recovery kit, with this device as an admin
+///
+/// On a borrowed computer, add --names-only. That is enough to revoke a lost device.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the space's files go. Files already there are kept and shared
-    folder: PathBuf,
+    #[arg(required_unless_present = "check")]
+    folder: Option<PathBuf>,
     /// A text file that holds the kit and any signposts after it, or - to read it from standard input
     #[arg(long, value_name = "FILE")]
     kit_file: PathBuf,
+    /// Only test that the kit works. It changes nothing, and fetches no file and no name
+    #[arg(long, conflicts_with_all = ["folder", "only", "names_only"])]
+    check: bool,
+    #[command(flatten)]
+    keep: Keep,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let text = cx.read_text(&args.kit_file).await?;
     let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
-    let folder = cx.path(&args.folder);
     cx.check_proxy()?;
+    let Some(folder) = args.folder else { return check(&kit, cx).await };
+    let folder = cx.path(&folder);
     cx.confirm_adoption(&folder, kit.signpost.space).await?;
-    let recovered = cx.retry(|| cx.device().recover(kit.clone(), &folder));
-    let session = cx.showing(|| "Recovering the space".to_owned(), recovered).await?;
+    let selection = match args.keep.selection() {
+        Some(chosen) => chosen,
+        None if cx.will_ask() && !cx.is_told_yes(FETCH_ALL).await? => Selection::names_only(),
+        None => Selection::all(),
+    };
+    let recovered = cx.retry(|| cx.device().recover_only(kit.clone(), &folder, selection.clone()));
+    let session =
+        cx.showing(|| "Recovering the space".to_owned(), recovered).await.map_err(if_outdated)?;
     let fetched = cx.retry(|| session.folder.sync());
     let mut synced = cx.showing(|| super::sync::progress(&session), fetched).await;
     // The kit may be what a revocation was waiting for. Other upkeep can wait for the next sync.
@@ -43,6 +68,42 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     );
     synced.map_err(|failure| failure.hint("Run `cranny sync` to finish."))?;
     Ok(())
+}
+
+async fn check(kit: &Kit, cx: &Context) -> Result<()> {
+    // A device that is in the space can also tell whether the kit keeps up with it.
+    let slot = cx
+        .slots(None)
+        .unwrap_or_default()
+        .into_iter()
+        .find(|it| it.space() == Some(kit.signpost.space));
+    let mut present = None;
+    if let Some(slot) = &slot {
+        present = Some(cx.current(slot).await?.space.status().epoch);
+    }
+    let tried = cx.retry(|| cx.device().try_kit(kit));
+    let reached = cx.showing(|| "Trying the kit".to_owned(), tried).await.map_err(if_outdated)?;
+    if reached < present {
+        return Err(Failure::error("the kit does not lead to the space's present keys")
+            .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")
+            .into());
+    }
+    let folder = slot.map(|slot| words::path(slot.folder()));
+    cx.say(
+        json!({"kit_works": true, "folder": folder}),
+        format!("The kit works, and would restore {}.", folder.as_deref().unwrap_or("its space")),
+    );
+    Ok(())
+}
+
+fn if_outdated(failure: Failure) -> Failure {
+    if failure.kind != Kind::Unfinished {
+        return failure;
+    }
+    failure.and_hint(
+        "If the stores or their credentials have changed, put the latest signpost after the kit."
+            .into(),
+    )
 }
 
 fn is_being_revoked(session: &Session, device: &DeviceInfo) -> bool {

@@ -1,19 +1,27 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_engine::LinkTerms;
 use serde_json::json;
 
 use crate::{context::Context, failure::Failure, words};
 
 /// Make a read-only link to one file, for someone outside the space
 ///
-/// The link follows the file's edits and renames, and opens nothing else. It lasts until `cranny
-/// unshare`, or until an admin's device or one of yours is revoked. Sharing the file again prints
-/// the same link, and mends it if a holder has damaged it.
+/// The link shows the file's later edits while it stays in its folder, and opens nothing else. It
+/// holds the space's credential for one store. It lasts until `cranny unshare`, or until an admin's
+/// device or one of yours is revoked. Sharing the file again prints the same link, and mends it if a
+/// holder has damaged it.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file, of at most 1 GiB
     file: PathBuf,
+    /// Go on showing its edits after it moves to another folder, even a private one
+    #[arg(long)]
+    follow_moves: bool,
+    /// Outlast the loss of a store. The link then holds the credentials of up to three
+    #[arg(long)]
+    redundant: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -32,13 +40,30 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             .hint("It is skipped, ignored or still being written. Nothing was shared.")
             .into());
     }
-    let shared = cx.retry(|| session.space.share(entry.version.doc));
-    let link = cx.showing(|| "Copying it for the link".to_owned(), shared).await?.to_string();
+    let terms = LinkTerms { follows_moves: args.follow_moves, is_redundant: args.redundant };
+    let shared = cx.retry(|| session.space.share_on(entry.version.doc, terms));
+    let link = cx.showing(|| "Copying it for the link".to_owned(), shared).await?;
+    let reach = match terms.follows_moves {
+        true => "wherever it is moved, even into a private folder",
+        false => "until it is moved to another folder",
+    };
     cx.explain(format!(
-        "Anyone with this link can read {}, and its later edits:\n",
+        "Anyone with this link can read {}, and its later edits {reach}:\n",
         words::safe(&path)
     ));
-    cx.say(json!({"link": link}), &link);
+    let lent = link.stores.iter().filter(|store| !store.credential.is_empty());
+    let lent: Vec<_> = lent.map(|store| &store.url[..]).collect();
+    cx.say(
+        json!({"link": link.to_string(), "follows_moves": terms.follows_moves, "credentials_for": lent}),
+        link.to_string(),
+    );
+    if !lent.is_empty() {
+        cx.explain(format!(
+            "\nThe link holds this space's own credential for {}. That opens no other file, but its \
+             holder can fill that store, even after the link has ended.",
+            words::safe(lent.join(", "))
+        ));
+    }
     cx.explain("\nThey open it with `cranny open LINK OUTFILE`. End it with `cranny unshare`.");
     Ok(())
 }

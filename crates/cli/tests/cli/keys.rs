@@ -137,3 +137,36 @@ fn a_device_whose_own_files_are_damaged_is_told_the_way_back_and_it_works() {
     desk.ok("sync");
     assert_eq!(field(&desk.json("ls news"), "path"), ["draft.txt", "unsaved.txt"]);
 }
+
+#[test]
+fn a_new_passphrase_makes_every_earlier_device_file_worthless() {
+    let world = World::new();
+    let mut desk = world.founder();
+    let copy = |desk: &crate::harness::Device, name| {
+        let remnant = world.unnamed(name);
+        fs::create_dir_all(remnant.home()).unwrap();
+        fs::copy(desk.home().join("device"), remnant.home().join("device")).unwrap();
+        remnant
+    };
+    let is_worthless = |remnant: &crate::harness::Device| {
+        remnant.json("status")[0]["trouble"]
+            .as_str()
+            .is_some_and(|it| it.contains("no longer hold"))
+    };
+    let unsealed = copy(&desk, "unsealed");
+    desk.env = vec![("CRANNY_NEW_PASSPHRASE", "weak")];
+    desk.ok("passphrase");
+    assert!(is_worthless(&unsealed));
+
+    let mut weak = copy(&desk, "weak");
+    weak.env = vec![("CRANNY_PASSPHRASE", "weak")];
+    desk.env = vec![("CRANNY_PASSPHRASE", "weak"), ("CRANNY_NEW_PASSPHRASE", "much stronger")];
+    world.set_outage(true);
+    assert!(desk.exits(75, "passphrase --timeout 5s").err.contains("STILL OPEN"));
+    world.set_outage(false);
+    desk.env = vec![("CRANNY_PASSPHRASE", "much stronger")];
+    let _daemon = desk.daemon();
+    crate::harness::until("the old file to be worthless", || is_worthless(&weak));
+    desk.write("news/later.txt", "still a member");
+    desk.ok("sync");
+}

@@ -98,3 +98,38 @@ fn a_link_ends_by_a_name_that_is_not_saved_yet() {
     desk.ok("unshare news/final.txt");
     desk.exits(1, &format!("open {} copy", link.as_str().unwrap()));
 }
+
+#[test]
+fn a_link_holds_one_stores_credential_and_shows_nothing_from_another_folder_unless_asked() {
+    let world = World::new();
+    let (desk, laptop, outsider) =
+        (world.founder(), world.device("ben/laptop"), world.unnamed("outsider"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    let narrow = share(&laptop, "news/draft.txt");
+    let wide = share(&laptop, "news/draft.txt --follow-moves --redundant");
+    let stores = |link: &str| link.parse::<cranny_format::link::Link>().unwrap().stores.len();
+    assert_eq!((stores(&narrow), stores(&wide)), (1, 3));
+    assert!(laptop.ok("share news/draft.txt").contains("until it is moved"));
+
+    // The admin keeps the links, and has only their records to go by.
+    desk.ok("sync");
+    let mut path = "news/draft.txt";
+    for (next, text, shown) in [
+        ("news/renamed.txt", "second words", "second words"),
+        ("news/private/renamed.txt", "names of sources", "second words"),
+        ("news/back.txt", "third words", "third words"),
+    ] {
+        std::fs::create_dir_all(desk.dir.join(next).parent().unwrap()).unwrap();
+        std::fs::rename(desk.dir.join(path), desk.dir.join(next)).unwrap();
+        desk.ok("sync");
+        desk.write(next, text);
+        desk.ok("sync");
+        laptop.ok("sync");
+        for (link, text) in [(&narrow, shown), (&wide, text)] {
+            outsider.ok(&format!("open {link} copy"));
+            assert_eq!(outsider.read("copy").unwrap(), text);
+        }
+        path = next;
+    }
+}

@@ -4,6 +4,7 @@ mod demo;
 mod everyday;
 mod harness;
 mod keys;
+mod kit;
 mod links;
 mod mishaps;
 mod pairing;

@@ -1,8 +1,9 @@
-//! Leaving a space without being revoked, as before a journey.
+//! Destroying this device's own pickups: all of them before a journey, or all but a new one.
 
 use cranny_format::{
     DeviceId,
     enrolment::Role,
+    keys::Secret,
     pickup::{Anchor, Ticket, write_quorum},
 };
 
@@ -90,6 +91,24 @@ impl Space {
         Reach::new(env.clone(), &anchor.homes, None).delete_shares(&anchor.ticket).await?;
         env.runtime.sleep(staleness).await;
         Ok(earlier)
+    }
+
+    /// Makes every copy of this device's disk from before now worthless, given the seed of the ticket
+    /// that the last such copy holds. If this fails, call it again.
+    pub async fn retire_pickups(&self, exposed: &Secret) -> Result<()> {
+        self.catch_up_once().await?;
+        let _alone = self.pickup_turn.lock().await;
+        let present = || self.reach.anchor().ok_or(Error::Closed);
+        if present()?.ticket.seed == *exposed {
+            // While an older epoch is open, a revoker could miss the announcement.
+            let confidants =
+                self.with(|state| state.standing.is_settled().then(|| state.revoked_confidants()));
+            let waiting = Error::Waiting("an admin's `cranny run` must finish changing the keys");
+            self.move_pickup(present()?, confidants.ok_or(waiting)?).await?;
+        }
+        self.destroy_earlier_pickups(&present()?.ticket).await?;
+        self.clock().sleep(self.staleness()).await;
+        Ok(())
     }
 
     async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {

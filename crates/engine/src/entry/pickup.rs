@@ -133,6 +133,7 @@ impl Space {
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is
     /// quick again, or a revoked device knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
+        let _alone = self.pickup_turn.lock().await;
         self.reach.restate_anchor()?;
         let Some(anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
         let top = self.top();
@@ -211,7 +212,11 @@ impl Space {
 
     /// Announces a new pickup, waits S, looks for a notice, and only then writes it to disk. The
     /// revoker puts its notice, waits S and looks for announcements, so one of them sees the other.
-    async fn move_pickup(&self, old: Anchor, confidants: BTreeSet<DeviceId>) -> Result<()> {
+    pub(super) async fn move_pickup(
+        &self,
+        old: Anchor,
+        confidants: BTreeSet<DeviceId>,
+    ) -> Result<()> {
         self.reach.heed_notice(&old).await?;
         let top = self.hold_clean_epoch().await?.epoch;
         let homes: Vec<_> =

@@ -6,7 +6,7 @@
 use cranny_format::{
     code::{Kit, Signpost},
     enrolment::{Profile, Role},
-    epoch::Endorsement,
+    epoch::{Endorsement, Epoch, EpochId},
     keys::{DeviceKeys, MemberKey, Secret},
 };
 
@@ -42,27 +42,25 @@ impl Space {
         })
     }
 
+    /// The newest epoch that a kit leads to. This only reads, and fetches no title or document.
+    pub async fn try_kit(env: Env, kit: &Kit) -> Result<Option<EpochId>> {
+        let (epochs, _) = follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?;
+        Ok(epochs.iter().map(Epoch::id).max())
+    }
+
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
     /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when
     /// trying again.
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
-        let Signpost { space, issuer, number, homes } = kit.signpost;
-        let reach = Reach::new(env.clone(), &homes, None);
+        let (space, reach) =
+            (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
+        let (epochs, warden) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
             (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
-        let homes: Vec<_> = homes.iter().map(|home| home.id).collect();
-        let first = Lead { issuer, number, homes };
-        let found = walk(&reach, &kit_keys, (space, kit_keys.identity()), [first].into()).await?;
-        if found.epochs.is_empty() {
-            return Err(Error::Invalid(
-                "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
-                    .into(),
-            ));
-        }
         let (db, owner) =
             (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
-        Self::initialise(&db, &Local::new(owner.clone(), found.warden, wall), found.epochs, wall)?;
+        Self::initialise(&db, &Local::new(owner.clone(), warden, wall), epochs, wall)?;
 
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
         as_kit.read_as_kit().await?;
@@ -151,4 +149,19 @@ impl Space {
         }
         Ok(())
     }
+}
+
+/// Walks from a kit's signpost to the epochs that are in use, and the warden secret.
+async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Vec<Epoch>, Option<Secret>)> {
+    let Signpost { space, issuer, number, ref homes } = kit.signpost;
+    let keys = DeviceKeys::new(kit.secret.clone());
+    let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
+    let found = walk(reach, &keys, (space, keys.identity()), [first].into()).await?;
+    if found.epochs.is_empty() {
+        return Err(Error::Invalid(
+            "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
+                .into(),
+        ));
+    }
+    Ok((found.epochs, found.warden))
 }

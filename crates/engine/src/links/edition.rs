@@ -25,16 +25,31 @@ use crate::{
 const CHUNKS_AT_ONCE: usize = 16;
 
 impl Space {
-    /// The version that a link to a document should show. An edit beats a concurrent deletion.
+    /// A document's present version. An edit beats a concurrent deletion.
     pub(super) fn present_version(&self, doc: DocId) -> Result<Option<Revision>> {
         let live = self.history(doc)?.into_iter().filter(|revision| revision.live);
         Ok(live.min_by_key(|revision| revision.file.is_none()))
     }
 
+    /// The version that a link should show: the present one, or else the last that it may follow.
+    pub(super) fn version_to_show(&self, id: LinkId, doc: DocId) -> Result<Option<Revision>> {
+        let shared = self.with(|state| state.links.all.get(&id)?.shared.clone());
+        let is_followed = |revision: &Revision| {
+            revision.path.iter().zip(&shared).all(|(path, (_, shared))| shared.follows_to(path))
+        };
+        Ok(match self.present_version(doc)? {
+            Some(present) if !is_followed(&present) => {
+                self.history(doc)?.into_iter().find(is_followed)
+            }
+            present => present,
+        })
+    }
+
     /// Brings an open link up to date, unless another keeper has.
     pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
         let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
-        let (Some(ticket), Some(present)) = (ticket, self.present_version(kept.doc)?) else {
+        let (Some(ticket), Some(present)) = (ticket, self.version_to_show(kept.id, kept.doc)?)
+        else {
             return self.give_link_up(kept.id);
         };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
@@ -61,10 +76,10 @@ impl Space {
         self.put_edition(kept.doc, &ticket).await
     }
 
-    /// Puts the document's present version: its parts, and then the head that lists them.
+    /// Puts the version that a link should show: its parts, and then the head that lists them.
     pub(super) async fn put_edition(&self, doc: DocId, ticket: &Ticket) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
-        let version = self.present_version(doc)?.ok_or(Error::Missing)?.version;
+        let version = self.version_to_show(id, doc)?.ok_or(Error::Missing)?.version;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
         let latest = self.read_head(ticket).await?.map(|head| head.number);
         let previous = latest.max(known.map(|(_, number)| number));

@@ -12,7 +12,7 @@ mod open;
 use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
-    DeviceId, DocId,
+    DeviceId, DocId, DocPath,
     enrolment::Role,
     epoch::{StoreSpec, StoreState},
     keys::Secret,
@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use self::audit::Audit;
 pub use self::open::open_link;
 use crate::{
-    Error, LinkInfo, LinkStage, Result, Space,
+    Error, LinkInfo, LinkStage, LinkTerms, Result, Space,
     state::{State, links::LinkRow},
     tasks::concurrently,
     upkeep::{Duty, Next},
@@ -59,27 +59,42 @@ struct Kept {
 }
 
 impl Space {
+    /// [`Self::share_on`] the widest terms.
+    pub async fn share(&self, doc: DocId) -> Result<Link> {
+        self.share_on(doc, LinkTerms { follows_moves: true, is_redundant: true }).await
+    }
+
     /// Returns a link to a document, once the link shows its present version.
     ///
-    /// If this device keeps a link to it already, that one is put afresh and returned.
-    pub async fn share(&self, doc: DocId) -> Result<Link> {
+    /// If this device keeps such a link to it already, that one is put afresh and returned.
+    pub async fn share_on(&self, doc: DocId, terms: LinkTerms) -> Result<Link> {
         self.catch_up_once().await?;
         self.with(|state| state.require_writer())?;
-        match self.present_version(doc)?.and_then(|revision| revision.file) {
+        let path = match self.present_version(doc)?.and_then(|it| it.path.zip(it.file)) {
             None => return Err(Error::Invalid("only a file that exists can be shared".into())),
-            Some(file) if file.size > Edition::FILE_BYTES_MAX => {
+            Some((_, file)) if file.size > Edition::FILE_BYTES_MAX => {
                 return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
             }
-            Some(_) => {}
-        }
+            Some((path, _)) => path,
+        };
         let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
-        let usable = |kept: &Kept| kept.doc == doc && kept.stage == LinkStage::Open;
+        let fits = |(_, shared): &(_, Shared)| {
+            shared.follows_moves() == terms.follows_moves && shared.follows_to(&path)
+        };
+        let usable = |kept: &Kept| {
+            kept.doc == doc && kept.stage == LinkStage::Open && kept.row.shared.iter().all(fits)
+        };
+        let has_choice = self.top().stores.iter().filter(|store| suits_links(store)).count() > 1;
+        let is_as_wide = |ticket: &Ticket| match ticket.homes.len() {
+            1 => !terms.is_redundant || !has_choice,
+            _ => terms.is_redundant,
+        };
         let mut tickets =
             self.kept_links().into_iter().filter(usable).filter_map(|kept| self.link_ticket(&kept));
-        let ticket = match tickets.find(|ticket| !self.link_stores(ticket).is_empty()) {
+        let ticket = match tickets.find(|it| is_as_wide(it) && !self.link_stores(it).is_empty()) {
             Some(ticket) => ticket,
-            None => self.record_link(doc).await?,
+            None => self.record_link(doc, &path, terms).await?,
         };
         self.put_edition(doc, &ticket).await?;
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
@@ -117,18 +132,18 @@ impl Space {
 
     /// Every link ever made in the space.
     pub fn links(&self) -> Vec<LinkInfo> {
-        self.with(|state| {
-            let describe = |row: &LinkRow| {
-                let (sharer, shared) = row.shared.as_ref()?;
-                Some(LinkInfo {
-                    id: shared.id,
-                    doc: shared.doc,
-                    sharer: *sharer,
-                    stage: state.link_stage(row),
-                })
-            };
-            state.links.all.values().filter_map(describe).collect()
-        })
+        let all: Vec<_> = self.with(|state| {
+            let rows = state.links.all.values();
+            rows.filter_map(|row| Some((row.shared.clone()?, state.link_stage(row)))).collect()
+        });
+        let describe = |((sharer, shared), stage): ((_, Shared), _)| {
+            let path = || self.present_version(shared.doc).ok()??.path;
+            let is_left_behind = stage == LinkStage::Open
+                && !shared.follows_moves()
+                && path().is_some_and(|path| !shared.follows_to(&path));
+            LinkInfo { id: shared.id, doc: shared.doc, sharer, stage, is_left_behind }
+        };
+        all.into_iter().map(describe).collect()
     }
 
     /// Renews and ends the links that need it, where it is this device's turn.
@@ -171,7 +186,8 @@ impl Space {
         let mut owed = Vec::new();
         for kept in self.kept_links() {
             let outdated = || {
-                let present = self.present_version(kept.doc)?.map(|revision| revision.version.id);
+                let present =
+                    self.version_to_show(kept.id, kept.doc)?.map(|revision| revision.version.id);
                 Ok::<_, Error>(
                     present.is_some() && present != kept.row.shown.map(|(version, _)| version),
                 )
@@ -234,7 +250,7 @@ impl Space {
     }
 
     /// Saves the record of a new link. It comes before any put, so that others can end the link.
-    async fn record_link(&self, doc: DocId) -> Result<Ticket> {
+    async fn record_link(&self, doc: DocId, path: &DocPath, terms: LinkTerms) -> Result<Ticket> {
         self.settle().await?;
         let top = self.hold_clean_epoch().await?.epoch;
         let mut stores: Vec<_> = top.stores.iter().filter(|store| suits_links(store)).collect();
@@ -242,7 +258,8 @@ impl Space {
         stores.sort_by_key(|store| {
             (self.reach.is_shunned(store.id), top.stratum.homes.contains(&store.id))
         });
-        let homes: Vec<_> = stores.iter().take(HOMES_MAX).map(|store| store.id).collect();
+        let count = if terms.is_redundant { HOMES_MAX } else { 1 };
+        let homes: Vec<_> = stores.iter().take(count).map(|store| store.id).collect();
         if homes.is_empty() {
             return Err(Error::Forbidden(
                 "a link carries a store's credential, and every store of this space lets that list or \
@@ -257,7 +274,10 @@ impl Space {
             state.check_writable()?;
             let (warden, owner) = (&top.settings.warden, &state.local.member_key);
             let ticket = SealedTicket::new(&ticket, id, warden, owner, &mut rng)?;
-            let shared = Shared { id, doc, ticket, postdates: state.revoked_confidants() };
+            let mut shared = Shared { id, doc, ticket, postdates: state.revoked_confidants() };
+            if !terms.follows_moves {
+                shared.confine(path);
+            }
             Ok(vec![Fact::Share(Box::new(shared))].into())
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
