@@ -140,6 +140,7 @@ impl From<&DeviceError> for Failure {
             DeviceError::Locked => failure.hint("Run `cranny unlock`."),
             DeviceError::Folder(FolderError::NotFound(_)) => failure
                 .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),
+            DeviceError::Folder(FolderError::Waiting(_)) => Self::unfinished(error),
             DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),
             _ => failure,
         }

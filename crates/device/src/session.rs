@@ -141,6 +141,8 @@ impl Session {
         self.remember_files(status.files)?;
         self.folder.note_finished_revocations()?;
         self.recount_held_garbage(Duration::ZERO)?;
+        // The duties may have gone on long after the files were done.
+        let status = self.folder.look_again().await?;
         Ok(status)
     }
 

@@ -20,6 +20,8 @@ pub enum Watch {
 pub struct FolderStatus {
     /// How many synced files are on this device.
     pub files: u64,
+    /// How many of those the stores hold as they are now.
+    pub saved: u64,
     /// How many local changes the stores have not acknowledged.
     pub queued: u64,
     /// The first of those.
@@ -34,6 +36,8 @@ pub struct FolderStatus {
     pub conflicts: Vec<Conflict>,
     /// What does not sync, and why. Paths that the ignore rules cover are not listed.
     pub skipped: Vec<Skipped>,
+    /// The files that wait for the user or for a program of theirs.
+    pub waiting: Vec<Waiting>,
     /// Why nothing syncs, if that is so.
     pub paused: Option<String>,
     /// Why changes are queued, or may be noticed late.
@@ -43,11 +47,17 @@ pub struct FolderStatus {
 }
 
 impl FolderStatus {
+    /// Whether something stays as it is until the user acts.
+    pub fn needs_attention(&self) -> bool {
+        !self.skipped.is_empty() || self.waiting.iter().any(|one| one.reason != WaitReason::Open)
+    }
+
     /// Whether every local change is saved, everything followed is here and nothing is skipped.
     pub fn is_in_sync(&self) -> bool {
         self.queued + self.fetching + self.held_deletions == 0
             && !self.scanning
             && self.skipped.is_empty()
+            && self.waiting.is_empty()
             && self.paused.is_none()
     }
 }
@@ -92,6 +102,39 @@ impl fmt::Display for ConflictKind {
     }
 }
 
+/// A file that will sync once something outside Cranny has happened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// The file.
+    pub path: DocPath,
+    /// What it waits for.
+    pub reason: WaitReason,
+}
+
+/// What a file waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum WaitReason {
+    #[error("a program has it open; it is brought up to date once that closes it")]
+    Open,
+    #[error("a program is using this database; it is saved once that closes it")]
+    DatabaseOpen,
+    #[error(
+        "the database and its log were changed apart; open and close it where it was last used"
+    )]
+    DatabaseLog,
+    #[error("it is one of many files deleted at once")]
+    DeletionBrake,
+}
+
+impl WaitReason {
+    /// Whether what waits is a change that only this device has.
+    pub fn is_unsaved(self) -> bool {
+        matches!(self, Self::DatabaseOpen | Self::DeletionBrake)
+    }
+}
+
 /// A path that does not sync.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skipped {
@@ -101,7 +144,7 @@ pub struct Skipped {
     pub reason: SkipReason,
 }
 
-/// Why a path does not sync.
+/// Why a path does not sync. The index stores these, so new ones go last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum SkipReason {
@@ -129,6 +172,14 @@ pub enum SkipReason {
     Missing,
     #[error("{0}")]
     Failed(String),
+}
+
+impl SkipReason {
+    /// Whether the file could sync, and reading, fetching or placing it failed.
+    pub fn is_failure(&self) -> bool {
+        use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash};
+        matches!(self, DiskFull | Failed(_) | InTheWay | Missing | NameClash)
+    }
 }
 
 impl From<io::Error> for SkipReason {

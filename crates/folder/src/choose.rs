@@ -3,7 +3,7 @@
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, Skipped, disk::Local, ignores::IGNORE_FILE,
+    Error, Evicted, Folder, Result, Selection, Skipped, Waiting, disk::Local, ignores::IGNORE_FILE,
     plan::Wish, workers::offload,
 };
 
@@ -88,6 +88,9 @@ impl Folder {
                 let Some(path) = paths.is_empty().then(|| all.iter().find(is_failed))? else {
                     return Some(Ok(()));
                 };
+                if let Some(reason) = state.waiting.get(path).copied() {
+                    return Some(Err(Error::Waiting(Waiting { path: path.clone(), reason })));
+                }
                 match state.skipped.get(path.as_str()).cloned() {
                     Some(reason) => {
                         Some(Err(Error::Skipped(Skipped { path: path.to_string(), reason })))
@@ -133,7 +136,7 @@ impl Folder {
         let removed = files(held).count().saturating_sub(kept.len()) as u64;
         let state = self.0.state.lock();
         let skipped = state.skipped.keys().filter_map(|text| DocPath::new(text).ok());
-        let unsaved = skipped.chain(state.queued.iter().cloned());
+        let unsaved = skipped.chain(state.queued.keys().cloned());
         kept.extend(unsaved.filter(|other| path.is_none_or(|path| other.is_within(path))));
         kept.sort();
         kept.dedup();
@@ -170,6 +173,7 @@ impl Folder {
         state.wishes.extend(paths.iter().map(|path| (path.clone(), wish)));
         for path in paths {
             state.skipped.remove(path.as_str());
+            state.waiting.remove(path);
         }
         state.queue.mark(paths.iter().cloned());
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use cranny_engine::DiskError;
 use cranny_format::DocPath;
 
-use crate::Skipped;
+use crate::{Skipped, Waiting};
 
 /// This crate's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -28,6 +28,9 @@ pub enum Error {
     /// The path that was asked for cannot sync.
     #[error("{:?} was skipped: {}", .0.path, .0.reason)]
     Skipped(Skipped),
+    /// The path that was asked for cannot sync yet.
+    #[error("{} has to wait: {}", .0.path, .0.reason)]
+    Waiting(Waiting),
     /// The client's own files in the folder could not be used.
     #[error("cannot use {}: {cause}", .path.display())]
     Io {

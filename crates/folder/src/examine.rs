@@ -6,7 +6,7 @@ use cranny_engine::Entry;
 use cranny_format::{DocPath, Hash};
 
 use crate::{
-    Result, Selection,
+    Result, Selection, WaitReason,
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     folder::Shared,
     ignores::Ignores,
@@ -15,6 +15,7 @@ use crate::{
     limits::SMALL_FILE_BYTES_MAX,
     lookup::{Known, Lookup},
     plan::{Facts, Step, plan},
+    remnant::{self, Verdict},
     workers::map_all,
 };
 
@@ -30,6 +31,7 @@ pub struct Examiner<'a> {
 }
 
 /// One path's facts and next step.
+#[derive(Clone)]
 pub struct Case {
     pub path: DocPath,
     pub facts: Facts,
@@ -38,6 +40,8 @@ pub struct Case {
     pub trusted: bool,
     /// Whether the path has conflict copies, or a file saved there would become one.
     pub has_rivals: bool,
+    /// The main file of the database that it is part of. Those parts go in one job.
+    pub database: Option<DocPath>,
     /// Paths that the same change may concern, each with whether the user wants it.
     pub related: Vec<(DocPath, bool)>,
 }
@@ -85,11 +89,17 @@ impl Examiner<'_> {
             writable: self.writable,
             hash: None,
             outdated: false,
+            remnant: false,
             record,
             local,
             entry,
             wish,
         };
+        let database = self.database(path, &facts)?;
+        if let Some(reason) = database.as_ref().and_then(|database| database.holds_back()) {
+            let reason = if self.writable { reason } else { WaitReason::Open };
+            return Ok(Finding::Trouble(path.clone(), reason.into()));
+        }
         let mut trusted = true;
         if let Some(stamp) = facts.stamp().filter(|_| !facts.is_as_stamped() && !facts.ignored) {
             trusted = stamp.wait_until_telling();
@@ -102,20 +112,33 @@ impl Examiner<'_> {
                 }
                 facts.outdated = old_hash == facts.hash;
             }
+            facts.remnant = match remnant::judge(&facts, &stamp) {
+                Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
+                verdict => verdict == Verdict::Remnant,
+            };
         }
         if let Some(record) = &facts.record
             && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))
         {
             facts.outdated = !space.revision(record.version)?.is_some_and(|version| version.live);
         }
-        let step = plan(&facts);
+        let mut step = plan(&facts);
+        if let Some(database) = &database {
+            step = database.adjust(&facts, step);
+        }
+        if step.displaces() && facts.stamp().is_some() && self.tree.is_being_written(path) {
+            step = Step::Wait(WaitReason::Open);
+        }
         let others = copies.into_iter().chain(held_copies);
         let mut related: Vec<_> = others.map(|path| (path, false)).collect();
         let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
         let has_rivals = !related.is_empty() || is_new_file && lookup.has_children(path);
         related.extend(self.affected(path, &facts, &step)?);
-        let path = path.clone();
-        Ok(Finding::Case(Box::new(Case { path, facts, step, trusted, has_rivals, related })))
+        let parts = database.iter().flat_map(|one| one.log.iter().chain([&one.main]));
+        related.extend(parts.filter(|part| *part != path).map(|part| (part.clone(), false)));
+        let (path, database) = (path.clone(), database.map(|database| database.main));
+        let case = Case { path, facts, step, trusted, has_rivals, database, related };
+        Ok(Finding::Case(Box::new(case)))
     }
 
     /// A device that holds one side of a conflict wants the others too.
@@ -145,11 +168,14 @@ impl Examiner<'_> {
 
     fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Option<Hash>, Trouble> {
         if stamp.size > SMALL_FILE_BYTES_MAX && self.acting {
-            let known = self.shared.state.lock().hashes.remove(path);
+            let known = self.shared.state.lock().hashes.get(path).copied();
             return Ok(known.filter(|(of, _)| *of == stamp).map(|(_, hash)| hash));
         }
-        let source = FileSource::new(self.tree.clone(), path.clone(), stamp, Meter::default());
-        source.hash(&self.shared.space.content_key()).map(Some)
+        self.source(path, stamp).hash(&self.shared.space.content_key()).map(Some)
+    }
+
+    fn source(&self, path: &DocPath, stamp: Stamp) -> FileSource {
+        FileSource::new(self.tree.clone(), path.clone(), stamp, Meter::default())
     }
 
     /// A file that vanished may leave its folder empty. One that is to be removed may have moved,

@@ -17,7 +17,7 @@ use tokio::sync::{
 };
 
 use crate::{
-    Error, Event, FolderStatus, Result, Selection, Watch,
+    Error, Event, FolderStatus, Progress, Result, Selection, Watch,
     disk::{self, Tree},
     index::Index,
     job::Meter,
@@ -103,7 +103,7 @@ impl Folder {
         &self.0.root
     }
 
-    /// Makes one full pass in both directions.
+    /// Makes one full pass in both directions, and a second for what changed during the first.
     ///
     /// After a transient error, [`Self::status`] shows what is queued. Skipped files, held
     /// deletions and files that keep changing are not errors: the status lists them.
@@ -112,24 +112,53 @@ impl Folder {
             self.scan().await?;
             return Err(error.into());
         }
-        let _driver = self.0.driver();
         self.0.rescan();
+        let status = self.pass().await?;
+        match status.queued > status.waiting.len() as u64 {
+            true => self.pass().await,
+            false => Ok(status),
+        }
+    }
+
+    async fn pass(&self) -> Result<FolderStatus> {
+        let driver = self.0.driver();
         self.settle().await?;
-        Ok(self.status())
+        drop(driver);
+        self.look_again().await
+    }
+
+    /// The status after a pass, with whatever the user changed while that ran.
+    ///
+    /// It surveys only if more time has passed since the last survey than that took, so that a pass
+    /// with nothing to do does not search a large folder twice.
+    pub async fn look_again(&self) -> Result<FolderStatus> {
+        {
+            let mut state = self.0.state.lock();
+            if self.0.runtime.now() >= state.surveyed_at + state.survey_time {
+                state.looks_again = true;
+            }
+        }
+        self.counted().await
     }
 
     /// Finds out what a pass would do, touching no store.
     pub async fn scan(&self) -> Result<FolderStatus> {
         self.0.rescan();
-        self.0
-            .drive(|state| {
-                let counted = state.round.is_none()
-                    && (state.paused.is_some()
-                        || state.surveys.is_empty() && !state.queue.is_ready());
-                counted.then_some(Ok(()))
-            })
-            .await?;
-        Ok(self.status())
+        self.counted().await
+    }
+
+    /// Waits until every local change that a survey can find is counted.
+    async fn counted(&self) -> Result<FolderStatus> {
+        let status = self.0.drive(|state| {
+            let is_counted = state.surveys.is_empty()
+                && !state.looks_again
+                && !state.has_unlisted
+                && !state.queue.is_ready()
+                && !state.has_doubts();
+            (state.round.is_none() && (state.paused.is_some() || is_counted))
+                .then(|| Ok(state.status(&self.0.meter)))
+        });
+        status.await
     }
 
     /// Keeps the folder in step until the space stops. [`Space::run`] must be active beside it.
@@ -162,10 +191,14 @@ impl Folder {
 
     /// The folder at a glance, as far as it has been looked at.
     pub fn status(&self) -> FolderStatus {
+        self.0.state.lock().status(&self.0.meter)
+    }
+
+    /// How far the transfers have come, and whether the folder is being searched. Unlike
+    /// [`Self::status`], it takes no longer when much is queued.
+    pub fn progress(&self) -> (Progress, bool) {
         let state = self.0.state.lock();
-        let mut progress = state.jobs.progress(&self.0.meter);
-        progress.files_total += state.queue.waiting() as u64;
-        state.status(progress)
+        (state.progress(&self.0.meter), state.is_scanning())
     }
 
     /// Every event from now on.

@@ -6,7 +6,7 @@ use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Row, VersionRef};
 use cranny_format::{DeviceId, DocPath, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Item, Result, Selection, disk::Stamp};
+use crate::{Item, Result, Selection, SkipReason, disk::Stamp};
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
 const RECORDS: u8 = 0x80;
@@ -14,6 +14,7 @@ const SELECTION: u8 = 0x81;
 const INTENTS: u8 = 0x82;
 const REVIVED: u8 = 0x83;
 pub const HORIZONS: u8 = 0x84;
+const FAILURES: u8 = 0x85;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -83,6 +84,9 @@ pub struct Edit {
     pub old: Option<Record>,
     pub new: Option<Record>,
 }
+
+/// A version that did not reach its path, and why.
+pub type Failure = (VersionRef, SkipReason);
 
 /// The folder's tables.
 pub struct Index(pub Arc<dyn Db>);
@@ -178,6 +182,23 @@ impl Index {
         Ok(self.0.write(batch.into(), true)?)
     }
 
+    /// The versions that could not be fetched or placed at the last try, and why.
+    pub fn failures(&self) -> Result<HashMap<DocPath, Failure>> {
+        let mut failures = HashMap::new();
+        self.scan(&[FAILURES], |(key, value)| {
+            failures.insert(path_of(&key)?, parse(&value)?);
+            Ok(())
+        })?;
+        Ok(failures)
+    }
+
+    pub fn set_failures(&self, failures: &[(DocPath, Option<Failure>)]) -> Result<()> {
+        let write = |(path, failure): &(DocPath, Option<Failure>)| {
+            (key(FAILURES, path.as_str()), failure.as_ref().map(encode))
+        };
+        Ok(self.0.write(failures.iter().map(write).collect(), true)?)
+    }
+
     pub fn selection(&self) -> Result<Option<Selection>> {
         self.get(&[SELECTION])
     }
@@ -189,7 +210,7 @@ impl Index {
     /// Forgets everything, so that the files are adopted afresh.
     pub fn clear(&self) -> Result<()> {
         let mut batch = Batch::new();
-        for table in [RECORDS, SELECTION, INTENTS, REVIVED] {
+        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES] {
             self.scan(&[table], |(key, _)| {
                 batch.insert(key, None);
                 Ok(())

@@ -1,8 +1,11 @@
 //! Units of work that run side by side, and what they report.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use cranny_format::{DocId, DocPath};
@@ -13,6 +16,7 @@ use crate::{
     folder::Shared,
     index::Edit,
     limits::{JOB_BYTES_MAX, SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
+    loans::Loan,
     pull::{self, Incoming},
     push::{self, Outgoing},
     resolve,
@@ -28,6 +32,8 @@ pub struct Job {
     pub tree: Arc<Tree>,
     pub work: Work,
     pub claimed: Vec<DocPath>,
+    /// The claims that a local change can take back.
+    pub loans: Vec<Arc<Loan>>,
     /// The bytes to read or write.
     pub bytes: u64,
 }
@@ -76,7 +82,7 @@ impl Report {
 
 impl Job {
     pub async fn run(self, shared: &Arc<Shared>) -> Report {
-        let Self { tree, work, claimed, .. } = self;
+        let Self { tree, work, mut claimed, loans, .. } = self;
         let done = match work {
             Work::Push(changes) => push::run(shared, tree, changes).await,
             Work::Pull(changes) => pull::run(shared, tree, changes).await,
@@ -88,6 +94,11 @@ impl Job {
             report.fail(claimed.clone(), error);
             report
         });
+        let mut state = shared.state.lock();
+        loans.iter().for_each(|loan| state.loans.end(loan));
+        let recalled = loans.iter().filter(|loan| loan.is_recalled());
+        let recalled: HashSet<_> = recalled.flat_map(|loan| loan.paths()).collect();
+        claimed.retain(|path| !recalled.contains(path));
         report.claimed = claimed;
         report
     }
@@ -172,6 +183,19 @@ impl Meter {
             count.fetch_add(bytes as u64, Relaxed);
         }
     }
+}
+
+/// Like [`group`], except that the items which are `bound` stay in one group, whatever their size.
+pub fn group_binding<T>(
+    items: Vec<T>,
+    size: impl Fn(&T) -> u64,
+    is_bound: impl Fn(&T) -> bool,
+) -> Vec<(Vec<T>, u64)> {
+    let (bound, free): (Vec<_>, _) = items.into_iter().partition(is_bound);
+    let bytes = bound.iter().map(&size).sum();
+    let mut groups = group(free, size);
+    groups.extend((!bound.is_empty()).then_some((bound, bytes)));
+    groups
 }
 
 /// Groups work for jobs, with each group's bytes. Small files stay apart from large ones.

@@ -4,7 +4,7 @@ use cranny_engine::Entry;
 use cranny_format::{Hash, limits::FILE_BYTES_MAX};
 
 use crate::{
-    SkipReason,
+    SkipReason, WaitReason,
     disk::{Local, Stamp},
     index::{LocalCopy, Record},
 };
@@ -33,6 +33,8 @@ pub struct Facts {
     pub hash: Option<Hash>,
     /// Whether the recorded version is superseded, or the unrecorded file is a copy of one that is.
     pub outdated: bool,
+    /// Whether the local file is what a power cut left of one that was synced.
+    pub remnant: bool,
     /// Whether the device wants what the space shows, even if it has nothing there yet.
     pub followed: bool,
     pub ignored: bool,
@@ -65,6 +67,15 @@ pub enum Step {
     SetAside,
     /// Leave it, and say why.
     Skip(SkipReason),
+    /// Leave it for now, and say why.
+    Wait(WaitReason),
+}
+
+impl Step {
+    /// Whether it takes away the file that is at the path, if there is one.
+    pub fn displaces(&self) -> bool {
+        matches!(self, Self::Fetch | Self::Remove | Self::Evict | Self::SetAside)
+    }
 }
 
 impl Facts {
@@ -105,6 +116,8 @@ pub fn plan(facts: &Facts) -> Step {
         Local::Folder { .. } if facts.copy().is_some() => plan_gone(facts),
         Local::Folder { empty } => plan_folder(facts, *empty),
         Local::File(_) if recorded && facts.copy().is_none() => plan_gone(facts),
+        Local::File(_) if facts.remnant && facts.entry.is_some() => Step::Fetch,
+        Local::File(_) if facts.remnant => Step::Remove,
         Local::File(stamp) => match facts.record.as_ref().zip(facts.copy()) {
             Some((record, copy)) if facts.is_as_stamped() || facts.hash == Some(copy.info.hash) => {
                 plan_unedited(facts, record, copy, stamp)
@@ -228,7 +241,7 @@ mod tests {
             wish in prop::sample::select(&[None, Some(Wish::Get), Some(Wish::Evict), Some(Wish::Upload)][..]),
         ) -> Facts {
             let record = recorded.map(|(old, stamp, trusted)| Record::of(&old, old.author, stamp, trusted));
-            let mut facts = Facts { record, local, entry, hash: None, outdated, followed, ignored, writable, wish };
+            let mut facts = Facts { record, local, entry, hash: None, remnant: false, outdated, followed, ignored, writable, wish };
             facts.hash = facts.needs_hash().then_some(Hash([content; 20]));
             facts
         }

@@ -5,7 +5,7 @@
 //! then does the index say that it happened.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -20,9 +20,12 @@ use crate::{
     index::{Edit, Record},
     job::{Meter, Report},
     limits::SINGLE_FLUSHES_MAX,
+    loans::Loan,
     plan::Step,
     workers::{map_all, offload},
 };
+
+const PART_MISSING: &str = "another file of the same database could not be fetched";
 
 /// A path to fetch, retouch, clear or set aside.
 pub struct Incoming {
@@ -31,9 +34,19 @@ pub struct Incoming {
     pub moved_from: Option<Box<Case>>,
     /// A local file that may hold some of the bytes.
     pub similar: Option<(DocPath, Stamp, VersionRef)>,
+    pub loan: Arc<Loan>,
 }
 
 impl Incoming {
+    pub fn new(
+        case: Box<Case>,
+        moved_from: Option<Box<Case>>,
+        similar: Option<(DocPath, Stamp, VersionRef)>,
+    ) -> Self {
+        let loan = Loan::of(moved_from.as_deref().into_iter().chain([&*case]));
+        Self { case, moved_from, similar, loan }
+    }
+
     /// The paths that it changes.
     pub fn paths(&self) -> impl Iterator<Item = DocPath> {
         [Some(&self.case), self.moved_from.as_ref()].into_iter().flatten().map(|c| c.path.clone())
@@ -58,7 +71,9 @@ impl Incoming {
 
 /// Fetches and places files.
 pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> Result<Report> {
-    let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !Tree::CAN_FLUSH_DISK;
+    let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !tree.can_flush_disk();
+    let wanted = |change: &Incoming| Some(change.case.facts.entry.as_ref()?.version);
+    let wanted: Vec<_> = all.iter().map(|one| (one.case.path.clone(), wanted(one))).collect();
     let (mut downloads, mut fetches, mut items) = (Vec::new(), Vec::new(), Vec::new());
     for change in all {
         let Some((version, Some(file))) = change.download().map(|e| (e.version, e.file)) else {
@@ -69,8 +84,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         let old =
             old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
         let staged = Staged::new(tree.clone(), file.attributes, change.case.facts.stamp().as_ref());
-        let staged =
-            Arc::new(staged.of_size(file.size).with(flush_singly, old, shared.meter.clone()));
+        let staged = staged.of_size(file.size).under(change.loan.clone());
+        let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
     }
@@ -79,9 +94,21 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
     let shared = shared.clone();
     offload(&*shared.runtime.clone(), move || {
         let mut report = Report::default();
+        {
+            let mut state = shared.state.lock();
+            let changes =
+                items.iter().map(|(one, _)| one).chain(downloads.iter().map(|(one, _)| one));
+            changes.for_each(|change| state.loans.end(&change.loan));
+        }
+        let mut incomplete = HashSet::new();
+        let database = |case: &Case| case.database.clone().unwrap_or_else(|| case.path.clone());
         for ((change, staged), result) in downloads.into_iter().zip(results) {
             let path = change.case.path.clone();
+            if result.is_err() || change.loan.is_recalled() {
+                incomplete.insert(database(&change.case));
+            }
             match (result, staged.trouble()) {
+                _ if change.loan.is_recalled() => {}
                 (Ok(()), _) => items.push((change, Some(staged))),
                 (Err(_), Some(trouble)) => report.troubles.push((path, trouble)),
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
@@ -95,6 +122,13 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                 }
             }
         }
+        items.retain(|(change, _)| !change.loan.is_recalled());
+        for (change, _) in
+            items.extract_if(.., |(one, _)| incomplete.contains(&database(&one.case)))
+        {
+            let trouble = Trouble::Skip(SkipReason::Failed(PART_MISSING.into()));
+            report.troubles.extend(change.paths().map(|path| (path, trouble.clone())));
+        }
         let paths: Vec<_> = items.iter().flat_map(|(change, _)| change.paths()).collect();
         let mut placing =
             Placing { shared: &shared, tree: &tree, flush_singly, report, gone: vec![] };
@@ -105,9 +139,34 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         }
         let Placing { mut report, gone, .. } = placing;
         report.displaced = (!gone.is_empty()).then_some((tree, gone));
+        remember_failures(&shared, wanted, &report);
         Ok(report)
     })
     .await
+}
+
+/// Notes what failed and what no longer does, for a later run that only looks.
+fn remember_failures(shared: &Shared, wanted: Vec<(DocPath, Option<VersionRef>)>, done: &Report) {
+    let failures = done.troubles.iter().filter_map(|(path, trouble)| match trouble {
+        Trouble::Skip(reason) => Some((path, reason)),
+        _ => None,
+    });
+    let failures: HashMap<_, _> = failures.collect();
+    let mut changes = Vec::new();
+    let mut state = shared.state.lock();
+    for (path, version) in wanted {
+        let now = version.zip(failures.get(&path).map(|reason| (*reason).clone()));
+        let before = match now.clone() {
+            Some(failure) => state.failures.insert(path.clone(), failure),
+            None => state.failures.remove(&path),
+        };
+        changes.extend((before != now).then_some((path, now)));
+    }
+    drop(state);
+    if !changes.is_empty() {
+        // On a full disk this fails too, and a look then finds that for itself.
+        let _ = shared.index.set_failures(&changes);
+    }
 }
 
 /// Ends an intent that its job could not, by looking at which of its changes reached the disk.
@@ -143,6 +202,7 @@ impl Placing<'_> {
         if !self.flush_singly && items.iter().any(|(_, staged)| staged.is_some()) {
             tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
         }
+        tree.forget_writers();
         let intent = shared.next_intent.fetch_add(1, Relaxed);
         shared.index.intend(intent, &self.intentions(&items))?;
         self.report.stranded = Some(intent);

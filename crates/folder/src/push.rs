@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cranny_engine::{Change, Outcome, Target, Written};
+use cranny_engine::{Batch, Change, Outcome, Target, Written};
 use cranny_format::DocPath;
 
 use crate::{
@@ -160,6 +160,20 @@ pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result
         }
     }
     Ok(report)
+}
+
+impl Shared {
+    /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
+    pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+        let mut is_in_chain = false;
+        let remember = |_: &[Outcome]| {
+            is_in_chain = true;
+            Batch::new()
+        };
+        let saved = self.space.save(changes, remember).await;
+        self.state.lock().has_unlisted |= is_in_chain && saved.is_err();
+        Ok(saved?)
+    }
 }
 
 /// Whether the write that carried these edits happened. On a full disk it may not have.

@@ -85,6 +85,15 @@ impl Queue {
         self.mark(again);
     }
 
+    /// Puts these paths ahead of the backlog, however many they are.
+    pub fn hurry(&mut self, paths: impl IntoIterator<Item = DocPath>) {
+        for path in self.unclaimed(paths) {
+            self.recorded.remove(&path);
+            self.backlog.remove(&path);
+            self.urgent.insert(path);
+        }
+    }
+
     pub fn is_claimed(&self, path: &DocPath) -> bool {
         self.claimed.contains_key(path)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cranny_engine::{Batch, Change, Revision, Source, Target};
+use cranny_engine::{Change, Revision, Source, Target};
 use cranny_format::{DocId, DocPath};
 
 use crate::{
@@ -54,7 +54,7 @@ async fn publish(shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<Option
         Content::Of(version) => source(shared, tree, &version).await?,
     };
     let change = Change { base, target: Target::File { path: path.clone(), attributes, source } };
-    let written = shared.space.save(vec![change], |_| Batch::new()).await?.remove(0)?;
+    let written = shared.save_unrecorded(vec![change]).await?.remove(0)?;
     let (version, file) = (written.version, written.file);
     Ok(Some(Item { path, version, file, deleted: false, renamed_from: None }))
 }

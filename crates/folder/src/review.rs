@@ -1,11 +1,16 @@
 //! The start of a round: checking the folder, tidying up after crashes and running surveys.
 
-use std::{collections::BTreeSet, ops::Bound, sync::Arc, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    ops::Bound,
+    sync::Arc,
+    thread,
+};
 
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Event, Result,
+    Error, Event, Item, Result,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
@@ -22,13 +27,17 @@ use crate::{
 /// Opens the folder, and marks what differs in these subtrees.
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
     let tree = Arc::new(shared.open_tree()?);
-    let (resumed, loaded, stranded) = {
+    let (resumed, loaded, stranded, looks_again) = {
         let mut state = shared.state.lock();
+        let looks_again = std::mem::take(&mut state.looks_again);
+        if looks_again {
+            state.queue.mark_claimed(None);
+        }
         // A survey cannot judge a path whose record a job is about to change.
         scopes.iter().for_each(|scope| state.queue.mark_claimed(scope.as_ref()));
         let moved = std::mem::replace(&mut state.identity, tree.identity()) != state.identity;
         state.returns += u64::from(moved);
-        (state.paused.is_some() || moved, state.loaded, state.stranded.clone())
+        (state.paused.is_some() || moved, state.loaded, state.stranded.clone(), looks_again)
     };
     if !loaded {
         tree.discard_leftovers().map_err(|trouble| shared.disk_error(trouble))?;
@@ -43,14 +52,50 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     }
     if resumed || !loaded || scopes.contains(&None) {
         survey_all(shared, &tree, acting)?;
+    } else if looks_again {
+        survey_disk(shared, &tree)?;
+        survey_some(shared, &tree, scopes)?;
     } else {
         survey_some(shared, &tree, scopes)?;
     }
+    list_unsaved(shared)?;
     let mut state = shared.state.lock();
     if state.paused.take().is_some() {
         state.emit(Event::Resumed);
     }
     Ok(tree)
+}
+
+/// Finds the changes that are in the chain and not in the stores, and that no job of this run
+/// reported: an earlier run's, a merge or a restore.
+fn list_unsaved(shared: &Shared) -> Result<()> {
+    if !shared.state.lock().has_unlisted {
+        return Ok(());
+    }
+    let (space, mut found) = (&shared.space, BTreeMap::<_, Vec<_>>::new());
+    let status = space.status();
+    for revision in space.revisions().take_while(|_| status.saved < status.written) {
+        let one = revision?;
+        if one.author != shared.device || one.sequence <= status.saved {
+            continue;
+        }
+        let deleted = one.path.is_none();
+        let path = match one.path {
+            None => space.history(one.version.doc)?.into_iter().find_map(|old| old.path),
+            path => path,
+        };
+        let (version, file) = (one.version, one.file);
+        let item = path.map(|path| Item { path, version, file, deleted, renamed_from: None });
+        found.entry(one.sequence).or_default().extend(item);
+    }
+    let mut state = shared.state.lock();
+    let listed = state.unsaved.iter().flat_map(|(_, items)| items);
+    let listed: HashSet<_> = listed.map(|item| item.version).collect();
+    found.values_mut().for_each(|items| items.retain(|item| !listed.contains(&item.version)));
+    state.unsaved.extend(found);
+    state.unsaved.make_contiguous().sort_by_key(|(sequence, _)| *sequence);
+    state.has_unlisted = false;
+    Ok(())
 }
 
 fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
@@ -82,11 +127,14 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
                 shared.index.set_revived(&path, None)?;
             }
         }
+        let failures = shared.index.failures()?;
+        shared.state.lock().failures = failures;
         let status = shared.space.status();
         if status.saved == status.written {
             tally::mend(&shared.root, &fingerprints);
         }
     }
+    recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();
     if loaded {
         state.holdings.unfollowed.extend(holdings.unfollowed);
@@ -94,8 +142,23 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         (state.holdings, state.loaded) = (holdings, true);
     }
     state.ignores = Arc::new(ignores);
-    state.survey_time = shared.runtime.now() - started;
+    state.surveyed_at = shared.runtime.now();
+    state.survey_time = state.surveyed_at - started;
     mark(&mut state, vec![(None, differences)]);
+    Ok(())
+}
+
+/// Finds what changed on the disk, and leaves the paths that are known to be amiss as they are.
+fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
+    let ignores = shared.state.lock().ignores.clone();
+    let survey =
+        Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote: None };
+    let found = survey.run(|_, _| {})?;
+    recall_changed(shared, tree, &found);
+    let mut state = shared.state.lock();
+    state.surveyed_at = shared.runtime.now();
+    let paths = count_changes(&mut state, found.changed, found.new);
+    state.queue.mark_in_order(paths.0, paths.1);
     Ok(())
 }
 
@@ -109,9 +172,22 @@ fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>)
         Survey { index, tree, ignores: &ignores, scope, remote: None }.run(|_, _| {})
     });
     let found = scopes.into_iter().zip(found).map(|(scope, found)| Ok((Some(scope), found?)));
-    let found = found.collect::<Result<_>>()?;
+    let found: Vec<_> = found.collect::<Result<_>>()?;
+    found.iter().for_each(|(_, differences)| recall_changed(shared, tree, differences));
     mark(&mut shared.state.lock(), found);
     Ok(())
+}
+
+/// Takes back the lent paths that have changed since they were lent.
+fn recall_changed(shared: &Shared, tree: &Tree, found: &Differences) {
+    let paths = found.changed.iter().map(|(path, _)| path).chain(&found.new);
+    let lent: Vec<_> = {
+        let loans = &shared.state.lock().loans;
+        paths.filter_map(|path| Some((path, loans.expected(path)?.clone()))).collect()
+    };
+    for (path, _) in lent.into_iter().filter(|(path, expected)| tree.look(path) != *expected) {
+        shared.state.lock().recall(path);
+    }
 }
 
 /// Marks what surveys found, and whatever was amiss in their scopes before: it may be right again.
@@ -125,9 +201,11 @@ fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>) {
                 || path[prefix.len()..].is_empty()
                 || path[prefix.len()..].starts_with('/')
         };
-        let queued =
-            state.queued.range::<str, _>(range).take_while(|p| p.as_str().starts_with(prefix));
-        others.extend(queued.filter(|path| is_inside(&path.as_str())).cloned());
+        let is_near = |path: &&DocPath| path.as_str().starts_with(prefix);
+        let queued = state.queued.range::<str, _>(range).map(|(path, _)| path).take_while(is_near);
+        let waiting =
+            state.waiting.range::<str, _>(range).map(|(path, _)| path).take_while(is_near);
+        others.extend(queued.chain(waiting).filter(|path| is_inside(&path.as_str())).cloned());
 
         let skipped = state.skipped.range::<str, _>(range).map(|(path, _)| path.as_str());
         let skipped = skipped.take_while(|path| path.starts_with(prefix)).filter(is_inside);
@@ -140,10 +218,25 @@ fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>) {
         }
         bad_names.into_iter().for_each(|bad| state.skip(bad));
 
-        let local = changed.iter().chain(&new).filter(|path| !state.queue.is_claimed(path));
-        state.queued.extend(local.cloned());
+        let (changed, new) = count_changes(state, changed, new);
         recorded.extend(changed.into_iter().chain(stale));
         others.extend(new.into_iter().chain(lacking));
     }
     state.queue.mark_in_order(recorded, others);
+}
+
+/// Counts the paths at which the disk differs as queued, or as doubted if a job has them.
+fn count_changes(
+    state: &mut State,
+    changed: Vec<(DocPath, bool)>,
+    new: Vec<DocPath>,
+) -> (Vec<DocPath>, Vec<DocPath>) {
+    for (path, held_file) in changed.iter().cloned().chain(new.iter().map(|p| (p.clone(), false))) {
+        if !state.queue.is_claimed(&path) {
+            state.queued.insert(path, held_file);
+        } else if state.loans.expected(&path).is_none() {
+            state.doubted.insert(path);
+        }
+    }
+    (changed.into_iter().map(|(path, _)| path).collect(), new)
 }

@@ -8,13 +8,14 @@ use std::{
 use cranny_format::{DocId, DocPath, enrolment::Role};
 
 use crate::{
-    Conflict, ConflictKind, Event, Result,
+    Conflict, ConflictKind, Event, Result, SkipReason,
     disk::{Local, Tree},
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
-    job::{Job, Report, Work, group},
+    job::{Job, Report, Work, group_binding},
     limits::ROUND_PATHS_MAX,
+    loans::Loan,
     merge,
     plan::{Step, Wish},
     pull::Incoming,
@@ -28,6 +29,8 @@ struct Round<'a> {
     shared: &'a Shared,
     /// How much of this device's chain the stores hold.
     saved: u64,
+    /// The free bytes on the disk, if the round only counts.
+    room: Option<u64>,
     /// The paths that the round has claimed and not handed to a job.
     claimed: HashSet<DocPath>,
     report: Report,
@@ -47,6 +50,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
         examiner: Examiner { shared, tree, selection, ignores, writable, acting },
         shared,
         saved: status.saved,
+        room: (!acting).then(|| tree.room()).flatten(),
         claimed: paths.iter().cloned().collect(),
         report: Report::default(),
         jobs: Vec::new(),
@@ -68,7 +72,15 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     }
     report.claimed.extend(claimed);
     let mut state = shared.state.lock();
-    jobs.into_iter().for_each(|job| state.jobs.add(job, &shared.meter));
+    for path in report.claimed.iter().chain(jobs.iter().flat_map(|job| &job.claimed)) {
+        if state.doubted.remove(path) && report.failed.is_some() {
+            state.queued.entry(path.clone()).or_default();
+        }
+    }
+    for job in jobs {
+        job.loans.iter().for_each(|loan| state.loans.lend(loan));
+        state.jobs.add(job, &shared.meter);
+    }
     state.finish(report, shared.runtime.now());
 }
 
@@ -105,8 +117,11 @@ impl Round<'_> {
                 Finding::Case(case) => cases.push(case),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
                 Finding::Unhashed(path, stamp) => {
-                    self.shared.state.lock().vanished.remove(&path);
-                    self.hand_over(Work::Hash(path.clone(), stamp), vec![path], stamp.size);
+                    let mut state = self.shared.state.lock();
+                    state.vanished.remove(&path);
+                    state.queued.entry(path.clone()).or_insert(true);
+                    drop(state);
+                    self.hand_over(Work::Hash(path.clone(), stamp), vec![path], vec![], stamp.size);
                 }
             }
         }
@@ -114,19 +129,34 @@ impl Round<'_> {
     }
 
     fn count(&mut self, cases: Vec<Box<Case>>) {
-        let mut behind = 0;
+        let (mut behind, has_cases) = (0, !cases.is_empty());
         for case in cases {
             match &case.step {
                 Step::Vanish => self.note_vanished(&case),
-                Step::Save => self.shared.state.lock().queued.extend([case.path]),
+                Step::Save => self.shared.state.lock().queue_change(&case),
                 Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
+                Step::Wait(reason) => self.report.troubles.push((case.path, (*reason).into())),
+                Step::Fetch if let Some(reason) = self.would_fail(&case) => {
+                    self.report.troubles.push((case.path, reason.into()));
+                }
                 step => {
                     behind += u64::from(!matches!(step, Step::Rest | Step::Adopt | Step::Forget));
                     self.report.settled.push(case.path);
                 }
             }
         }
-        *self.shared.state.lock().only_looked.get_or_insert(0) += behind;
+        if has_cases {
+            *self.shared.state.lock().only_looked.get_or_insert(0) += behind;
+        }
+    }
+
+    /// Why a fetch failed when it was last tried, or cannot succeed now.
+    fn would_fail(&self, case: &Case) -> Option<SkipReason> {
+        let entry = case.facts.entry.as_ref()?;
+        match self.shared.state.lock().failures.get(&case.path) {
+            Some((version, reason)) if *version == entry.version => Some(reason.clone()),
+            _ => (entry.file?.size > self.room?).then_some(SkipReason::DiskFull),
+        }
     }
 
     /// `is_last` says that no marked path is left for a later round.
@@ -139,6 +169,7 @@ impl Round<'_> {
                 Step::Adopt => self.adopt(&case),
                 Step::Vanish => self.note_vanished(&case),
                 Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
+                Step::Wait(reason) => self.report.troubles.push((case.path, (*reason).into())),
                 Step::Evict if !self.is_stored(&case)? => self.report.settled.push(case.path),
                 Step::Save => saves.push(case),
                 _ => pulls.push(case),
@@ -154,7 +185,10 @@ impl Round<'_> {
             for case in &pulls {
                 state.queued.remove(&case.path);
             }
-            state.queued.extend(saves.iter().map(|case| case.path.clone()));
+            for case in saves.iter().chain(&pulls) {
+                state.waiting.remove(&case.path);
+            }
+            saves.iter().for_each(|case| state.queue_change(case));
             // A new conflict copy may be the very file that the user has just deleted or moved.
             pulls.retain(|case| {
                 let entry = case.facts.entry.as_ref().filter(|_| case.facts.record.is_none());
@@ -162,15 +196,20 @@ impl Round<'_> {
                 !origin.is_some_and(|origin| state.vanished.wait_for(origin, &case.path))
             });
         }
+        let databases = saves.iter().chain(&pulls).filter_map(|case| case.database.clone());
+        let databases: HashSet<_> = databases.collect();
+        let is_bound = |case: &Case| case.database.is_some() || databases.contains(&case.path);
         let pushes = self.find_moves_and_deletions(saves, is_last)?;
-        for (changes, bytes) in group(pushes, Outgoing::size) {
+        for (changes, bytes) in group_binding(pushes, Outgoing::size, |one| is_bound(&one.case)) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
-            self.hand_over(Work::Push(changes), paths, bytes);
+            self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
         let pulls = self.hold_back_disputed(pulls)?;
-        for (changes, bytes) in group(pair_up(pulls), Incoming::size) {
+        let pulls = pair_up(pulls);
+        for (changes, bytes) in group_binding(pulls, Incoming::size, |one| is_bound(&one.case)) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
-            self.hand_over(Work::Pull(changes), paths, bytes);
+            let loans = changes.iter().map(|change| change.loan.clone()).collect();
+            self.hand_over(Work::Pull(changes), paths, loans, bytes);
         }
         self.shared.index.commit(&self.report.edits, None)
     }
@@ -199,7 +238,7 @@ impl Round<'_> {
         let mut state = self.shared.state.lock();
         state.vanished.add(&case.path, stamp, braked, self.shared.runtime.now());
         state.skipped.remove(case.path.as_str());
-        state.queued.insert(case.path.clone());
+        state.queue_change(case);
     }
 
     /// Git deletes hundreds of its own files when it packs them, and nobody could judge those.
@@ -290,7 +329,7 @@ impl Round<'_> {
             }
             disputed
         };
-        let mut waiting: BTreeMap<DocId, Vec<DocPath>> = BTreeMap::new();
+        let mut waiting: BTreeMap<DocId, Vec<Box<Case>>> = BTreeMap::new();
         for (doc, arrived) in disputed {
             let history = self.shared.space.history(doc)?;
             if let Some(kept) = merge::survivor(&history, self.shared.device, &arrived)
@@ -319,21 +358,22 @@ impl Round<'_> {
         let mut free = Vec::new();
         for case in pulls {
             match doc_of(&case).and_then(|doc| waiting.get_mut(&doc)) {
-                Some(paths) => paths.push(case.path),
+                Some(cases) => cases.push(case),
                 None => free.push(case),
             }
         }
-        for (doc, paths) in waiting {
-            self.hand_over(Work::Resolve(doc), paths, 0);
+        for (doc, cases) in waiting {
+            let loan = Loan::of(cases.iter().map(|case| &**case));
+            self.hand_over(Work::Resolve(doc), loan.paths().cloned().collect(), vec![loan], 0);
         }
         Ok(free)
     }
 
-    fn hand_over(&mut self, work: Work, claimed: Vec<DocPath>, bytes: u64) {
+    fn hand_over(&mut self, work: Work, claimed: Vec<DocPath>, loans: Vec<Arc<Loan>>, bytes: u64) {
         for path in &claimed {
             self.claimed.remove(path);
         }
-        self.jobs.push(Job { tree: self.examiner.tree.clone(), work, claimed, bytes });
+        self.jobs.push(Job { tree: self.examiner.tree.clone(), work, claimed, loans, bytes });
     }
 }
 
@@ -341,7 +381,7 @@ impl Round<'_> {
 #[allow(clippy::vec_box)]
 fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
     let local = |case: &Case| {
-        let record = case.facts.record.as_ref()?;
+        let record = case.facts.record.as_ref().filter(|_| !case.facts.remnant)?;
         Some((record.file?.info.hash, (case.path.clone(), case.facts.stamp()?, record.version)))
     };
     let (removals, others): (Vec<_>, Vec<_>) =
@@ -358,9 +398,9 @@ fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
         let moved_from = spare.get_mut(&wanted).and_then(Vec::pop);
         let same = wanted.and_then(|hash| replaced.get(&hash)).cloned();
         let similar = same.or_else(|| local(&case).map(|(_, old)| old));
-        all.push(Incoming { case, moved_from, similar });
+        all.push(Incoming::new(case, moved_from, similar));
     }
     let removals = spare.into_values().flatten();
-    all.extend(removals.map(|case| Incoming { case, moved_from: None, similar: None }));
+    all.extend(removals.map(|case| Incoming::new(case, None, None)));
     all
 }

@@ -98,6 +98,7 @@ impl Shared {
         let is_due = |due: Duration| now.is_none_or(|now| due <= now);
         let next = || self.state.lock().displaced.pop_front_if(|(due, ..)| is_due(*due));
         while let Some((_, tree, files)) = next() {
+            tree.forget_writers();
             map_all(&files, |file| tree.discard(file));
         }
     }
@@ -137,13 +138,15 @@ impl Shared {
         let has_work = !state.surveys.is_empty()
             || state.queue.is_ready()
             || state.paused.is_some()
+            || state.has_unlisted
+            || state.looks_again
             || state.displaced.front().is_some_and(|(due, ..)| is_due(due))
             || acting && !state.disputed.is_empty()
             || acting && state.vanished.has_ripe() && state.queue.waiting() == 0;
         let mut tasks = Vec::new();
         if state.round.is_none() && may_look && has_work {
             let scopes = std::mem::take(&mut state.surveys);
-            state.round = Some(!scopes.is_empty());
+            state.round = Some(!scopes.is_empty() || state.looks_again);
             tasks.push(Box::pin(self.clone().round(scopes, acting)) as BoxFuture<()>);
         }
         while let Some(job) = acting.then(|| state.jobs.start()).flatten() {
@@ -159,6 +162,7 @@ impl Shared {
             state.outage.deadline,
             state.restless.deadline,
             state.troubled.deadline,
+            state.patient.deadline,
             state.paused.as_ref().map(|(_, until)| *until),
             state.displaced.front().map(|(due, ..)| *due),
             (!caught_up && state.drivers > 0).then_some(now + CATCH_UP_POLL),
@@ -228,8 +232,7 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
     }
     state.retry(Some(now));
     if state.is_idle() {
-        let retries = [&mut state.outage, &mut state.restless, &mut state.troubled];
-        retries.into_iter().for_each(Retry::relax);
+        state.retries().into_iter().for_each(Retry::relax);
         let is_stuck = !state.unsaved.is_empty()
             || !state.outage.paths.is_empty()
             || state.troubled.paths.iter().any(|path| !state.skipped.contains_key(path.as_str()));

@@ -13,14 +13,15 @@ use cranny_format::{DocId, DocPath, Hash, VersionId};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
-    Conflict, ConflictKind, Error, Event, FolderStatus, Item, Progress, Selection, SkipReason,
-    Skipped,
+    Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
+    examine::Case,
     holdings::Holdings,
     ignores::Ignores,
-    index::Edit,
+    index::{Edit, Failure},
     job::{Jobs, Report},
-    limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT, LISTED_PATHS_MAX},
+    limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT},
+    loans::Loans,
     plan::Wish,
     queue::{Queue, Retry, Touches},
     tally::{self, Fingerprint},
@@ -36,6 +37,9 @@ const RESTLESS_WAIT_MAX: Duration = Duration::from_secs(4);
 /// The longest wait before another try at a skipped file, which may cost a download.
 const SKIPPED_WAIT_MAX: Duration = Duration::from_secs(30);
 
+/// The longest wait before another look at a file that a program has open. It costs no request.
+const PATIENT_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// A folder's working state.
 pub struct State {
     pub selection: Arc<Selection>,
@@ -46,8 +50,11 @@ pub struct State {
 
     /// Subtrees to survey. `None` is the whole folder, together with the space.
     pub surveys: BTreeSet<Option<DocPath>>,
+    /// Whether to survey the whole disk, and not the space.
+    pub looks_again: bool,
     pub touches: Touches,
     pub queue: Queue,
+    pub loans: Loans,
     pub vanished: Vanished,
     pub wishes: HashMap<DocPath, Wish>,
     /// Large files that jobs have hashed for the next round.
@@ -73,14 +80,22 @@ pub struct State {
     pub outage: Retry,
     pub restless: Retry,
     pub troubled: Retry,
+    pub patient: Retry,
 
-    /// Local changes that are not in the chain yet.
-    pub queued: BTreeSet<DocPath>,
+    /// Local changes that are not in the chain yet, each with whether a synced file was there.
+    pub queued: BTreeMap<DocPath, bool>,
+    /// Paths that a survey found to differ while a job had them. It may have been the job's doing.
+    pub doubted: HashSet<DocPath>,
     /// Local changes that are in the chain up to a sequence, and not acknowledged.
     pub unsaved: VecDeque<(u64, Vec<Item>)>,
+    /// Whether the chain may hold unacknowledged changes that are not among those.
+    pub has_unlisted: bool,
     /// What the tally lacks. It is written only while nothing is unsaved.
     pub untallied: Vec<Fingerprint>,
     pub skipped: BTreeMap<String, SkipReason>,
+    pub waiting: BTreeMap<DocPath, WaitReason>,
+    /// What the index says of fetches that failed.
+    pub failures: HashMap<DocPath, Failure>,
     /// Why the latest work failed, until it is tried again with success.
     pub failure: Option<Error>,
     /// Why nothing syncs, and when to look again.
@@ -91,6 +106,8 @@ pub struct State {
     pub returns: u64,
     /// Why the watcher misses changes.
     pub watch_failure: Option<String>,
+    /// When the latest full survey ended.
+    pub surveyed_at: Duration,
     /// How long the latest full survey took.
     pub survey_time: Duration,
     pub subscribers: Vec<UnboundedSender<Event>>,
@@ -104,8 +121,10 @@ impl State {
             holdings: Holdings::default(),
             loaded: false,
             surveys: [None].into(),
+            looks_again: false,
             touches: Touches::default(),
             queue: Queue::default(),
+            loans: Loans::default(),
             vanished: Vanished::default(),
             wishes: HashMap::new(),
             hashes: HashMap::new(),
@@ -121,7 +140,13 @@ impl State {
             outage: Retry::new(OUTAGE_WAIT_MAX),
             restless: Retry::new(RESTLESS_WAIT_MAX),
             troubled: Retry::new(SKIPPED_WAIT_MAX),
-            queued: BTreeSet::new(),
+            patient: Retry::new(PATIENT_WAIT_MAX),
+            queued: BTreeMap::new(),
+            doubted: HashSet::new(),
+            has_unlisted: true,
+            waiting: BTreeMap::new(),
+            failures: HashMap::new(),
+            surveyed_at: Duration::ZERO,
             unsaved: VecDeque::new(),
             untallied: Vec::new(),
             skipped: BTreeMap::new(),
@@ -172,18 +197,34 @@ impl State {
         for path in &report.settled {
             self.queued.remove(path);
             self.skipped.remove(path.as_str());
-            for retry in [&mut self.outage, &mut self.restless, &mut self.troubled] {
+            self.waiting.remove(path);
+            self.hashes.remove(path);
+            for retry in self.retries() {
                 retry.paths.remove(path);
             }
         }
         for (path, trouble) in report.troubles {
             match trouble {
-                Trouble::Changed => self.restless.add([path], now),
+                Trouble::Changed => {
+                    self.queued.entry(path.clone()).or_default();
+                    self.restless.add([path], now);
+                }
+                Trouble::Wait(reason) => {
+                    self.vanished.remove(&path);
+                    self.skipped.remove(path.as_str());
+                    match reason.is_unsaved() {
+                        true => drop(self.queued.entry(path.clone()).or_default()),
+                        false => drop(self.queued.remove(&path)),
+                    }
+                    self.waiting.insert(path.clone(), reason);
+                    self.patient.add([path], now);
+                }
                 Trouble::Skip(reason) => {
+                    self.waiting.remove(&path);
                     self.vanished.remove(&path);
                     self.queued.remove(&path);
                     self.skip(Skipped { path: path.to_string(), reason: reason.clone() });
-                    if reason.may_pass() {
+                    if reason.is_failure() {
                         self.troubled.add([path], now);
                     }
                 }
@@ -203,6 +244,7 @@ impl State {
             .extend(report.displaced.map(|(tree, all)| (now + DISPLACED_KEPT, tree, all)));
         self.queue.release(&report.claimed);
         self.queue.mark(report.again);
+        self.queue.hurry(report.claimed.into_iter().filter(|path| self.doubted.contains(path)));
         for path in &report.settled {
             // A request to get a path may have come after the look that settled it.
             if self
@@ -225,17 +267,17 @@ impl State {
 
     /// Marks the failed paths whose wait is over, or with `None` all of them.
     pub fn retry(&mut self, now: Option<Duration>) {
-        for retry in [&mut self.outage, &mut self.restless, &mut self.troubled] {
-            if retry.deadline.is_some_and(|deadline| now.is_none_or(|now| deadline <= now)) {
-                self.queue.mark(retry.take());
-            }
-        }
+        let is_due = |deadline| now.is_none_or(|now| deadline <= now);
+        let due =
+            self.retries().map(|retry| retry.deadline.is_some_and(is_due).then(|| retry.take()));
+        due.into_iter().flatten().for_each(|paths| self.queue.mark(paths));
     }
 
     /// Whether nothing is under way or ready to start.
     pub fn is_idle(&self) -> bool {
         self.round.is_none()
             && self.surveys.is_empty()
+            && !self.looks_again
             && self.queue.len() == 0
             && self.jobs.is_empty()
     }
@@ -251,44 +293,26 @@ impl State {
         self.subscribers.retain(|subscriber| subscriber.send(event.clone()).is_ok());
     }
 
-    pub fn status(&self, progress: Progress) -> FolderStatus {
-        let unsaved = || self.unsaved.iter().flat_map(|(_, items)| items).map(|item| &item.path);
-        let unsaved = || unsaved().filter(|path| !self.queued.contains(*path));
-        let pending = self.queue.len() + self.outage.paths.len() + self.restless.paths.len();
-        let watching = self.watch_failure.iter().map(|cause| {
-            format!("The folder cannot be watched ({cause}), so changes are noticed more slowly.")
-        });
-        let skipped = |(path, reason): (&String, &SkipReason)| Skipped {
-            path: path.clone(),
-            reason: reason.clone(),
-        };
-        FolderStatus {
-            files: self.holdings.files,
-            queued: (self.queued.len() + unsaved().count()) as u64,
-            queued_paths: self
-                .queued
-                .iter()
-                .chain(unsaved())
-                .take(LISTED_PATHS_MAX)
-                .cloned()
-                .collect(),
-            fetching: pending.saturating_sub(self.queued.len()) as u64
-                + self.only_looked.unwrap_or(0),
-            scanning: self.paused.is_none()
-                && (!self.surveys.is_empty()
-                    || self.round == Some(true)
-                    || self.touches.deadline.is_some()
-                    || self.drivers > 0 && self.only_looked.is_some()),
-            held_deletions: match self.only_looked {
-                Some(_) => self.vanished.files_to_hold(),
-                None => self.vanished.held_files(),
-            },
-            conflicts: self.holdings.conflicts(),
-            skipped: self.skipped.iter().map(skipped).collect(),
-            paused: self.paused.as_ref().map(|(reason, _)| reason.clone()),
-            warnings: self.failure.iter().map(Error::to_string).chain(watching).collect(),
-            progress,
-        }
+    /// Counts a path as a local change that is not in the chain yet.
+    pub fn queue_change(&mut self, case: &Case) {
+        self.queued.insert(case.path.clone(), case.facts.copy().is_some());
+    }
+
+    /// Takes a path back from the job that borrowed it, if one has.
+    pub fn recall(&mut self, path: &DocPath) {
+        let Some(loan) = self.loans.recall(path) else { return };
+        self.queue.release(loan.paths());
+        self.queue.hurry(loan.paths().cloned());
+    }
+
+    /// Whether a path may hold a change that is not counted as queued.
+    pub fn has_doubts(&self) -> bool {
+        self.doubted.iter().any(|path| !self.queued.contains_key(path))
+    }
+
+    /// Each list of paths that wait for another try.
+    pub fn retries(&mut self) -> [&mut Retry; 4] {
+        [&mut self.outage, &mut self.restless, &mut self.troubled, &mut self.patient]
     }
 
     fn is_concerned_with(&self, path: &DocPath) -> bool {
@@ -313,14 +337,6 @@ impl State {
             let kind = ConflictKind::CopyOf(origin);
             self.emit(Event::Conflict(Conflict { path: path.clone(), kind }));
         }
-    }
-}
-
-impl SkipReason {
-    /// Whether the cause can go away with no change at the path, which the watcher would see.
-    fn may_pass(&self) -> bool {
-        use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash};
-        matches!(self, DiskFull | Failed(_) | InTheWay | Missing | NameClash)
     }
 }
 

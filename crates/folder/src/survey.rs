@@ -34,8 +34,8 @@ pub struct Survey<'a> {
 /// The paths that need a closer look.
 #[derive(Default)]
 pub struct Differences {
-    /// Recorded paths at which the disk differs.
-    pub changed: Vec<DocPath>,
+    /// Recorded paths at which the disk differs, each with whether it held a file.
+    pub changed: Vec<(DocPath, bool)>,
     /// Unrecorded paths on the disk.
     pub new: Vec<DocPath>,
     /// Other recorded paths at which the space may differ.
@@ -109,8 +109,8 @@ impl Survey<'_> {
 
         let agreement = |k: &Known| (k.local_agrees.load(Relaxed), k.remote_agrees.load(Relaxed));
         if known.values().any(|known| agreement(known) != (true, true)) {
-            self.index.each(self.scope, |path, _| match find(&path).map(agreement) {
-                Some((false, _)) => differences.changed.push(path),
+            self.index.each(self.scope, |path, record| match find(&path).map(agreement) {
+                Some((false, _)) => differences.changed.push((path, record.file.is_some())),
                 Some((true, false)) => differences.stale.push(path),
                 _ => {}
             })?;

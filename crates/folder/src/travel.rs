@@ -85,8 +85,8 @@ impl Folder {
             shared.discard_displaced(None);
             let tree = shared.open_tree()?;
             let left = remove_remains(&shared.root)?;
-            if Tree::CAN_FLUSH_DISK {
-                tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
+            if let (Err(trouble), true) = (tree.flush_disk(), tree.can_flush_disk()) {
+                return Err(shared.disk_error(trouble));
             }
             Ok(Cleared { removed, left })
         })

@@ -182,13 +182,16 @@ impl Vanished {
 
     /// How many of those are files.
     pub fn held_files(&self) -> u64 {
-        self.held.iter().filter(|path| self.paths[*path].braked).count() as u64
+        self.files_held(false).len() as u64
     }
 
-    /// How many files the brake would hold if every grace period ended now.
-    pub fn files_to_hold(&self) -> u64 {
-        let braked = self.paths.values().filter(|gone| gone.braked).count();
-        if braked > BRAKE_FILES_MAX { braked as u64 } else { self.held_files() }
+    /// The files whose deletion is held or, with `foreseen`, would be if every grace period ended.
+    pub fn files_held(&self, foreseen: bool) -> Vec<&DocPath> {
+        let braked = self.paths.iter().filter(|(_, gone)| gone.braked).map(|(path, _)| path);
+        match foreseen && braked.clone().count() > BRAKE_FILES_MAX {
+            true => braked.collect(),
+            false => self.held.iter().filter(|path| self.paths[*path].braked).collect(),
+        }
     }
 
     /// Whether some deletions are ready to be judged.

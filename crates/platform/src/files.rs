@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::quirks::check_room;
+use crate::quirks::{check_room, note_flush};
 
 /// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
 ///
@@ -49,6 +49,12 @@ pub fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
 pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     check_room()?;
     file.write_all_at(bytes, offset)
+}
+
+/// Makes a file's bytes and attributes durable.
+pub fn flush(file: &File) -> io::Result<()> {
+    note_flush();
+    file.sync_all()
 }
 
 /// Starts writing part of a file to disk without waiting, so that a later flush has little to do.

@@ -22,6 +22,14 @@ mod plain {
     pub(crate) fn check_room() -> io::Result<()> {
         Ok(())
     }
+
+    /// Whether to take any disk for one that a program serves.
+    pub(crate) fn is_served() -> bool {
+        false
+    }
+
+    /// Counts a file that was flushed by itself.
+    pub(crate) fn note_flush() {}
 }
 
 #[cfg(feature = "quirks")]
@@ -37,6 +45,10 @@ mod simulated {
         pub static FOLDS: Cell<bool> = const { Cell::new(false) };
         /// Whether writing a file's bytes fails.
         pub static FULL: Cell<bool> = const { Cell::new(false) };
+        /// Whether a program serves the disk, which then has no leases and cannot be flushed whole.
+        pub static SERVED: Cell<bool> = const { Cell::new(false) };
+        /// How many files were flushed by themselves.
+        pub static FLUSHES: Cell<usize> = const { Cell::new(0) };
     }
 
     pub(crate) fn found_as<'a>(directory: &Directory, name: &'a str) -> Cow<'a, str> {
@@ -49,5 +61,13 @@ mod simulated {
 
     pub(crate) fn check_room() -> io::Result<()> {
         if FULL.get() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_served() -> bool {
+        SERVED.get()
+    }
+
+    pub(crate) fn note_flush() {
+        FLUSHES.set(FLUSHES.get() + 1);
     }
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::{
     context::Context,
-    failure::Failure,
+    failure::{Failure, Kind},
     report::{Notices, Report},
     words,
 };
@@ -86,15 +86,15 @@ async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
 /// Fails if a file that can sync did not. What never syncs, such as a link, is no failure.
 fn check_transfers(files: &FolderStatus) -> Result<(), Failure> {
     let reasons = files.skipped.iter().map(|skipped| &skipped.reason);
-    let failed = reasons.filter(|why| matches!(why, SkipReason::DiskFull | SkipReason::Failed(_)));
-    match failed.count() {
-        0 => Ok(()),
-        failed => {
-            let files = words::count(failed, "file");
-            Err(Failure::unfinished(format!("{files} could not be read or written"))
-                .hint("Mend the cause, and run this again."))
-        }
+    let failed: Vec<_> = reasons.filter(|why| why.is_failure()).collect();
+    if failed.is_empty() {
+        return Ok(());
     }
+    // Waiting does not bring back content that the stores have lost.
+    let kind = if failed.contains(&&SkipReason::Missing) { Kind::Error } else { Kind::Unfinished };
+    let files = words::count(failed.len(), "file");
+    Err(Failure::new(kind, format!("{files} could not be read or written"))
+        .hint("Mend the cause, and run this again."))
 }
 
 /// One pass over a space, with progress.
@@ -118,7 +118,7 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
 /// What a space is doing, in one line.
 pub fn progress(session: &Session) -> String {
     let name = words::safe(session.root().file_name().unwrap_or_default().display());
-    let done = session.folder.status().progress;
+    let (done, is_scanning) = session.folder.progress();
     match session.space.status().moving {
         _ if done.files_done < done.files_total => format!(
             "{name}: {} of {} files, {} of {}",
@@ -129,7 +129,7 @@ pub fn progress(session: &Session) -> String {
         ),
         Some(moving) => format!("{name}: {}", words::moving(&moving)),
         None if !session.space.is_caught_up() => format!("{name}: catching up"),
-        None if session.folder.status().scanning => format!("{name}: looking for changes"),
+        None if is_scanning => format!("{name}: looking for changes"),
         None => format!("{name}: finishing this device's share of the space's upkeep"),
     }
 }

@@ -2,7 +2,7 @@
 
 use cranny_device::Session;
 use cranny_engine::{DeviceInfo, LinkStage, Space, Stage, Status};
-use cranny_folder::FolderStatus;
+use cranny_folder::{FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath};
 use serde_json::{Value, json};
 
@@ -40,7 +40,7 @@ impl Details {
             "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
             "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
             "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
-            "notices": [],
+            "notices": [], "waiting": [],
         })
     }
 
@@ -58,16 +58,20 @@ impl Details {
             files.conflicts.iter().map(|c| json!({"path": c.path, "why": c.kind.to_string()}));
         let skipped =
             files.skipped.iter().map(|s| json!({"path": s.path, "why": s.reason.to_string()}));
+        let waiting = files.waiting.iter().map(|Waiting { path, reason }| {
+            json!({"path": path, "cause": reason, "why": reason.to_string()})
+        });
         let holder = |(id, bytes): &(DeviceId, u64)| json!({"device": name(*id), "bytes": bytes});
         json!({
             "role": words::role(space.role),
             "files": files.files,
-            "saved": files.files.saturating_sub(files.queued),
+            "saved": files.saved,
             "queued_paths": files.queued_paths,
             "fetching": files.fetching,
             "held_deletions": files.held_deletions,
             "conflicts": conflicts.collect::<Value>(),
             "skipped": skipped.collect::<Value>(),
+            "waiting": waiting.collect::<Value>(),
             "warnings": Vec::from_iter(space.warnings.iter().chain(&files.warnings).cloned().chain(notices.warnings())),
             "notices": notices.json(),
             "stores": space.stores,
@@ -81,8 +85,11 @@ impl Details {
     /// What needs the user.
     pub fn problems(&self) -> Vec<String> {
         let Self { files, space, roster, .. } = self;
-        let mut lines =
-            few(files.queued_paths.iter().map(|path| format!("Queued: {}", safe(path))));
+        let waits = |path: &DocPath| files.waiting.iter().any(|one| one.path == *path);
+        let queued = files.queued_paths.iter().filter(|path| !waits(path));
+        let mut lines = few(queued.map(|path| format!("Queued: {}", safe(path))));
+        let waiting = files.waiting.iter();
+        lines.extend(few(waiting.map(|w| safe(format!("Waiting: {} ({})", w.path, w.reason)))));
         lines.extend(few(files
             .conflicts
             .iter()

@@ -62,8 +62,8 @@ impl Report {
         let state = match &files {
             FolderStatus { paused: Some(_), .. } => State::Stopped,
             _ if files.queued > files.held_deletions => State::Queued,
-            _ if files.held_deletions > 0 || !files.skipped.is_empty() => State::NeedsAttention,
             FolderStatus { scanning: true, .. } => State::Looking,
+            _ if files.needs_attention() => State::NeedsAttention,
             _ if !files.is_in_sync() => State::Fetching,
             _ => State::InSync,
         };
@@ -111,6 +111,10 @@ impl Report {
             }
             (_, Some(FolderStatus { queued: queued @ 1.., .. })) => {
                 Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
+            }
+            (_, Some(FolderStatus { waiting, .. })) if !waiting.is_empty() => {
+                Failure::unfinished(format!("{} waiting", count(waiting.len(), "file")))
+                    .hint("Nothing is lost. `cranny status` says what each waits for.")
             }
             _ => return Ok(()),
         };

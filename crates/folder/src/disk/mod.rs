@@ -21,7 +21,7 @@ pub use staging::Displaced;
 pub use stamp::Stamp;
 pub use tree::{Identity, Tree};
 
-use crate::SkipReason;
+use crate::{SkipReason, WaitReason};
 
 /// What is at a path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,9 @@ pub enum Trouble {
     /// Trying again at once would not help.
     #[error(transparent)]
     Skip(#[from] SkipReason),
+    /// It has to stay as it is for now.
+    #[error(transparent)]
+    Wait(#[from] WaitReason),
 }
 
 impl From<std::io::Error> for Trouble {

@@ -37,17 +37,32 @@ impl FileSource {
 
     /// Hashes the whole file.
     pub fn hash(&self, key: &ContentKey) -> Result<Hash, Trouble> {
-        let file = self.tree.open_file(&self.path, &self.stamp)?;
         let mut hasher = key.hasher();
+        self.read_while(|piece| {
+            hasher.update(piece);
+            true
+        })?;
+        Ok(hasher.finish())
+    }
+
+    /// Whether the file holds nothing but zeros.
+    pub fn is_blank(&self) -> Result<bool, Trouble> {
+        self.read_while(|piece| piece.iter().all(|byte| *byte == 0))
+    }
+
+    /// Shows the file to `take` piece by piece, and says whether that took all of it.
+    fn read_while(&self, mut take: impl FnMut(&[u8]) -> bool) -> Result<bool, Trouble> {
+        let file = self.tree.open_file(&self.path, &self.stamp)?;
         let mut buffer = vec![0; self.stamp.size.min(HASH_BUFFER_BYTES) as usize];
         for offset in (0..self.stamp.size).step_by(HASH_BUFFER_BYTES as usize) {
             let piece = &mut buffer[..(self.stamp.size - offset).min(HASH_BUFFER_BYTES) as usize];
             files::read_at(&file, offset, piece)?;
-            hasher.update(piece);
             self.meter.add(piece.len());
+            if !take(piece) {
+                return Ok(false);
+            }
         }
-        expect(Node::of(&file), &self.stamp)?;
-        Ok(hasher.finish())
+        expect(Node::of(&file), &self.stamp).map(|()| true)
     }
 
     fn open(&self) -> Result<Arc<File>, Trouble> {

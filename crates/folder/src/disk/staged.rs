@@ -20,7 +20,7 @@ use super::{
     staging::{Displaced, set_attributes},
     tree::expect,
 };
-use crate::{SkipReason, job::Meter};
+use crate::{SkipReason, job::Meter, loans::Loan};
 
 /// A write of this size goes on to the disk at once, while the next ones are being fetched.
 const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
@@ -46,6 +46,8 @@ pub struct Staged {
     /// Whether to make it durable by itself, rather than with the whole disk.
     flush: bool,
     old: Option<FileSource>,
+    /// If this is recalled, the rest is not worth fetching.
+    loan: Option<Arc<Loan>>,
     stamp: OnceLock<Stamp>,
     meter: Meter,
     cause: Cause,
@@ -65,6 +67,7 @@ impl Staged {
             attributes,
             flush: false,
             old: None,
+            loan: None,
             stamp: OnceLock::new(),
             meter: Meter::default(),
             cause: Cause::default(),
@@ -80,6 +83,12 @@ impl Staged {
     /// Says how large it will be, which lets a large file be written faster.
     pub fn of_size(mut self, size: u64) -> Self {
         self.size = size;
+        self
+    }
+
+    /// Has the download stop if its path is taken back.
+    pub fn under(mut self, loan: Arc<Loan>) -> Self {
+        self.loan = Some(loan);
         self
     }
 
@@ -123,12 +132,12 @@ impl Staged {
             expect(parent.stat(theirs.1), old)?;
             exchange(ours, theirs)?;
             *slot = None;
-            if !tree.is_unwritten(&name, old) {
+            if let Err(trouble) = tree.check_unused(&name, old) {
                 exchange(ours, theirs)?;
                 // The user may by now have replaced ours as well, so it too is checked.
                 let stamp = self.stamp().unwrap_or_default();
                 tree.discard(&Displaced { name, path: path.clone(), stamp });
-                return Err(Trouble::Changed);
+                return Err(trouble);
             }
         } else {
             let put = if self.flush { rename_new } else { link_new };
@@ -150,6 +159,9 @@ impl Staged {
     }
 
     fn open(&self) -> Result<Arc<File>, Trouble> {
+        if self.loan.as_ref().is_some_and(|loan| loan.is_recalled()) {
+            return Err(Trouble::Changed);
+        }
         let mut file = self.file.lock();
         if let Some(file) = &*file {
             return Ok(file.clone());
@@ -206,7 +218,7 @@ impl Sink for Staged {
             self.direct.lock().take().map(|direct| direct.finish()).transpose()?;
             set_attributes(&file, self.attributes);
             if self.flush {
-                file.sync_all()?;
+                files::flush(&file)?;
             }
             let stamp = Node::of(&file)?.into();
             self.stamp.get_or_init(|| stamp);

@@ -1,7 +1,8 @@
 //! Putting files in place and taking them away, without ever destroying a user's write.
 //!
 //! A file is never overwritten or unlinked where it stands. It is moved to the staging directory in
-//! one step, and only then checked. If it was written to meanwhile, it goes back.
+//! one step, and only then checked. If it was written to meanwhile, or a program has it open
+//! and still could, it goes back.
 
 use std::{
     fs::File,
@@ -17,7 +18,7 @@ use cranny_platform::{
 };
 
 use super::{Stamp, Tree, Trouble, tree::expect};
-use crate::SkipReason;
+use crate::{SkipReason, WaitReason};
 
 /// How many names are tried for a file that is set aside.
 const ASIDE_NAMES_MAX: u32 = 1000;
@@ -40,19 +41,19 @@ impl Tree {
         expect(parent.stat(theirs.1), stamp)?;
         self.spelling.forget();
         rename_new(theirs, ours)?;
-        if self.is_unwritten(&name, stamp) {
+        let Err(trouble) = self.check_unused(&name, stamp) else {
             return Ok(Displaced { name, path: path.clone(), stamp: *stamp });
-        }
+        };
         if rename_new(ours, theirs).is_err() {
             self.set_aside_from(ours, path)?;
         }
-        Err(Trouble::Changed)
+        Err(trouble)
     }
 
-    /// Deletes a displaced file, unless it was written to since. Then it returns to the folder,
-    /// beside its old path.
+    /// Deletes a displaced file, unless it was written to since or still could be. Then it returns
+    /// to the folder, beside its old path.
     pub fn discard(&self, file: &Displaced) {
-        if self.is_unwritten(&file.name, &file.stamp) {
+        if self.check_unused(&file.name, &file.stamp).is_ok() {
             let _ = self.staging.remove_file(&file.name);
         } else {
             // If this fails, the next run finds the file among the leftovers.
@@ -76,7 +77,9 @@ impl Tree {
             }
             let stamp = Stamp::from(node);
             let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
-            if was_displaced && !name.ends_with(&describe_displaced(&stamp)) {
+            let is_unused = name.ends_with(&describe_displaced(&stamp))
+                && !self.has_writer(&self.staging, &name);
+            if was_displaced && !is_unused {
                 self.set_aside_from((&self.staging, &name), &rescued)?;
             } else {
                 self.staging.remove_file(&name)?;
@@ -108,8 +111,15 @@ impl Tree {
         Err(SkipReason::InTheWay.into())
     }
 
-    pub(super) fn is_unwritten(&self, name: &str, since: &Stamp) -> bool {
-        self.staging.stat(name).is_ok_and(|node| Stamp::from(node).is_unwritten_since(since))
+    /// Checks that a file in the staging directory holds no write since the stamp, and can get none.
+    pub(super) fn check_unused(&self, name: &str, since: &Stamp) -> Result<(), Trouble> {
+        // In this order, or a program could write and close between the two.
+        let has_writer = self.has_writer(&self.staging, name);
+        match Stamp::from(self.staging.stat(name)?).is_unwritten_since(since) {
+            true if has_writer => Err(WaitReason::Open.into()),
+            true => Ok(()),
+            false => Err(Trouble::Changed),
+        }
     }
 
     /// Creates a staged file. With `in_bay` it goes in this thread's bay, and `name` says so.

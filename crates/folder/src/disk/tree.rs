@@ -3,13 +3,13 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     ops::Deref,
     path::Path,
 };
 
 use cranny_format::DocPath;
-use cranny_platform::directory::{Directory, Kind, Node};
+use cranny_platform::directory::{Directory, Kind, Node, Writers};
 
 use super::{Local, Stamp, Trouble, marker, spelling::Spelling};
 use crate::{Error, SkipReason, examine::ancestors};
@@ -17,10 +17,15 @@ use crate::{Error, SkipReason, examine::ancestors};
 /// The directory, inside the client's, for files on their way in or out.
 const STAGING_DIRECTORY: &str = "staging";
 
+/// Enough of a file's start to tell its kind.
+const HEAD_BYTES: u64 = 16;
+
 /// An open folder. If its drive goes away, calls fail: they never reach the bare mount point.
 pub struct Tree {
     root: Directory,
     device: u64,
+    is_on_local_disk: bool,
+    writers: Writers,
     pub(super) staging: Directory,
     /// Starts the names of staged files, which tells them from those that a crash left.
     pub(super) run: u128,
@@ -57,7 +62,9 @@ impl Tree {
                 client.enter(STAGING_DIRECTORY)
             })?;
             let spelling = Spelling::probe(&client)?;
-            Ok(Self { device: top.node()?.device, root: top, staging, run, spelling })
+            let (device, is_on_local_disk) = (top.node()?.device, top.is_on_local_disk());
+            let writers = Writers::default();
+            Ok(Self { root: top, device, is_on_local_disk, writers, staging, run, spelling })
         };
         open().map_err(|error| Error::Paused(format!("the folder cannot be used: {error}")))
     }
@@ -80,8 +87,8 @@ impl Tree {
         };
         match look() {
             Ok(local) => local,
-            Err(Trouble::Changed) => Local::Absent,
             Err(Trouble::Skip(reason)) => Local::Blocked(reason),
+            Err(_) => Local::Absent,
         }
     }
 
@@ -90,6 +97,28 @@ impl Tree {
         let file = self.parent(path)?.open_file(path.file_name())?;
         expect(Node::of(&file), stamp)?;
         Ok(file)
+    }
+
+    /// The first few bytes of a file, or none if it is no longer as stamped.
+    pub fn head(&self, path: &DocPath, stamp: &Stamp) -> Vec<u8> {
+        let mut head = Vec::new();
+        let _ =
+            self.open_file(path, stamp).map(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
+        head
+    }
+
+    /// Whether a program has the file at a path open for writing.
+    pub fn is_being_written(&self, path: &DocPath) -> bool {
+        self.parent(path).is_ok_and(|parent| self.has_writer(&parent, path.file_name()))
+    }
+
+    /// Makes later answers about open files no older than this call.
+    pub fn forget_writers(&self) {
+        self.writers.forget();
+    }
+
+    pub(super) fn has_writer(&self, directory: &Directory, name: &str) -> bool {
+        directory.open_file(name).is_ok_and(|file| self.writers.have(&file, self.is_on_local_disk))
     }
 
     /// Makes a directory and those above it.
@@ -108,8 +137,15 @@ impl Tree {
         matches!(remove(), Ok(()) | Err(Trouble::Changed))
     }
 
+    /// How many more bytes the disk can take, if it says.
+    pub fn room(&self) -> Option<u64> {
+        self.root.room()
+    }
+
     /// Whether [`Self::flush_disk`] works.
-    pub const CAN_FLUSH_DISK: bool = Directory::CAN_FLUSH_DISK;
+    pub fn can_flush_disk(&self) -> bool {
+        self.is_on_local_disk
+    }
 
     /// Makes everything written to the folder's disk durable.
     pub fn flush_disk(&self) -> Result<(), Trouble> {

@@ -39,7 +39,7 @@ impl Tree {
                 match &listing {
                     Ok(listing) => visit(folder, Local::Folder { empty: listing.empty }),
                     Err(Trouble::Skip(reason)) => visit(folder, Local::Blocked(reason.clone())),
-                    Err(Trouble::Changed) => {}
+                    Err(_) => {}
                 }
                 listing.unwrap_or_default()
             });
@@ -99,8 +99,8 @@ impl Tree {
                         .bad_names
                         .push(Skipped { path: text, reason: SkipReason::BadName(rule) });
                 }
-                (Ok(_), Err(Trouble::Changed)) => {}
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
+                (Ok(_), Err(_)) => {}
                 (Ok(path), Ok(_)) if is_folder => listing.folders.push(path),
                 (Ok(path), Ok(node)) => visit(&path, describe(node)),
             }

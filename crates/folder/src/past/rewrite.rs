@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cranny_engine::{Batch, Change, Revision, Target, VersionRef};
+use cranny_engine::{Change, Revision, Target, VersionRef};
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,7 @@ impl Folder {
                 changes.push(Change { base: one.base.clone(), target });
                 attempted.push(one);
             }
-            let outcomes = self.0.space.save(changes, |_| Batch::new()).await?;
+            let outcomes = self.0.save_unrecorded(changes).await?;
             for (one, outcome) in attempted.into_iter().zip(outcomes) {
                 match (outcome, &one.like) {
                     (Ok(_), Some(_)) => done.restored.push(one.path.clone()),

@@ -2,12 +2,14 @@
 
 mod basics;
 mod choices;
+mod in_use;
 mod merging;
 mod names;
 mod past;
 mod races;
 mod random;
 mod traps;
+mod verdicts;
 
 use std::{
     collections::BTreeMap,
@@ -25,7 +27,7 @@ use cranny_format::{
 use cranny_sim::{Action, Machine, Process, Rule, StoreProfile, World, simulate};
 use tempfile::TempDir;
 
-use crate::{Folder, FolderStatus, Selection, SkipReason, Watch};
+use crate::{Folder, FolderStatus, Selection, SkipReason, WaitReason, Watch};
 
 /// Longer than anything takes on healthy stores.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -170,6 +172,10 @@ impl Desk {
 
     fn skipped(&self) -> Vec<(String, SkipReason)> {
         self.status().skipped.into_iter().map(|one| (one.path, one.reason)).collect()
+    }
+
+    fn waiting(&self) -> Vec<(String, WaitReason)> {
+        self.status().waiting.into_iter().map(|one| (one.path.to_string(), one.reason)).collect()
     }
 
     /// Syncs, and then has every store lose the content that was uploaded.

@@ -1,11 +1,9 @@
 //! A user who changes files while they are being synced.
 
-use std::io::Write;
-
 use super::*;
 
 /// Runs a pass, and calls `meanwhile` when it begins to transfer content.
-async fn sync_while(desk: &Desk, meanwhile: impl FnOnce()) {
+pub async fn sync_while(desk: &Desk, meanwhile: impl FnOnce()) {
     let held = desk.hold_content();
     let interfere = async {
         held.wait_for(1).await;
@@ -69,22 +67,6 @@ fn a_write_during_a_download_survives() {
             assert_eq!(a.tree(), b.tree());
         });
     }
-}
-
-#[test]
-fn a_write_to_a_file_that_was_open_when_replaced_survives() {
-    with_two(async |a, b| {
-        a.write("log", "base");
-        sync_all(&[a, b]).await;
-        let mut open = fs::File::options().append(true).open(b.at("log")).unwrap();
-        a.write("log", "a's");
-        b.start(Watch::Nudges);
-        a.sync().await;
-        b.until("it is replaced", || b.read("log").unwrap() == "a's").await;
-        open.write_all(b" and b's").unwrap();
-        b.until("it is rescued", || b.names().len() == 2).await;
-        assert_eq!(b.read("log.local-1").unwrap(), "base and b's");
-    });
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod node;
 mod renaming;
+mod writers;
 
 use std::{
     ffi::OsString,
@@ -22,6 +23,7 @@ use rustix::{
 pub use self::{
     node::{Kind, Node},
     renaming::{Spot, exchange, link_new, rename_new},
+    writers::Writers,
 };
 use crate::quirks::found_as;
 
@@ -37,9 +39,6 @@ pub struct Entry {
 }
 
 impl Directory {
-    /// Whether [`Self::flush_disk`] works on this system.
-    pub const CAN_FLUSH_DISK: bool = cfg!(target_os = "linux");
-
     /// Opens a directory by its path, which may lead through links.
     pub fn open(path: &Path) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
@@ -136,7 +135,38 @@ impl Directory {
         }
     }
 
-    /// Makes everything written to its file system durable.
+    /// How many more bytes its disk can take, if the disk says.
+    pub fn room(&self) -> Option<u64> {
+        let disk = fs::fstatvfs(&self.0).ok().filter(|disk| disk.f_blocks > 0)?;
+        let blocks =
+            if rustix::process::geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
+        Some(blocks.saturating_mul(disk.f_frsize))
+    }
+
+    /// Whether it is on a kind of file system that the kernel itself is known to keep, unlike a
+    /// network disk or one that a program serves.
+    pub fn is_on_local_disk(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        {
+            const BCACHEFS: u32 = 0xca45_1a4e;
+            const KINDS: [u32; 7] = [
+                libc::EXT4_SUPER_MAGIC as u32,
+                libc::XFS_SUPER_MAGIC as u32,
+                libc::BTRFS_SUPER_MAGIC as u32,
+                libc::F2FS_SUPER_MAGIC as u32,
+                libc::TMPFS_MAGIC as u32,
+                libc::OVERLAYFS_SUPER_MAGIC as u32,
+                BCACHEFS,
+            ];
+            !crate::quirks::is_served()
+                && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
+        }
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
+    /// Makes everything written to its file system durable, if [`Self::is_on_local_disk`].
+    /// Elsewhere it may succeed and do nothing.
     pub fn flush_disk(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
         return Ok(fs::syncfs(&self.0)?);

@@ -1,0 +1,73 @@
+//! Telling what a power cut left of a file from a user's edit. Nothing here does I/O.
+//!
+//! Downloads are flushed, but some disks only say so, and a user's own file may be uploaded before
+//! it reaches the disk. Such a file comes back empty, short or full of zeros. No write made it so,
+//! and therefore its time is not new.
+
+use crate::{disk::Stamp, plan::Facts};
+
+/// Whether a file is a remnant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Edited,
+    Remnant,
+    /// It is one if it holds only zeros.
+    IfBlank,
+}
+
+/// Judges a local file that is not as it was stamped.
+pub fn judge(facts: &Facts, now: &Stamp) -> Verdict {
+    let shown = facts.entry.as_ref().and_then(|entry| entry.file);
+    let known = [facts.copy().map(|copy| copy.info), shown];
+    if known.iter().flatten().any(|info| Some(info.hash) == facts.hash) {
+        return Verdict::Edited;
+    }
+    // The power may have failed before the download was recorded.
+    let has_shown_time =
+        shown.is_some_and(|file| file.size > 0 && file.attributes.modified_ns == now.modified_ns);
+    match facts.copy() {
+        Some(copy) if copy.trusted && copy.stamp.size > 0 => match since(&copy.stamp, now) {
+            Verdict::Edited if now.size == 0 && has_shown_time => Verdict::Remnant,
+            verdict => verdict,
+        },
+        None if now.size == 0 && has_shown_time => Verdict::Remnant,
+        _ => Verdict::Edited,
+    }
+}
+
+fn since(synced: &Stamp, now: &Stamp) -> Verdict {
+    // A disk that keeps no time of birth may number its files afresh at each mount.
+    let is_real_disk = now.born_ns != 0;
+    let has_old_time = now.modified_ns == synced.modified_ns || now.modified_ns < synced.changed_ns;
+    if !has_old_time || is_real_disk && !now.is_same_file(synced) || now.size > synced.size {
+        Verdict::Edited
+    } else if is_real_disk && now.size < synced.size && now.changed_ns <= synced.changed_ns {
+        Verdict::Remnant
+    } else {
+        Verdict::IfBlank
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_that_no_write_touched_is_a_remnant() {
+        let synced =
+            Stamp { inode: 1, born_ns: 40, size: 9, modified_ns: 10, changed_ns: 50, mode: 0 };
+        let stamp =
+            |size, modified_ns, changed_ns| Stamp { size, modified_ns, changed_ns, ..synced };
+        for (now, verdict) in [
+            (stamp(4, 45, 45), Verdict::Remnant),
+            (stamp(0, 10, 90), Verdict::IfBlank),
+            (stamp(9, 10, 90), Verdict::IfBlank),
+            (Stamp { inode: 2, born_ns: 0, ..stamp(4, 10, 10) }, Verdict::IfBlank),
+            (stamp(0, 50, 50), Verdict::Edited),
+            (stamp(0, 90, 90), Verdict::Edited),
+            (Stamp { inode: 2, ..stamp(0, 5, 90) }, Verdict::Edited),
+        ] {
+            assert_eq!(since(&synced, &now), verdict, "{now:?}");
+        }
+    }
+}
