@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Connector, Lease, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{Connector, Lease, Power, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use tokio::sync::watch;
 
@@ -79,6 +79,10 @@ impl Store for LinkedStore {
 
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
         self.line.carry(self.store.delete(name, traffic)).await
+    }
+
+    async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
+        self.line.carry(self.store.grants(power, traffic)).await
     }
 }
 

@@ -138,14 +138,11 @@ impl Player {
             Op::StoreSilent { store, seconds } => {
                 self.trouble(Fault::StoreTroubled(store, Manner::Silent, None), store, seconds)?;
             }
-            Op::StoreBusy { store, seconds, retry_after_s: wait, device } => {
+            Op::StoreBusy { store, seconds, retry_after_s: wait, puts_only, device } => {
+                let manner = if puts_only { Manner::BusyForPuts(wait) } else { Manner::Busy(wait) };
                 let deferred = seconds + f64::from(wait);
                 self.trouble(Fault::StoreDeferred(store, device), store, deferred)?;
-                self.trouble(
-                    Fault::StoreTroubled(store, Manner::Busy(wait), device),
-                    store,
-                    seconds,
-                )?;
+                self.trouble(Fault::StoreTroubled(store, manner, device), store, seconds)?;
             }
             Op::StoreRationed { store, seconds, rate } => {
                 let fault = Fault::StoreTroubled(store, Manner::Rationed(rate), None);

@@ -49,6 +49,8 @@ pub enum Name {
     SilentStores,
     /// Stores answer 503 with `Retry-After`, to all or to one writer, through two revocations.
     BusyStores,
+    /// A writer is told to put a blob again later, and a revocation moves that blob meanwhile.
+    RetriedPuts,
     /// Eight devices share one store that serves ten requests a second, and one is revoked.
     RationedStore,
     /// Stores run out of room, and a device is revoked while all of them are full.
@@ -162,6 +164,10 @@ impl Name {
             }
             Self::SilentStores => (TROUBLED, 6, troubles::silent_stores),
             Self::BusyStores => (TROUBLED, 8, troubles::busy_stores),
+            Self::RetriedPuts => {
+                let shape = Shape { devices: 9, writers: 8, rate: 1.0, seconds: 120.0, ..FEW };
+                (shape, 8, troubles::retried_puts)
+            }
             Self::RationedStore => {
                 let shape = Shape { devices: 8, stores: 1, rate: 0.2, documents: 20, ..FEW };
                 (shape, 4, troubles::rationed_store)

@@ -25,14 +25,23 @@ pub(super) fn silent_stores(b: &mut Builder) {
     }
 }
 
-/// First every store tells one writer to come back after the revocation that then begins is done.
+/// First most stores tell one writer to come back after the revocation that then begins is done.
 /// Then one store after another tells everybody to wait, through a second revocation.
 pub(super) fn busy_stores(b: &mut Builder) {
     let (t, device) = (b.part(0.05) + b.rng.random_range(0.0..b.part(0.03)), b.writer(1));
     let retry_after_s = b.part(0.3).ceil() as u32;
     let first = b.rng.random_range(0..b.shape.stores.min(HOMES));
     for store in (HOMES..b.shape.stores).chain([first]) {
-        b.at(t, Op::StoreBusy { store, seconds: 3.0, retry_after_s, device: Some(device) });
+        b.at(
+            t,
+            Op::StoreBusy {
+                store,
+                seconds: 3.0,
+                retry_after_s,
+                puts_only: false,
+                device: Some(device),
+            },
+        );
     }
     for number in 0..4 {
         b.write(t + 0.4 * f64::from(number), device, archived(1000 + number));
@@ -42,10 +51,33 @@ pub(super) fn busy_stores(b: &mut Builder) {
         let store = (first + turn) % b.shape.stores.min(HOMES);
         let retry_after_s = b.rng.random_range(b.part(0.03)..b.part(0.15)).ceil() as u32;
         let (t, seconds) = (b.part(0.42 + 0.27 * f64::from(turn)), b.part(0.1));
-        b.at(t, Op::StoreBusy { store, seconds, retry_after_s, device: None });
+        b.at(t, Op::StoreBusy { store, seconds, retry_after_s, puts_only: false, device: None });
     }
     let t = b.rng.random_range(b.part(0.4)..b.part(0.7));
     b.steal_and_revoke(t, 0, b.writer(2));
+}
+
+/// A store tells a writer to put a blob again later, by when a revocation has moved that blob and
+/// deleted its name. The writer then dies for good, and so cleans nothing up. It happens three times.
+pub(super) fn retried_puts(b: &mut Builder) {
+    for round in 0..3 {
+        let (t, device) = (b.part(0.05 + 0.3 * f64::from(round)), b.writer(2 * round + 1));
+        let store = b.rng.random_range(0..b.shape.stores.min(HOMES));
+        let retry_after_s = b.rng.random_range(14..18);
+        b.at(
+            t,
+            Op::StoreBusy {
+                store,
+                seconds: 2.0,
+                retry_after_s,
+                puts_only: true,
+                device: Some(device),
+            },
+        );
+        b.write(t + 0.1, device, archived(1000 + round));
+        b.steal_and_revoke(t + 1.0, 0, b.writer(2 * round));
+        b.at(t + f64::from(retry_after_s) + 3.0, Op::Kill { device });
+    }
 }
 
 /// Every store has ten requests a second to give, for nearly the whole trace.

@@ -74,7 +74,8 @@ pub struct Faults {
     #[arg(long)]
     pub undelete: bool,
     /// Turn requests away, as in '{"manner": "silent", "who": ["laptop"]}'; repeats. The manners
-    /// are "hang_up", "silent", "full", {"busy": SECONDS} and {"rationed": REQUESTS}
+    /// are "hang_up", "silent", "full", {"busy": SECONDS}, {"busy_for_puts": SECONDS} and
+    /// {"rationed": REQUESTS}
     #[arg(long = "trouble", value_name = "JSON", value_parser = Trouble::parse)]
     pub troubles: Vec<Trouble>,
     /// Keep the encrypted bytes of each put in the log, unless it is labelled as content or a move

@@ -68,6 +68,7 @@ async fn a_trouble_strikes_only_the_clients_that_it_names() {
     let (struck, spared) = ("cranny-lab: a control\r\n", "cranny-lab: b control\r\n");
     for (manner, reply) in [
         (Manner::Busy(7), Some(&["503", "retry-after: 7"][..])),
+        (Manner::BusyForPuts(8), Some(&["503", "retry-after: 8"])),
         (Manner::Rationed(0), Some(&["429"])),
         (Manner::Full, Some(&["507"])),
         (Manner::HangUp, Some(&[])),

@@ -134,7 +134,8 @@ impl Rig {
 
     /// The program, set to act as a device, in its folder.
     fn cranny(&self, device: DeviceNo, args: &[&str]) -> Result<Command> {
-        let program = self.options.program.as_ref().context("no program was named")?;
+        let other = self.options.beside.as_ref().filter(|_| device % 2 == 1);
+        let program = other.or(self.options.program.as_ref()).context("no program was named")?;
         let program = program.canonicalize().with_context(|| format!("cannot run {program:?}"))?;
         let (mut command, disk) = (Command::new(program), self.disk(device));
         let kept = KEPT_VARIABLES.iter().filter_map(|name| Some((name, env::var_os(name)?)));

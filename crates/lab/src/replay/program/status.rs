@@ -30,8 +30,8 @@ const TEXT_EVERY: u32 = 3;
 
 const LIMIT: &str = "--timeout=20s";
 
-/// The lists in which `status --json` names a file that waits for its user.
-const WITHHELD_LISTS: [&str; 2] = ["held_open", "braked"];
+/// The causes for which a file may wait, as `status --json` spells them.
+const EXCUSED_CAUSES: [&str; 3] = ["open", "deletion-brake", "overwrite-brake"];
 
 impl Rig {
     /// Asks again and again, for as long as this `cranny run` lasts.
@@ -162,15 +162,14 @@ impl Rig {
 
 /// What a line of `status --json` tells its reader.
 fn understand(line: &Value, asked: Status) -> Status {
-    let paths = |list: &str| {
-        let items = line[list].as_array().into_iter().flatten();
-        items.filter_map(|item| path_in(item.get("path").unwrap_or(item)))
-    };
+    let items = |list: &str| line[list].as_array().into_iter().flatten();
+    let path = |item: &Value| path_in(&item["path"]);
     let all_saved = match line["state"].as_str() {
         Some("in-sync" | "fetching") => true,
         Some("needs-attention" | "offline") => line["queued"] == 0,
         _ => false,
     };
-    let withheld = WITHHELD_LISTS.into_iter().flat_map(paths).collect();
-    Status { all_saved, skipped: paths("skipped").collect(), withheld, ..asked }
+    let is_excused = |item: &&Value| EXCUSED_CAUSES.iter().any(|cause| item["cause"] == *cause);
+    let withheld = items("waiting").filter(is_excused).filter_map(path).collect();
+    Status { all_saved, skipped: items("skipped").filter_map(path).collect(), withheld, ..asked }
 }
