@@ -1,12 +1,14 @@
-//! Exhaustive models of Cranny's cut-off, rotation and drain.
+//! Exhaustive models of Cranny's cut-off, rotation and drain, and of the agreed chain.
 //!
-//! The simulator samples schedules of the real engine. These models share no code with it, and
-//! visit every schedule of a small case. Time passes in ticks, every timer counts down so that the
-//! states are finite, and any actor may pause for any time between two steps. Each model can leave
+//! The simulator samples schedules of the real engine. These models visit every schedule of a small
+//! case, and any actor may pause for any time between two steps. [`cut_off`] and [`rotation`] count
+//! time in ticks. [`agreement`] and [`chain`] run the code of `cranny-protocol`. Each model can leave
 //! out one step of the protocol, and a test shows which promise then breaks.
 //!
 //! `cargo test -p cranny-model -- --nocapture` prints how many states each check visited.
 
+pub mod agreement;
+pub mod chain;
 pub mod cut_off;
 pub mod rotation;
 
@@ -20,11 +22,11 @@ mod check {
 
     use stateright::{Checker, HasDiscoveries, Model};
 
-    pub trait Value: Clone + Debug + Hash + PartialEq + Send + Sync + 'static {}
-    impl<T: Clone + Debug + Hash + PartialEq + Send + Sync + 'static> Value for T {}
+    pub trait Value: Clone + Debug + PartialEq + Send + Sync + 'static {}
+    impl<T: Clone + Debug + PartialEq + Send + Sync + 'static> Value for T {}
 
     /// Visits every state, and asserts every property.
-    pub fn holds(model: impl Model<State: Value, Action: Value> + Send + Sync + 'static) {
+    pub fn holds(model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static) {
         let checker = model.checker().threads(2).spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
         checker.assert_properties();
@@ -32,7 +34,7 @@ mod check {
 
     /// Asserts that some schedule breaks `promise`, and prints a shortest one.
     pub fn breaks(
-        model: impl Model<State: Value, Action: Value> + Send + Sync + 'static,
+        model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static,
         promise: &'static str,
     ) {
         let checker = model.checker().finish_when(HasDiscoveries::AnyOf([promise].into()));

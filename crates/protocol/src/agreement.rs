@@ -1,0 +1,95 @@
+//! Deciding one record among admins who share only stores: Disk Paxos, by Gafni and Lamport.
+//!
+//! A step is: send a [`Vote`] to every other admin, wait S from the last acknowledgement, and read
+//! their votes and one's own. Of two admins that do so, at least one sees the other. Any one admin
+//! can decide alone, in two steps, or in one if it signed the record before.
+
+use cranny_format::DeviceId;
+use serde::{Deserialize, Serialize};
+
+/// How far each vote may raise its sender's round. Without a bound, a stolen admin could name the last
+/// round there is, and an honest one that answered it could never be outbid.
+const ROUNDS_PER_VOTE: u64 = 1024;
+
+/// What an admin says about one place in the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote<V> {
+    /// With the sender's id, this orders ballots.
+    pub round: u64,
+    /// The value that it accepts, or none while it only opens the ballot.
+    pub value: Option<V>,
+}
+
+/// The votes that one reading found for one place in the chain, the reader's own among them.
+#[derive(Clone, Debug)]
+pub struct Tally<V> {
+    votes: Vec<(DeviceId, Vote<V>)>,
+}
+
+/// A ballot that waits for its vote to be sent, and then for a reading.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ballot<V> {
+    me: DeviceId,
+    vote: Vote<V>,
+}
+
+/// What a reading makes of a ballot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome<V> {
+    /// It takes another step.
+    Next(Ballot<V>),
+    /// No other value can be decided here. It may be another admin's.
+    Decided(V),
+    /// Another admin is at work. Trying again at once could keep both from finishing.
+    Outbid,
+}
+
+impl<V> Default for Tally<V> {
+    fn default() -> Self {
+        Self { votes: Vec::new() }
+    }
+}
+
+impl<V> Tally<V> {
+    /// Counts all of one admin's votes, in the order in which it sent them.
+    pub fn add(&mut self, sender: DeviceId, votes: impl IntoIterator<Item = Vote<V>>) {
+        let allowed =
+            (1..).zip(votes).filter(|(count, vote)| vote.round <= count * ROUNDS_PER_VOTE);
+        self.votes.extend(allowed.map(|(_, vote)| (sender, vote)));
+    }
+}
+
+impl<V: Clone> Ballot<V> {
+    /// Opens a ballot above all that are known. The tally must hold this admin's earlier ballots.
+    pub fn open(me: DeviceId, known: &Tally<V>) -> Self {
+        let highest = known.votes.iter().map(|(_, vote)| vote.round).max().unwrap_or(0);
+        let own = known.votes.iter().filter(|(sender, _)| *sender == me).count() as u64;
+        let round = (highest + 1).min((own + 1) * ROUNDS_PER_VOTE);
+        Self { me, vote: Vote { round, value: None } }
+    }
+
+    /// Accepts a value at once, in the one ballot that has none below it. Only the admin that signed
+    /// the record before may, once, and only if it has run without a break since it decided that.
+    pub fn lead(me: DeviceId, value: V) -> Self {
+        Self { me, vote: Vote { round: 0, value: Some(value) } }
+    }
+
+    /// What to send.
+    pub fn vote(&self) -> &Vote<V> {
+        &self.vote
+    }
+
+    /// Takes a reading that began S after the vote was acknowledged.
+    pub fn conclude(self, seen: &Tally<V>, wish: V) -> Outcome<V> {
+        let rank = |(sender, vote): &&(DeviceId, Vote<V>)| (vote.round, *sender);
+        if seen.votes.iter().any(|other| rank(&other) > (self.vote.round, self.me)) {
+            return Outcome::Outbid;
+        }
+        if let Some(value) = self.vote.value {
+            return Outcome::Decided(value);
+        }
+        let accepted = seen.votes.iter().filter(|(_, vote)| vote.value.is_some()).max_by_key(rank);
+        let value = accepted.and_then(|(_, vote)| vote.value.clone()).unwrap_or(wish);
+        Outcome::Next(Self { vote: Vote { value: Some(value), ..self.vote }, ..self })
+    }
+}

@@ -1,0 +1,220 @@
+//! A line of records, and what to do on hearing of others.
+//!
+//! Agreement gives one line unless a store loses data while another is out, or an admin is stolen or
+//! is revoked in the middle of a ballot. Forks are never merged. Whoever sees one stops saving, until
+//! an admin that both sides trust follows one side with a [`Reset`].
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cranny_format::{DeviceId, Hash, enrolment::Role, epoch::EpochId};
+
+use crate::{
+    record::{Admission, Change, Founding, Record, Reset, Rotation},
+    roster::{Refusal, Roster, require},
+};
+
+/// Records that each follow the one before, from the founding on.
+#[derive(Clone, Debug)]
+pub struct Chain {
+    founding: Arc<Founding>,
+    /// Each with its hash.
+    records: Vec<(Hash, Arc<Record>)>,
+    head: Hash,
+    roster: Roster,
+}
+
+/// What a device does about the chains that it has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    /// Its own stands in for them all.
+    Stay,
+    /// It takes up the one at this index.
+    Follow(usize),
+    /// It saves nothing until a reset.
+    Fork,
+}
+
+impl Chain {
+    /// The chain with no records.
+    pub fn found(founding: Founding) -> Result<Self, Refusal> {
+        let (roster, head) = (Roster::found(&founding)?, founding.hash());
+        Ok(Self { founding: founding.into(), records: Vec::new(), head, roster })
+    }
+
+    /// This chain with one more record, whose signature the caller has checked.
+    pub fn extend(mut self, record: Record) -> Result<Self, Refusal> {
+        require(record.previous == self.head, Refusal::OutOfPlace)?;
+        self.roster = self.roster.apply(record.signer, &record.change)?;
+        self.head = record.hash();
+        self.records.push((self.head, record.into()));
+        Ok(self)
+    }
+
+    /// This chain as it would be if `signer` made a change now.
+    pub fn with(&self, signer: DeviceId, change: Change) -> Result<Self, Refusal> {
+        self.clone().extend(Record { previous: self.head, signer, change })
+    }
+
+    /// The hash of the last record, which stands for all of them.
+    pub fn head(&self) -> Hash {
+        self.head
+    }
+
+    /// Its records, oldest first.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.after(0)
+    }
+
+    /// The chain of its first `count` records.
+    pub fn first(&self, count: usize) -> Self {
+        let mut records = self.records().take(count).cloned();
+        let chain = Self::found((*self.founding).clone());
+        chain.and_then(|chain| records.try_fold(chain, Self::extend)).expect("its records apply")
+    }
+
+    /// What follows from them.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Chooses among this chain and those `heard` of.
+    ///
+    /// No device ever gives up a revocation that it has adopted. A stolen admin could otherwise fork
+    /// from before one, revoke the revoker there, and so undo it.
+    pub fn choose(&self, heard: &[&Self]) -> Choice {
+        let covers_all = |chain: &Self| {
+            chain.keeps_revocations_of(self)
+                && heard.iter().chain([&self]).all(|other| chain.covers(other))
+        };
+        if covers_all(self) {
+            return Choice::Stay;
+        }
+        heard.iter().position(|chain| covers_all(chain)).map_or(Choice::Fork, Choice::Follow)
+    }
+
+    /// This chain with a reset that ends its fork with `rivals`, if `signer` may make one.
+    ///
+    /// Each side's revocations, admissions and epochs are kept. `wish` holds the new epoch, and
+    /// whatever else the signer wants changed.
+    pub fn reset(&self, signer: DeviceId, rivals: &[&Self], wish: Rotation) -> Option<Self> {
+        let (mut reset, mut rotation) = (Reset::default(), wish);
+        for rival in rivals.iter().filter(|rival| !self.covers(rival)) {
+            let base = self.first(self.shared_with(rival));
+            self.keep_records(rival, &base, &mut reset);
+            self.keep_rights(rival, base.roster(), &mut rotation);
+        }
+        let ended = self.with(signer, Change::Reset(reset, rotation)).ok()?;
+        rivals.iter().all(|rival| ended.covers(rival)).then_some(ended)
+    }
+
+    /// Whether whoever follows this chain can forget `other`.
+    fn covers(&self, other: &Self) -> bool {
+        let shared = self.shared_with(other);
+        let Some(first) = other.after(shared).next() else { return true };
+        let mut trusted: BTreeSet<_> = other.roster.signers().collect();
+        let mut roster = self.first(shared).roster;
+        let was_admin: BTreeSet<_> = roster.signers().collect();
+        for Record { signer, change, .. } in self.after(shared) {
+            let ends_it = match change {
+                Change::Reset(reset, _) => {
+                    reset.supersedes.contains(&other.head) && self.keeps_revocations_of(other)
+                }
+                // Its closer looked for rivals, so whatever that admin forks later is a thief's.
+                Change::Close { .. } => !roster.may_sign(first.signer),
+                _ => false,
+            };
+            roster = roster.apply(*signer, change).expect("a chain's records apply");
+            if trusted.contains(signer) {
+                if ends_it {
+                    return true;
+                }
+                let is_new = |id: &DeviceId| {
+                    !was_admin.contains(id) && other.roster.revoked().all(|it| it != *id)
+                };
+                let roles = change.rotation().into_iter().flat_map(|rotation| &rotation.roles);
+                let appointed = roles.filter(|(_, role)| **role == Role::Admin).map(|(id, _)| *id);
+                trusted.extend(appointed.filter(is_new));
+            }
+        }
+        false
+    }
+
+    fn keeps_revocations_of(&self, other: &Self) -> bool {
+        other.roster.revoked().all(|id| !self.roster.is_in(id))
+    }
+
+    /// Adds to a reset the records, epochs, devices and tickets that only `rival` has.
+    fn keep_records(&self, rival: &Self, base: &Self, reset: &mut Reset) {
+        for (hash, record) in &rival.records[base.records.len()..] {
+            reset.supersedes.insert(*hash);
+            if let Change::Reset(earlier, _) = &record.change {
+                reset.supersedes.extend(&earlier.supersedes);
+            }
+        }
+        let known: BTreeSet<EpochId> = self.roster.epochs().collect();
+        reset.epochs.extend(rival.roster.epochs().filter(|epoch| !known.contains(epoch)));
+        for (&id, theirs) in rival.roster.devices() {
+            let mine = self.roster.devices().get(&id);
+            if mine.is_none() && reset.devices.iter().all(|admission| admission.device != id) {
+                reset.devices.push(Admission {
+                    device: id,
+                    member: theirs.member,
+                    role: theirs.role.min(Role::Writer),
+                    sponsors: theirs.sponsors.clone(),
+                    papers: theirs.papers,
+                });
+            }
+            let is_new = |ticket: &&Hash| mine.is_none_or(|mine| !mine.tickets.contains(ticket));
+            reset.tickets.extend(theirs.tickets.iter().filter(is_new).map(|ticket| (id, *ticket)));
+        }
+    }
+
+    /// Adds to a rotation what either side has changed since `base`. Where both changed a role, the
+    /// lesser stands. A device that either side revoked may hold the other's keys, so it goes again.
+    fn keep_rights(&self, rival: &Self, base: &Roster, rotation: &mut Rotation) {
+        let role = |roster: &Roster, id| roster.devices().get(id).map(|device| device.role);
+        for (id, theirs) in rival.roster.devices() {
+            if role(base, id) != Some(theirs.role) {
+                let mine = role(&self.roster, id).filter(|mine| Some(*mine) != role(base, id));
+                let claims = mine.into_iter().chain(rotation.roles.get(id).copied());
+                rotation.roles.insert(*id, claims.fold(theirs.role, Role::min));
+            }
+        }
+        for (id, device) in rival.roster.devices().iter().chain(self.roster.devices()) {
+            let before = base.devices().get(id).and_then(|device| device.revoked.as_ref());
+            if let Some(now) = device.revoked.as_ref().filter(|now| before != Some(now)) {
+                let spared = rotation.revoke.entry(*id).or_insert_with(|| now.spared.clone());
+                spared.retain(|child| now.spared.contains(child));
+            }
+        }
+        for (id, theirs) in rival.roster.stores().filter(|it| base.stores().all(|old| old != *it)) {
+            // The signer has not seen that store destroyed, and must not lend its word to it.
+            let theirs = theirs.min(cranny_format::epoch::StoreState::Retired);
+            rotation.stores.entry(id).and_modify(|it| *it = theirs.max(*it)).or_insert(theirs);
+        }
+    }
+
+    /// How many records both begin with.
+    fn shared_with(&self, other: &Self) -> usize {
+        assert_eq!(self.founding, other.founding, "chains of two spaces are never compared");
+        self.records.iter().zip(&other.records).take_while(|(a, b)| a.0 == b.0).count()
+    }
+
+    fn after(&self, count: usize) -> impl Iterator<Item = &Record> {
+        self.records[count..].iter().map(|(_, record)| &**record)
+    }
+}
+
+impl PartialEq for Chain {
+    fn eq(&self, other: &Self) -> bool {
+        self.head == other.head
+    }
+}
+
+impl Eq for Chain {}
+
+impl std::hash::Hash for Chain {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.head.hash(state);
+    }
+}

@@ -1,0 +1,119 @@
+//! What admins sign. Keys, tickets and archives are named by hash, so that records stay small.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, Hash, MemberId, StoreId, encode,
+    enrolment::Role,
+    epoch::{EpochId, Revocations, StoreState},
+};
+use serde::{Deserialize, Serialize};
+
+/// What a chain starts from. The recovery kit signs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// The kit, which is an admin that nothing removes.
+    pub kit: DeviceId,
+    /// The first devices.
+    pub devices: Vec<Admission>,
+    /// The first epoch, with its admins and stores.
+    pub rotation: Rotation,
+}
+
+/// One link of the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The hash of the record before it, or of the founding.
+    pub previous: Hash,
+    /// An admin as of that record, or the kit.
+    pub signer: DeviceId,
+    /// What it changes.
+    pub change: Change,
+}
+
+/// A change of authority. Documents are not ordered by the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Lets devices in. Every later rotation then includes them.
+    Admit(Vec<Admission>),
+    /// These devices have new pickups, whose sealed tickets have these hashes.
+    Ticket(BTreeMap<DeviceId, Hash>),
+    /// Begins an epoch.
+    Rotate(Rotation),
+    /// The signer has drained these epochs, and found no rival chain.
+    Close {
+        /// Any but the newest.
+        epochs: BTreeSet<EpochId>,
+        /// The archive that stands in for their logs.
+        archive: Hash,
+    },
+    /// The signer has seen these closed epochs' objects gone.
+    Emptied(BTreeSet<EpochId>),
+    /// Ends a fork, and begins an epoch.
+    Reset(Reset, Rotation),
+}
+
+/// A device that is let in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The device.
+    pub device: DeviceId,
+    /// Its owner.
+    pub member: MemberId,
+    /// Its role. Only a rotation makes an admin, since all must hear of one before it signs.
+    pub role: Role,
+    /// Who vouched for it. The record's signer counts too, whomever it names here.
+    pub sponsors: BTreeSet<DeviceId>,
+    /// Its public keys, names and first ticket.
+    pub papers: Hash,
+}
+
+/// A new epoch, and all that changes with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rotation {
+    /// The epoch, whose id derives from its key.
+    pub epoch: EpochId,
+    /// The devices that go, each with all that it vouched for but those listed.
+    pub revoke: Revocations,
+    /// New roles.
+    pub roles: BTreeMap<DeviceId, Role>,
+    /// New stores, and those that are retired or destroyed.
+    pub stores: BTreeMap<StoreId, StoreState>,
+}
+
+/// What is kept of rival chains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reset {
+    /// The hashes of their records.
+    pub supersedes: BTreeSet<Hash>,
+    /// Their epochs, to be drained and emptied like this chain's own.
+    pub epochs: BTreeSet<EpochId>,
+    /// The devices that only they admitted.
+    pub devices: Vec<Admission>,
+    /// The tickets that only they recorded.
+    pub tickets: BTreeSet<(DeviceId, Hash)>,
+}
+
+impl Founding {
+    /// What the first record names as the one before it.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}
+
+impl Record {
+    /// What the next record names as the one before it.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}
+
+impl Change {
+    /// The epoch that it begins, if any.
+    pub fn rotation(&self) -> Option<&Rotation> {
+        match self {
+            Self::Rotate(rotation) | Self::Reset(_, rotation) => Some(rotation),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+# One agreed chain of authority
+
+## The problem
+
+Three sweeps of 100,000 new seeds gave 8, 8 and 7 failures, each after the last were fixed. At least 42
+of the 103 holes in [holes.md](holes.md) have one cause (model-labelled): nothing says who is in and what
+has ended. Each device works that out from a graph of epochs, and each epoch is a snapshot on its
+issuer's word.
+
+The first design assumed that stores with no compare-and-swap allow no agreement. That was a wrong guess.
+Disk Paxos needs only registers, and a wait of S after one's own put makes the reads fresh.
+
+`crates/protocol` is the design as pure code, and `crates/model` checks it. **The engine does not use it
+yet.**
+
+## The design
+
+1. **One chain.** Each record names the one before it and makes one change. `Roster::apply` refuses
+   whatever its signer's role did not allow at that record. There are no checkpoints: records are small,
+   and everyone applies them all.
+2. **Decide, then publish.** Admins decide each record by ballots in pairwise, gapless, write-once
+   mailboxes. It takes two waits of S, or one for the admin that signed the record before. A ballot for
+   a rotation carries the new key to the admins that stay, so whoever finishes it can publish it.
+3. **An admin ignores the ballots of one that it is revoking,** from the start. It does not wait for
+   the cut-off.
+4. **Whoever closes has granted.** It has put, under its own names and on every home, a grant for
+   each device and all that it has told the other admins.
+5. **The last look.** After the drain and the cut-offs, the closer reads every admin's mailbox and every
+   device's report, on every home. An admin whose last word accepts some other record counts as a rival.
+6. **Reports.** Before a device first saves in an epoch, it tells each admin that it listens to which
+   chain it follows, under a name that only the two know. It listens to a removed admin until it has.
+7. **A device follows the one chain that covers all that it has heard of,** and never gives up a
+   revocation that it has adopted. Otherwise it saves nothing.
+8. **A fork ends with a reset,** signed on one side by an admin that the other side trusts. It keeps
+   both sides' revocations, devices and epochs. Only admins that remove each other need the kit.
+9. **A closing or an emptying counts only while its signer is in.** Revoking an admin reopens what it
+   alone vouched for. A second admin may sign the same at leisure, so that this costs little.
+
+Rules 4 to 6 are one argument. A save is confirmed within a lease, after its report, and that lease saw
+no grant by the closer. So the report is there when the drain ends: either the device sees the closer's
+chain, or the closer sees the device's.
+
+## Options
+
+| option | why not |
+|---|---|
+| racing counters in place of Paxos | One kind of message, and no ballots. But an admin other than the last signer needs three waits of S. |
+| presence flags for each digit of a value | Safe against clones, since every writer puts the same bytes. About 300 puts a step. |
+| take the side of a fork that revokes the other's signer | A thief signs the mirror image, closing included. Rule 8 needs no such case. |
+| a ruling that voids a thief's revocations | A second stolen admin forks from before the first one's revocation and rules for itself. Hence rule 7. |
+| cut an admin off, read its ballots once, then propose | It adds S + L in series, and a thief forks anyway. The reset has to exist, so rule 3 uses it. |
+| a keyless hold, so that the decision falls inside the drain | Every save in the space would stall for up to 2S. Not modelled. |
+| trust a stolen admin's closings up to `--since` | The user does not know when the keys were copied. |
+
+## Holes found on the way
+
+| order of events | found by | answer |
+|---|---|---|
+| A thief shows one device a rotation of its own. The device saves there, and the revoker's `done` never knew the epoch. This is also the sleeping admin whose mailbox a thief erased. | reasoning; the model breaks in 9 steps without reports | rule 6 |
+| The thief's chain demotes the revoker, so the device stops listening to it before its grant comes. | the model, 11 steps | rule 6, last sentence |
+| A device reports only to the admin that its chain removes, and a third admin closes. | reasoning | It reports to all. |
+| An admin accepts a record, is missed through a restored store, and decides after the other has closed. | reasoning | rule 5, last sentence |
+| An admin's letters are on two stores, one is restored, and two admins each confirm their own record. | the model, 14 steps | rule 4 |
+| A thief names the last round there is, and an honest admin answers it. Nobody can outbid that one. | reasoning | A vote raises its sender's round by at most 1,024. |
+| A restarted admin's earlier put has reached one store, and readers stop at that gap. | the model, 11 steps | It sends its last letter again, and then a blank. |
+| A stolen admin admits an accomplice and names an honest sponsor. | reasoning | The signer is a sponsor too. |
+| An admin's disk and one store are both restored while another store is out. The admin overwrites its own decision. | the model, 13 steps | Mailboxes cannot show this. Reports do, if anyone saved there. |
+
+One counterexample was the model's own fault: a second acknowledgement of a letter made the first look
+recent.
+
+## What is not modelled
+
+Changes of home stores, tickets, requests from members to admins, the leases (`rotation.rs` has those),
+and a closer that the device has never heard of. That last case is a limit of any design: a stolen admin
+can keep a device that knows no honest admin who is still running.
