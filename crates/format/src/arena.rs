@@ -11,6 +11,7 @@ use std::{
     },
 };
 
+use rustix::mm;
 use zeroize::Zeroize;
 
 /// A block is a whole number of pages on every platform.
@@ -104,9 +105,15 @@ fn free() -> MutexGuard<'static, Vec<Cell>> {
 #[allow(unsafe_code)]
 fn locked_block() -> impl Iterator<Item = Cell> {
     let block = Box::leak(Box::new(Block([[0; 32]; BLOCK_BYTES / 32])));
-    // SAFETY: the range is exactly one allocation that is never freed, and locking it changes none
-    // of its bytes. The same call marks it as not to be dumped.
-    if !unsafe { memsec::mlock(block.0.as_mut_ptr().cast(), BLOCK_BYTES) } {
+    let start = block.0.as_mut_ptr().cast();
+    // SAFETY: the range is exactly one allocation that is never freed, and neither call changes any
+    // of its bytes.
+    let locked = unsafe {
+        #[cfg(target_os = "linux")]
+        let _ = mm::madvise(start, BLOCK_BYTES, mm::Advice::LinuxDontDump);
+        mm::mlock(start, BLOCK_BYTES)
+    };
+    if locked.is_err() {
         ALL_LOCKED.store(false, Ordering::Relaxed);
     }
     block.0.iter_mut()

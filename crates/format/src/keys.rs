@@ -5,12 +5,12 @@ use std::{fmt, sync::Arc};
 use blake3::hazmat::{self, HasherExt};
 use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
-use ed25519_dalek::{Signer, SigningKey};
+use ed25519_zebra::SigningKey;
 use hpke::{Kem, Serializable, kem::XWing};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize, Serializer};
 use x25519_dalek::StaticSecret;
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::{DeviceId, DocId, FORMAT_VERSION, Hash, MemberId, SpaceId, arena::Slot, encode};
 
@@ -215,7 +215,7 @@ impl DeviceKeys {
     /// Derives the keys.
     pub fn new(root: Secret) -> Self {
         let identity = Identity {
-            signing: signing_key(&root).verifying_key().to_bytes(),
+            signing: signing_key(&root).verification_key().into(),
             pairing: x25519_dalek::PublicKey::from(&pairing_key(&root)).to_bytes(),
         };
         Self { root, id: identity.id(), identity }
@@ -263,8 +263,8 @@ impl DeviceKeys {
 }
 
 // These keys are derived for each use, since their types would keep them outside locked memory.
-fn signing_key(root: &Secret) -> SigningKey {
-    SigningKey::from_bytes(root.derive("signing key", &()).expose())
+fn signing_key(root: &Secret) -> Zeroizing<SigningKey> {
+    Zeroizing::new(SigningKey::from_bytes(root.derive("signing key", &()).expose()))
 }
 
 fn pairing_key(root: &Secret) -> StaticSecret {

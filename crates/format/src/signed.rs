@@ -7,8 +7,8 @@
 use std::{collections::BTreeSet, marker::PhantomData};
 
 use bytes::Bytes;
-use ed25519_dalek::{SIGNATURE_LENGTH, Signature, VerifyingKey};
-use ed25519_zebra::batch;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{Signature, batch};
 use rand::CryptoRng;
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -115,7 +115,7 @@ impl<T> PartialEq for Signed<T> {
 }
 
 fn is_strong(signer: &Identity) -> bool {
-    VerifyingKey::from_bytes(&signer.signing).is_ok_and(|key| !key.is_weak())
+    CompressedEdwardsY(signer.signing).decompress().is_some_and(|key| !key.is_small_order())
 }
 
 /// Refuses a signature of the wrong length at once, so that a list of empty records cannot take far
@@ -123,7 +123,7 @@ fn is_strong(signer: &Identity) -> bool {
 fn whole_signature<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let signature = Bytes::deserialize(deserializer)?;
     match signature.len() {
-        SIGNATURE_LENGTH => Ok(signature),
+        Signature::BYTE_SIZE => Ok(signature),
         length => Err(D::Error::invalid_length(length, &"an Ed25519 signature")),
     }
 }
