@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Result, Space, Stage, StoreErrorKind, Traffic, state::State, tasks::concurrently,
+    Error, Power, Result, Space, Stage, StoreErrorKind, Traffic, state::State, tasks::concurrently,
     upkeep::Next, waits::Wait,
 };
 
@@ -251,7 +251,10 @@ impl Space {
                 return Ok(());
             }
             self.clock().sleep(store.staleness.max(TEST_PAUSES[0])).await;
-            if self.is_refused(&store, &credential.secret).await {
+            // While anyone can list the store, so can a thief with no credential.
+            if self.is_refused(&store, &credential.secret).await
+                && self.grants(&store, Power::ListOpenly, Traffic::Control).await == Ok(false)
+            {
                 self.edit_local(|l| l.cancellations.refused.insert((store.id, credential.secret)))?;
             }
             Ok(())

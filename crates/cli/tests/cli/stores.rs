@@ -210,3 +210,20 @@ fn a_revocation_that_waits_for_a_removed_home_store_says_how_to_go_on() {
     desk.ok(&format!("store destroyed news {url}"));
     assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
 }
+
+#[test]
+fn a_revocation_finds_out_what_a_store_has_come_to_allow() {
+    let lists = Faults { listing: true, ..Faults::default() };
+    let undeletes = Faults { undelete: true, ..Faults::default() };
+    for (faults, reached) in [(lists, &["pending", "cut-off"][..]), (undeletes, &["pending"])] {
+        let world = World::new();
+        let (store, _) = world.store("grows", Faults::default());
+        let [desk, tablet, _laptop] = space_on(&world, &store);
+        store.set_faults(faults);
+        let (states, advice) = revoke_until_stuck(&desk, "laptop");
+        assert_eq!(states, reached);
+        assert!(advice.contains("cranny store credential"), "{advice}");
+        tablet.ok("sync");
+        assert!(!tablet.ok("--json status").contains(r#""done""#));
+    }
+}

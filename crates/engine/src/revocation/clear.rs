@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::share::{Crew, owner};
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Error, Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
     state::{
@@ -294,7 +294,10 @@ impl Space {
             if self.with(|state| state.standing.open.len() > 1) {
                 let _ = self.look_for_closings().await;
             }
-            self.confirm_gone(markers, Traffic::Move).await?;
+            let stores = markers.iter().map(|(store, _)| *store).filter(|_| !excluded.is_empty());
+            let powers = [Power::List, Power::ListOpenly, Power::Undelete];
+            let for_good = self.confirm_powers(stores.collect(), &powers, Traffic::Move);
+            tokio::try_join!(biased; self.confirm_gone(markers, Traffic::Move), for_good)?;
             self.sweep_if_restored_during(job).await?;
         }
         // Any other admin would first have to hear that this job is over, and might then race this one.

@@ -7,6 +7,7 @@ mod gaps;
 mod hearsay;
 mod leeway;
 mod pieces;
+mod powers;
 mod read_back;
 mod request;
 mod restored;

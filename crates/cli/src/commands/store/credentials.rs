@@ -164,7 +164,10 @@ pub fn instructions(outstanding: &Outstanding, session: &Session, device: &str) 
              {place}`, and then {cancel}.",
             replacement(&store.url)
         ),
-        Remedy::Cancel => format!("Now {cancel}. Cranny will notice."),
+        Remedy::Cancel => format!(
+            "Now {cancel}. Cranny will notice, unless `cranny store check` says that anyone can \
+             list the store."
+        ),
         Remedy::CancelAndConfirm => {
             format!("First {cancel}. Then run `cranny store cancelled {place} {}`.", quoted(device))
         }

@@ -1,0 +1,97 @@
+//! Finding out what the stores allow now. Versioning or listing can be turned on at any time after a
+//! store was added, and deleting then hides nothing from a revoked device.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{StoreId, epoch::StoreSpec};
+
+use crate::{
+    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, tasks::try_concurrently,
+};
+
+const STORES_AT_ONCE: usize = 32;
+
+/// Whether the space already takes a store to grant `power`.
+fn is_known(store: &StoreSpec, power: Power) -> bool {
+    match power {
+        Power::List | Power::ListOpenly => store.can_list,
+        Power::Undelete => store.can_undelete,
+    }
+}
+
+impl Space {
+    /// Fails unless the newest epoch knows of each of these `powers` that one of `stores` grants. An
+    /// admin has the next epoch record what it finds, and every device then waits for the credential
+    /// to be cancelled.
+    ///
+    /// It must be called after the deletions that it is to vouch for.
+    pub(super) async fn confirm_powers(
+        &self,
+        stores: BTreeSet<StoreId>,
+        powers: &[Power],
+        traffic: Traffic,
+    ) -> Result<()> {
+        let stores = self.reach.existing(&Vec::from_iter(stores));
+        let questions = stores.iter().flat_map(|id| powers.iter().map(move |power| (*id, *power)));
+        let checks = questions.map(|(store, power)| self.confirm_power(store, power, traffic));
+        try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
+    }
+
+    async fn confirm_power(&self, id: StoreId, power: Power, traffic: Traffic) -> Result<()> {
+        let described = || {
+            self.with(|state| {
+                let recorded = state.standing.stores.get(&id)?;
+                let planned = state.local.store_changes.get(&id).unwrap_or(recorded);
+                Some((recorded.clone(), planned.clone()))
+            })
+        };
+        let Some((store, planned)) = described().filter(|(it, _)| !is_known(it, power)) else {
+            return Ok(());
+        };
+        if !is_known(&planned, power) && !self.grants(&store, power, traffic).await? {
+            return Ok(());
+        }
+        if !self.with(|state| state.is_acting_admin()) {
+            let message = "it now allows more than the space knows of, and an admin's device must \
+                           come online to record that";
+            let cause = StoreError { kind: StoreErrorKind::Refused, message: message.into() };
+            return Err(Error::Unavailable { url: store.url, cause });
+        }
+        if let Some((_, mut planned)) = described().filter(|(_, it)| !is_known(it, power)) {
+            self.reach.rare("a revocation found that a store allows more than it did");
+            planned.can_undelete |= power == Power::Undelete;
+            planned.can_list |= power != Power::Undelete;
+            self.set_store(planned)?;
+        }
+        Err(Error::Waiting("a store allows more than it did, and the other devices must be told"))
+    }
+
+    /// Whether a store grants `power` to this device's credential, or to the one that devices share.
+    pub(crate) async fn grants(
+        &self,
+        store: &StoreSpec,
+        power: Power,
+        traffic: Traffic,
+    ) -> Result<bool> {
+        let own = store.with_own(&self.reach.env.own_credentials);
+        let ask = |spec| {
+            let client = self.reach.env.connector.connect(spec);
+            self.reach.under_lease(async move { Ok(client.grants(power, traffic).await) })
+        };
+        let mut answer = ask(&own).await?;
+        if answer == Ok(false) && own.credential != store.credential && !store.credential.is_empty()
+        {
+            answer = match ask(store).await? {
+                Err(error) if error.kind == StoreErrorKind::Refused => Ok(false),
+                answer => answer,
+            };
+        }
+        answer.map_err(|StoreError { kind, message }| {
+            let message = format!(
+                "it leaves open whether it can list or undelete ({message}); if that lasts, an admin \
+                 should run `cranny store check FOLDER`"
+            );
+            Error::Unavailable { url: store.url.clone(), cause: StoreError { kind, message } }
+        })
+    }
+}
