@@ -65,6 +65,8 @@ chain, or the closer sees the device's.
 | A restarted admin's earlier put has reached one store, and readers stop at that gap. | the model, 11 steps | It sends its last letter again, and then a blank. |
 | A stolen admin admits an accomplice and names an honest sponsor. | reasoning | The signer is a sponsor too. |
 | An admin's disk and one store are both restored while another store is out. The admin overwrites its own decision. | the model, 13 steps | Mailboxes cannot show this. Reports do, if anyone saved there. |
+| An admin decides, is restored from a backup, and confirms the other side of a fork. | the model, 22 steps | A last word is also one that a blank follows. |
+| A revoked admin forks again after each reset, so that no closing ever comes. | reasoning; the model's thief signs too few records | A closer hears it once after its cut-off, and then only through devices' reports. |
 
 One counterexample was the model's own fault: a second acknowledgement of a letter made the first look
 recent.

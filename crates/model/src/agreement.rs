@@ -8,7 +8,7 @@
 use cranny_format::DeviceId;
 use cranny_protocol::{
     agreement::{Ballot, Outcome, Tally, Vote},
-    mailbox::{Letter, Sender},
+    mailbox::{Letter, Sender, last_words},
 };
 use itertools::Itertools;
 use stateright::{Model, Property};
@@ -225,7 +225,8 @@ impl Agreement {
             },
             // An admin whose last word accepts another value may have decided it.
             Admin::Confirming(value) => {
-                let mut last = view.iter().filter_map(|all| all.iter().flatten().last()?.value);
+                let mut last =
+                    view.iter().flat_map(|all| last_words(all)).filter_map(|it| it.value);
                 state.confirmed |= u8::from(last.all(|other| other == value)) << value;
             }
             _ => unreachable!("only these read"),

@@ -48,3 +48,9 @@ impl<M> Sender<M> {
         self.position += 1;
     }
 }
+
+/// The messages after which their sender stopped or started again. It may have acted on each, and
+/// forgotten.
+pub fn last_words<M>(letters: &[Letter<M>]) -> impl Iterator<Item = &M> {
+    letters.split(Option::is_none).filter_map(|run| run.last()?.as_ref())
+}
