@@ -191,6 +191,7 @@ impl State {
         };
         self.owes_move() && !self.standing.top.recipients.contains(&self.me)
             || self.standing.revoked.iter().any(was_admin)
+            || self.is_abandoned()
     }
 }
 

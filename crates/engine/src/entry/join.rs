@@ -10,7 +10,7 @@ use cranny_format::{
     epoch::Epoch,
     keys::{DeviceKeys, Secret},
     limits::HOMES_MAX,
-    pickup::Anchor,
+    pickup::{Anchor, WardenKey},
 };
 
 use super::{
@@ -63,6 +63,7 @@ impl Space {
             let db = env.disk.open(&keys.database_key())?;
             return Self::assemble(reach, anchor.space, keys, db, false);
         };
+        reach.introduce(&invite.homes);
         let answer = read_answer(&reach, invite, &keys).await?;
         let Some(answer) = answer else {
             send_request(&env, &reach, &keys, anchor).await?;
@@ -74,6 +75,7 @@ impl Space {
             let Welcome { tips, member_key, warden, seen, .. } =
                 open_welcome(invite, &keys, &answer)?;
             let wall = env.runtime.wall().as_secs();
+            let warden = warden.filter(|it| WardenKey::of(it) == tips[0].settings.warden);
             let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
             local.pickup_postdates =
                 tips.iter().flat_map(|tip| &tip.stratum.excluded).copied().collect();
@@ -97,7 +99,8 @@ async fn send_request(
         let (place, request) =
             (invite.request(), request(keys, profile, &anchor, Some(invite.sponsor)));
         let sealed = place.seal(&request, &mut env.runtime.rng());
-        reach.put_quorum(&Cover::READ_LEASE, &anchor.ticket.homes, place.name, sealed).await?;
+        let homes = Vec::from_iter(invite.homes.iter().map(|home| home.id));
+        reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, sealed).await?;
         env.disk.save_anchor(&anchor)?;
     }
     Ok(anchor)

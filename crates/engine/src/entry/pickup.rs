@@ -56,6 +56,9 @@ pub(super) async fn suitable_lease(
 
 /// Stores `root` as a new pickup on a write quorum of `homes`, or with `everywhere` on all of them.
 /// The returned anchor is not on disk yet.
+///
+/// Two shares of three would not outlast one lost disk. So with a home out, the pickup is one of two
+/// stores, either of which opens it, until [`Space::mend_pickup`] can move it to all three.
 pub(super) async fn make_pickup(
     reach: &Reach,
     space: SpaceId,
@@ -65,7 +68,9 @@ pub(super) async fn make_pickup(
     everywhere: bool,
 ) -> Result<Anchor> {
     let mut rng = reach.runtime().rng();
-    let mut usable: Vec<_> = (0..homes.len()).collect();
+    let (mut homes, quorum) = (homes.to_vec(), write_quorum(homes.len()));
+    // One dropped request is no outage, and a second try is cheap unless a store is silent.
+    let mut retry_until = Some(reach.now() + lease);
     loop {
         let ticket = Ticket {
             seed: Secret::random(&mut rng),
@@ -75,7 +80,7 @@ pub(super) async fn make_pickup(
         let unwrap_key = Secret::random(&mut rng);
         let shares = Share::split(root, homes.len(), &mut rng);
         let cover = Cover::READ_LEASE;
-        let puts = usable.iter().map(|&index| {
+        let puts = (0..homes.len()).map(|index| {
             let place = ticket.share(index, &unwrap_key);
             let put = reach.put(
                 &cover,
@@ -88,17 +93,20 @@ pub(super) async fn make_pickup(
         });
         let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
         let Some((_, error)) = failed.first() else {
-            let homes = homes.to_vec();
             return Ok(Anchor { space, unwrap_key, ticket, homes, joining: None, unsent: None });
         };
         // A failed put may land after a deletion, so this ticket must never reach the disk.
+        let mut usable = Vec::from_iter(0..homes.len());
         usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));
         let deletions = usable
             .iter()
             .map(|&i| reach.delete(homes[i].id, ticket.share_name(i), Traffic::Control));
         concurrently(homes.len(), deletions).await;
-        if everywhere || usable.len() < write_quorum(homes.len()) {
+        if everywhere || usable.len() < quorum {
             return Err(error.clone());
+        }
+        if retry_until.take().is_none_or(|until| reach.now() > until) {
+            homes = usable.into_iter().map(|index| homes[index].clone()).collect();
         }
     }
 }
@@ -188,10 +196,10 @@ impl Space {
     /// Whether the pickup is on stores that are no longer the homes, or has a slow flag that it no
     /// longer needs, and can be moved now.
     pub(crate) fn owes_pickup_move(&self) -> bool {
-        let homes = self.reach.anchor().map(|anchor| anchor.ticket.homes);
-        let is_due = homes.is_some_and(|homes| homes != self.top().stratum.homes)
-            || self.has_outgrown_slow_lease();
-        is_due && self.with(|state| state.standing.is_settled())
+        let (old, new) = (self.reach.anchor().map(|it| it.ticket.homes), &self.top().stratum.homes);
+        let is_due = old.is_some_and(|old| old != *new) || self.has_outgrown_slow_lease();
+        let are_up = new.iter().all(|home| self.reach.trouble(*home).is_none());
+        is_due && are_up && self.with(|state| state.standing.is_settled())
     }
 
     async fn lacks_a_share(&self, anchor: &Anchor) -> Result<bool> {
@@ -219,6 +227,10 @@ impl Space {
     ) -> Result<()> {
         self.reach.heed_notice(&old).await?;
         let top = self.hold_clean_epoch().await?.epoch;
+        // An outage can last, and each try would put and delete the other shares.
+        for home in top.stratum.homes.iter().filter(|home| self.reach.trouble(**home).is_some()) {
+            self.reach.holds(*home, Name::random(&mut self.rng()), Traffic::Control).await?;
+        }
         let homes: Vec<_> =
             top.stratum.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
         let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;

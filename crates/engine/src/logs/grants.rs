@@ -352,13 +352,16 @@ impl Space {
         let clock = self.clock();
         let former = clock.timeout(self.epoch_lease_length() / 4, self.look_on_former_homes());
         let (introduction, rivals) = (self.read_introduction(&known), self.read_rivals());
-        let (walk, widened, rivals, _) =
-            tokio::join!(biased; follow(known.clone()), introduction, rivals, former);
+        let top = self.top();
+        let life = self.has_sign_of_life(&top);
+        let (walk, widened, rivals, _, has_sign) =
+            tokio::join!(biased; follow(known.clone()), introduction, rivals, former, life);
         let walk = match (widened?, rivals?) {
             (None, false) => walk?,
             (widened, _) => follow(&widened.unwrap_or(known) | &self.with(State::leads)).await?,
         };
         self.adopt_all(walk.epochs, walk.warden)?;
+        self.judge_life(&top, has_sign).await?;
         let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
         // Whoever reads a twin's grant with no commit finds no epoch, until another follows.
         let unfinished = walk.uncommitted.iter().any(|(issuer, number, key)| {

@@ -1,5 +1,6 @@
 //! Following epochs, and reading and writing logs and their archives.
 
+pub(crate) mod abandoned;
 mod archive;
 mod forward;
 mod grants;

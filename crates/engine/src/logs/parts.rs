@@ -91,6 +91,8 @@ impl Reader {
 pub(crate) struct Lookout {
     pub(super) flight: SingleFlight,
     pub(super) latest: Mutex<Look>,
+    /// When the stores last showed something of the epoch to write in.
+    pub(super) seen_alive: Mutex<Option<Duration>>,
     /// When a look must next include the introduction.
     pub(super) introduction_due: Mutex<Duration>,
     /// Since when this run's slow flag has been up in each epoch.

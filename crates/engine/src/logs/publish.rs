@@ -12,7 +12,7 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
 };
 
-use super::forward::Sent;
+use super::{abandoned::ABANDONED, forward::Sent};
 use crate::{
     Error, Result, Space,
     reach::Need,
@@ -114,6 +114,15 @@ impl Space {
             self.look_for_closings().await?;
             self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
         }
+        // This disk is known to have forgotten entries. If one home has lost the last of them too,
+        // another has the only copy, which the next entry would replace.
+        if self.with(|state| state.doubts.is_restored) {
+            self.scan_all(|state| state.logs_of([self.me]), Need::All).await?;
+            self.update(|state, update| {
+                state.doubts.edit(update, |doubts| doubts.is_restored = false);
+                Ok(())
+            })?;
+        }
         if self.with(|state| state.chains.waiting.iter().any(|(author, ..)| *author == self.me)) {
             self.catch_up().await?;
         }
@@ -146,6 +155,10 @@ impl Space {
             // whoever decides between them writes there.
             if self.with(|state| state.standing.frozen && !state.needs_rotation()) {
                 return Err(FROZEN);
+            }
+            // A vandal can empty the newest epoch too, and the request to revoke it must get out.
+            if self.with(|state| state.is_abandoned() && !state.has_a_request_to_make()) {
+                return Err(ABANDONED);
             }
             let next =
                 tables::values::<LogEntry>(&self.db, Table::Outbox.key(())).next().transpose()?;

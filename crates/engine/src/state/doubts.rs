@@ -31,6 +31,9 @@ pub(crate) struct Doubts {
     /// The stores that another admin has declared destroyed and that still answer.
     #[serde(skip)]
     pub answering: BTreeMap<StoreId, StoreSpec>,
+    /// The epoch to write in, if the stores have nothing left of it.
+    #[serde(skip)]
+    pub abandoned: Option<EpochId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

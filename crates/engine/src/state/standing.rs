@@ -22,7 +22,7 @@ use super::{
     jobs::Jobs,
     roster::{Descendants, Roster, accumulate},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, logs::abandoned::ABANDONED};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
@@ -337,6 +337,9 @@ impl State {
         }
         if self.standing.revoked.contains(&self.me) {
             return Err(Error::Waiting("this device is being revoked"));
+        }
+        if self.is_abandoned() {
+            return Err(ABANDONED);
         }
         if self.acting_admins().next().is_none() {
             return Err(Error::Waiting("no admin's device is left; use the recovery kit"));

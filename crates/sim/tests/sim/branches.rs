@@ -366,3 +366,36 @@ fn limit_an_epoch_stays_if_it_missed_the_admin_that_revokes_all_its_holders() {
         assert!(is_stored(cluster, missed.commit().name));
     });
 }
+
+/// This pins a limit. Admins do not agree on the next epoch, so `done` covers those that its admin knows.
+#[test]
+fn limit_an_entry_in_a_branch_that_no_admin_knows_stays_until_its_writer_is_back() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (first, lost) = (epoch(&ana), grants(&ben, &ana));
+        ana.crash();
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "the laptop and the writer follow", || {
+            epoch(&writer) != first && epoch(&laptop) != first
+        })
+        .await;
+        ben.go_away();
+        writer.write("plan", "").await.unwrap();
+        let entry = log_of(&writer)[0];
+        [&writer, &laptop].into_iter().for_each(Node::crash);
+        // As if a copy of Ben's device had put its own grants over them.
+        for name in lost {
+            cluster.world().stores().iter().for_each(|store| store.poke(name, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        ana.start();
+        ana.opened().await.unwrap().revoke(&[ben.id()], NOW).unwrap();
+        let is_done = || ana.space().revocation(ben.id()).unwrap().stage == Stage::Done;
+        until(cluster, "done", is_done).await;
+        assert!(is_stored(cluster, entry));
+
+        writer.start();
+        sees(cluster, &ana, "plan").await;
+        until(cluster, "the entry is deleted", || !is_stored(cluster, entry)).await;
+    });
+}

@@ -71,6 +71,7 @@ fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
         let joiner = cluster.begin_join(&writer, Writer, true).await.unwrap();
         writer.call(async |space| space.admit_waiting().await).await.unwrap();
         joiner.opened().await.unwrap();
+        joiner.insist(async |space| space.refresh().await).await.unwrap();
         joiner.write("joiner", "").await.unwrap();
         sees(cluster, &reader, "joiner").await;
         reader.machine().pause();

@@ -326,3 +326,62 @@ fn puts_that_a_store_turned_away_are_not_sent_again_under_revoked_keys() {
         assert_eq!(again.caught(), []);
     });
 }
+
+/// Pauses a writer as it puts a blob, for as long as `meanwhile` takes, so that it puts the blob
+/// again under newer keys. Returns the name of the first try.
+async fn give_up_a_put(
+    cluster: &Cluster,
+    writer: &Node,
+    meanwhile: impl Future<Output = ()>,
+) -> Name {
+    let put = on(cluster, Action::HoldReply, (writer, Verb::Put), is_content);
+    let interrupt = async {
+        caught(cluster, &put, 3).await;
+        writer.machine().pause();
+        put.release();
+        meanwhile.await;
+        writer.machine().resume();
+    };
+    tokio::join!(biased; writer.write("plan", "secret"), interrupt).0.unwrap();
+    put.caught()[0].name
+}
+
+#[test]
+fn a_move_deletes_a_put_that_a_lost_writer_gave_up() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        on(cluster, Action::Fail(Unreachable), (&writer, Verb::Delete), |_| true);
+        let rotation = async {
+            let old = epoch(&admin);
+            admin.revoke(&laptop).await.unwrap();
+            until(cluster, "the keys change", || epoch(&admin) != old).await;
+            admin.crash();
+            cluster.world().sleep(2 * STALENESS).await;
+        };
+        let first_try = give_up_a_put(cluster, &writer, rotation).await;
+        writer.crash();
+        assert!(is_stored(cluster, first_try));
+        admin.start();
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(!is_stored(cluster, first_try));
+    });
+}
+
+#[test]
+fn a_sweep_deletes_a_put_that_its_writer_gave_up() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        let mut backup = None;
+        let revocation = async {
+            cluster.world().sleep(secs(1)).await;
+            backup = Some(cluster.store(0).backup());
+            revoke(&admin, &laptop).await;
+        };
+        let first_try = give_up_a_put(cluster, &writer, revocation).await;
+        cluster.world().sleep(secs(60)).await;
+        cluster.store(0).restore(backup.unwrap());
+        assert!(is_stored(cluster, first_try));
+        admin.insist(async |space| space.check(true).await).await.unwrap();
+        assert!(!is_stored(cluster, first_try));
+    });
+}

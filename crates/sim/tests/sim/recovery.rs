@@ -2,7 +2,7 @@
 
 use cranny_crack::Kind;
 use cranny_engine::StoreErrorKind::Unreachable;
-use cranny_format::enrolment::Role::*;
+use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
 use cranny_sim::{Action, Node, Rule, Verb};
 
 use crate::script::*;
@@ -195,5 +195,33 @@ fn a_second_rotation_does_not_hide_the_kits_grant_of_the_first() {
         let recovered = cluster.recover();
         recovered.opened().await.unwrap();
         assert!(recovered.entry("plan").is_some());
+    });
+}
+
+/// The kit's epoch is from before the promotion, and so still holds the demotion.
+#[test]
+fn a_late_recovery_does_not_give_up_the_branch_of_an_admin_that_was_demoted_and_promoted_again() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, other]) = team(cluster, [Admin, Writer]).await;
+        founder.space().set_role(deputy.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let draft = named([DeviceKeys::new(cluster.kit().secret).draft(1).name]);
+        let recovering = cluster.recover();
+        let drafted = on(cluster, Action::Watch, (&recovering, Verb::Put), draft);
+        caught(cluster, &drafted, 1).await;
+        recovering.machine().pause();
+
+        let demoted = epoch(&founder);
+        founder.space().set_role(deputy.id(), Admin).unwrap();
+        until(cluster, "the promotion", || epoch(&deputy) != demoted).await;
+        founder.crash();
+        other.crash();
+        let promoted = epoch(&deputy);
+        deputy.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "its own rotation", || epoch(&deputy) != promoted).await;
+        deputy.write("plan", "").await.unwrap();
+        deputy.crash();
+        recovering.machine().resume();
+        sees(cluster, &recovering, "plan").await;
     });
 }

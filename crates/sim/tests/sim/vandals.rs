@@ -24,7 +24,11 @@ fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
         }
         cluster.world().sleep(2 * STALENESS).await;
         admin.machine().resume();
+        // What a thief has erased is beyond a `done` that comes before it is published again.
+        let deletions = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), is_move);
         admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        until(cluster, "the admin hears", || admin.stage(&accomplice).is_some()).await;
+        deletions.release();
         admin.reach(&accomplice, Stage::Done).await;
         reader.write("news", "").await.unwrap();
     });
@@ -238,10 +242,13 @@ fn a_device_does_not_leave_while_an_unclosed_epoch_lacks_a_write_of_its() {
             on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log.clone()));
         traveller.write("plan", "").await.unwrap();
         let erased = log[log_end(cluster, &traveller) - 1];
+        let is_everywhere = || (0..3).all(|store| cluster.store(store).peek(erased).is_some());
+        until(cluster, "its last copy lands", is_everywhere).await;
         admin.revoke(&laptop).await.unwrap();
         until(cluster, "a rotation", || epoch(&traveller) != first).await;
         laptop.tamper(erased, None).await;
         cluster.world().sleep(2 * STALENESS).await;
+        assert!(!is_stored(cluster, erased));
         admin.machine().pause();
         unread.release();
         let refusal = traveller.insist(async |space| Ok(space.secure_own_log().await)).await;

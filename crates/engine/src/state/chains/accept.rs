@@ -216,6 +216,7 @@ impl State {
         } else if sequence > self.chains.get(self.me).head.sequence {
             update.rare.push("a restored disk read its own later manifests");
             self.chains.set_saved(&mut update.tx, sequence);
+            self.doubts.edit(update, |doubts| doubts.is_restored = true);
         }
     }
 

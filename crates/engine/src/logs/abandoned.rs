@@ -1,0 +1,119 @@
+//! Noticing that the others have left this device's epoch behind.
+//!
+//! Finding no grant is what lets a device save, but a stolen admin can delete the grants that it
+//! issued. So a device also looks now and then whether anything is left of its epoch. A thief can put
+//! such objects back, which an admin takes for a restored store, and sweeps.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    enrolment::Role,
+    epoch::{Epoch, EpochId},
+    manifest::Vector,
+};
+
+use crate::{
+    Error, Result, Space, Traffic,
+    reach::Need,
+    state::State,
+    tables::{self, Table},
+    tasks::try_concurrently,
+};
+
+/// Why nothing is saved in an epoch that has been emptied.
+pub(crate) const ABANDONED: Error = Error::Waiting(
+    "the stores hold nothing under this device's keys any more, so a thief may have them; ask an admin to revoke any stolen device, and if that is done, join again in the same folder",
+);
+
+/// How many earlier epochs are looked for. One of them is back if the stores were restored.
+const EARLIER_EPOCHS_MAX: usize = 8;
+
+impl State {
+    /// Whether the epoch to write in has been found empty.
+    pub fn is_abandoned(&self) -> bool {
+        self.doubts.abandoned == Some(self.standing.top.id())
+    }
+
+    /// Whether a revocation that this device's user asked for has yet to reach an admin.
+    pub fn has_a_request_to_make(&self) -> bool {
+        self.local.intents.keys().any(|lost| !self.standing.top.stratum.excluded.contains(lost))
+    }
+}
+
+impl Space {
+    /// The devices that may know no admin but `lost`, because nothing has been heard of them since
+    /// this one became an admin. If its thief has deleted their grants, they cannot find the new keys.
+    pub fn out_of_touch(&self, lost: DeviceId) -> Result<Vec<DeviceId>> {
+        let state = self.state.lock();
+        let Some(me) = state.roster.devices.get(&self.me) else { return Ok(Vec::new()) };
+        let is_root_of = |epoch| me.sponsor.is_none() && me.epoch == epoch;
+        let names_me = |epoch: &EpochId| {
+            (is_root_of(*epoch) || state.epochs.follows(*epoch, me.epoch))
+                && state.roster.role(self.me, &state.epochs.strata[epoch]) == Some(Role::Admin)
+        };
+        let since = BTreeSet::from_iter(state.epochs.strata.keys().copied().filter(names_me));
+        if since.is_empty() || !state.ever_was(lost, Role::Admin) {
+            return Ok(Vec::new());
+        }
+        let mut unheard = BTreeSet::from_iter(state.active().filter(|id| *id != self.me));
+        unheard.retain(|id| *id != lost && !since.contains(&state.roster.devices[id].epoch));
+        for epoch in since {
+            let closed: Option<Vector> = tables::get(&*self.db, &Table::ClosedLogs.key(epoch))?;
+            let logs = closed.iter().chain(state.chains.cursors.get(&epoch)).flatten();
+            logs.for_each(|(device, _)| _ = unheard.remove(device));
+        }
+        Ok(Vec::from_iter(unheard))
+    }
+
+    /// Whether `epoch` was seen too lately to have been emptied, or one home shows its marker now.
+    pub(super) async fn has_sign_of_life(&self, epoch: &Epoch) -> bool {
+        let (seen, drain_time) = (*self.lookout.seen_alive.lock(), self.with(State::drain_time));
+        // A founder's first epoch is not in the stores yet, and the kit saves nothing.
+        if self.reach.anchor().is_none() || seen.is_some_and(|at| self.now() < at + drain_time) {
+            return true;
+        }
+        let (sent, stratum) = (self.now(), &epoch.stratum);
+        let shows = self.shows(&stratum.homes, stratum.key.marker().name, Need::One).await;
+        if shows == Ok(true) {
+            *self.lookout.seen_alive.lock() = Some(sent);
+        }
+        shows == Ok(true)
+    }
+
+    /// Settles whether an epoch that no grant follows is abandoned.
+    pub(super) async fn judge_life(&self, epoch: &Epoch, has_sign: bool) -> Result<()> {
+        let (sent, was_abandoned) = (self.now(), self.with(State::is_abandoned));
+        let mut lives = has_sign || self.top().id() != epoch.id();
+        if !lives {
+            lives = self.is_anything_left(epoch).await?;
+            // A new epoch may not show yet.
+            if !lives && !was_abandoned {
+                self.clock().sleep(self.staleness()).await;
+                lives = self.is_anything_left(epoch).await?;
+            }
+            *self.lookout.seen_alive.lock() = lives.then_some(sent);
+        }
+        if lives == was_abandoned {
+            self.state.lock().doubts.abandoned = (!lives).then(|| epoch.id());
+            self.reach.rare(if lives { "an epoch came back" } else { "an epoch was abandoned" });
+            self.reach.announce_change();
+        }
+        Ok(())
+    }
+
+    /// Whether the homes have an epoch's commit or marker, or the marker of one before it. Whoever
+    /// empties an epoch leaves none of these.
+    async fn is_anything_left(&self, epoch: &Epoch) -> Result<bool> {
+        let (stratum, earlier) = (&epoch.stratum, epoch.ancestors.iter().rev());
+        let markers = earlier.take(EARLIER_EPOCHS_MAX).chain([stratum]).map(|it| it.key.marker());
+        let looks = markers.chain([stratum.key.commit()]);
+        let looks = looks.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
+        Ok(try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true))
+    }
+
+    async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
+        let found = self.reach.find(homes, name, need, Traffic::Control, |_| Some(())).await?;
+        Ok(!found.values.is_empty())
+    }
+}
