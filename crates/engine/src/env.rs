@@ -155,6 +155,13 @@ pub trait Store: Send + Sync {
     /// Removes an object, whether or not it is there.
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError>;
 
+    /// How often the store's account has run short of requests, even if those were served in the end.
+    /// The engine slows down what can wait when this grows. A client that has to ration its requests
+    /// goes by [`crate::Urgency::of`].
+    fn shortages(&self) -> u64 {
+        0
+    }
+
     /// Tries whether the store allows more than those three. It fails where it is left in doubt.
     async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)

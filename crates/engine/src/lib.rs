@@ -48,4 +48,5 @@ pub use env::*;
 pub use error::{Error, Result};
 pub use links::open_link;
 pub use permit::Lease;
+pub use reach::Urgency;
 pub use space::Space;

@@ -16,6 +16,7 @@ pub mod link;
 pub mod manifest;
 pub mod names;
 pub mod news;
+pub mod parity;
 pub mod pickup;
 
 mod arena;

@@ -110,6 +110,11 @@ impl Ticket {
         Place::new(self.share_name(index), unwrap_key.derive("share key", &()))
     }
 
+    /// The key to the [parity](crate::parity) that a home store holds in place of a lost share.
+    pub fn parity_key(&self) -> Place {
+        Place::derive(&self.seed, "parity key", &())
+    }
+
     /// Where an admin that the device does not know yet leaves proof of its appointment.
     pub fn introduction(&self) -> Name {
         Name::from_digest(&self.seed.digest("introduction", &()))

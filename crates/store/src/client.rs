@@ -2,7 +2,10 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     address::{Address, Location},
+    allowance::Allowance,
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
     logins::Logins,
     pacing::{Pacer, Slot, jitter},
@@ -25,6 +29,11 @@ use crate::{
 
 /// The first back-off. Each is twice the last, with jitter.
 const BACK_OFF_MIN: Duration = Duration::from_millis(50);
+
+/// How long a store that serves some requests and refuses others is kept asking, and the longest
+/// back-off meanwhile. Giving up would waste the requests that led to this one.
+const RATIONED_PATIENCE: Duration = Duration::from_secs(10);
+const RATIONED_BACK_OFF_MAX: Duration = Duration::from_millis(200);
 
 /// How often a request that failed, and was not throttled, is sent again. The engine has other
 /// copies to turn to, and retries in its own time.
@@ -65,10 +74,11 @@ pub(crate) struct Client {
 struct Estimate(Option<(Duration, Duration)>);
 
 impl Client {
-    pub fn new(backend: Box<dyn Backend>, address: &Address) -> Self {
+    pub fn new(backend: Box<dyn Backend>, address: &Address, allowance: Arc<Allowance>) -> Self {
+        address.rate.inspect(|rate| allowance.limit(*rate));
         Self {
             backend,
-            pacer: Pacer::new(address.rate),
+            pacer: Pacer::new(allowance),
             logins: Logins::new(matches!(address.location, Location::WebDav(_))),
             witness: Witness::default(),
             forbids_absent: AtomicBool::new(false),
@@ -150,11 +160,19 @@ impl Client {
                 }
                 Retry::IfHarmless | Retry::Never => return Err(failure.error),
             };
+            let is_rationed = failure.error.kind == StoreErrorKind::Throttled
+                && failure.pause.is_none()
+                && self.pacer.allowance.is_in_service();
+            let patience = if is_rationed { patience.max(RATIONED_PATIENCE) } else { patience };
             if first_failure.get_or_insert_with(Instant::now).elapsed() + wait > patience {
                 return Err(failure.error);
             }
             sleep(wait + jitter(back_off)).await;
             back_off *= 2;
+            if is_rationed {
+                // The allowance keeps each request away for as long as its urgency says.
+                back_off = back_off.min(RATIONED_BACK_OFF_MAX);
+            }
         }
     }
 
@@ -192,9 +210,17 @@ impl Client {
                     }
                 }
                 self.failures_in_a_row.store(0, Relaxed);
+                self.pacer.allowance.note_answer();
                 slot.succeed(answer.object.as_ref().map_or(sent, Bytes::len));
             }
-            Err(failure) => self.note_failure(failure, slot, traffic),
+            Err(failure) => {
+                // Some stores allow one put a second to a name, which says nothing of the others.
+                let may_overwrite = matches!(verb, Verb::Put(..)) && traffic == Traffic::Control;
+                if failure.error.kind == StoreErrorKind::Throttled && !may_overwrite {
+                    self.pacer.allowance.note_refusal();
+                }
+                self.note_failure(failure, slot, traffic);
+            }
         }
         outcome
     }
@@ -230,7 +256,7 @@ impl Client {
         let count = if is_throttled { &self.throttlings } else { &self.failures_in_a_row };
         count.fetch_add(1, Relaxed);
         if let Some(pause) = failure.pause {
-            self.pacer.pause(pause);
+            self.pacer.allowance.pause(pause);
         }
         if is_throttled || failure.pause.is_some() {
             slot.strain();
@@ -243,9 +269,12 @@ impl Client {
     async fn hedge_due(&self, traffic: Traffic) {
         let delay = self.get_times[traffic as usize].lock().unusual();
         if let Some(delay) = delay {
+            let shortages = self.shortages();
             sleep(delay.max(HEDGE_DELAY_MIN)).await;
             let spend = |credit: u32| credit.checked_sub(GETS_PER_HEDGE);
-            if self.hedge_credit.fetch_update(Relaxed, Relaxed, spend).is_ok() {
+            if self.shortages() == shortages
+                && self.hedge_credit.fetch_update(Relaxed, Relaxed, spend).is_ok()
+            {
                 return;
             }
         }
@@ -295,6 +324,10 @@ impl Store for Client {
             self.confirmed(name, Verb::Delete, traffic).await?;
         }
         Ok(())
+    }
+
+    fn shortages(&self) -> u64 {
+        self.pacer.allowance.shortages()
     }
 
     async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::{
     address::{Address, Location},
+    allowance::Allowance,
     backend,
     client::Client,
     http::Dialer,
@@ -25,8 +26,10 @@ const SPARE_CONNECTIONS: usize = 20;
 pub struct Connector {
     dialer: Arc<Dialer>,
     label: Option<String>,
-    /// Spaces on one store share its connections and limits.
+    /// Spaces on one store share its connections.
     clients: Mutex<HashMap<Key, Arc<Client>>>,
+    /// Stores on one account share its limits.
+    accounts: Mutex<HashMap<(String, String), Arc<Allowance>>>,
 }
 
 /// A URL, a credential, and for a directory the bound that its mount must keep.
@@ -67,7 +70,12 @@ impl Connector {
     }
 
     fn with(dialer: Dialer) -> Self {
-        Self { dialer: Arc::new(dialer), label: None, clients: Mutex::default() }
+        Self {
+            dialer: Arc::new(dialer),
+            label: None,
+            clients: Mutex::default(),
+            accounts: Mutex::default(),
+        }
     }
 
     pub(crate) fn client(&self, spec: &StoreSpec) -> Result<Arc<Client>, StoreError> {
@@ -81,7 +89,18 @@ impl Connector {
         }
         let (location, label) = (&address.location, self.label.as_deref());
         let backend = backend::open(location, &spec.credential, staleness, label, &self.dialer)?;
-        Ok(clients.entry(key).or_insert(Arc::new(Client::new(backend, &address))).clone())
+        // A directory has no account. Elsewhere it is the user or the key's id, or else the token.
+        let user = if is_directory {
+            &spec.url[..]
+        } else {
+            spec.credential.split(':').next().unwrap_or_default()
+        };
+        let allowance =
+            self.accounts.lock().entry((location.server(), user.to_owned())).or_default().clone();
+        Ok(clients
+            .entry(key)
+            .or_insert(Arc::new(Client::new(backend, &address, allowance)))
+            .clone())
     }
 }
 

@@ -29,6 +29,7 @@ pub mod probe;
 pub mod server;
 
 mod address;
+mod allowance;
 mod backend;
 mod client;
 mod connector;

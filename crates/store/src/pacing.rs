@@ -1,15 +1,15 @@
-//! Decides when a request may go to a store: concurrency windows, a rate limit, and pauses.
+//! Decides when a request may go to a store: concurrency windows, and its account's allowance.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use cranny_engine::{StoreError, Traffic, Urgency};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, timeout},
 };
 
-use crate::trouble::timed_out;
+use crate::{allowance::Allowance, trouble::timed_out};
 
 /// A window's first size. It doubles with each round trip until the store shows strain.
 const WINDOW_START: usize = 64;
@@ -34,27 +34,13 @@ const TRANSFER_TIME_MAX: Duration = Duration::from_secs(8);
 /// How long a request queues behind others that time out. Behind slow ones it waits its turn.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// The longest `Retry-After` that is obeyed. A wrong one must not silence a store for good.
-const PAUSE_MAX: Duration = Duration::from_secs(600);
-
-/// How much of a rate limit may be spent at once.
-const BURST: Duration = Duration::from_millis(250);
-
 /// The pace of one device's requests to one store.
 pub(crate) struct Pacer {
     /// One for each kind of traffic, so that none waits for another's slots.
     windows: [Window; 4],
     /// For large transfers of content, and for large moves.
     large_windows: [Window; 2],
-    interval: Option<Duration>,
-    clock: Mutex<Clock>,
-}
-
-struct Clock {
-    /// The end of the pause that the store asked for.
-    resume_at: Instant,
-    /// When the rate limit will have paid for all control requests so far, and for all requests.
-    paid_at: [Instant; 2],
+    pub allowance: Arc<Allowance>,
 }
 
 /// A limit on concurrent requests that grows while they succeed, and halves when they do not.
@@ -87,13 +73,11 @@ pub(crate) struct Slot<'a> {
 pub(crate) struct Loan<'a>(&'a Window);
 
 impl Pacer {
-    pub fn new(rate: Option<u32>) -> Self {
-        let now = Instant::now();
+    pub fn new(allowance: Arc<Allowance>) -> Self {
         Self {
             windows: std::array::from_fn(|_| Window::new(WINDOW_START)),
             large_windows: std::array::from_fn(|_| Window::new(LARGE_WINDOW_START)),
-            interval: rate.map(|rate| Duration::from_secs(1) / rate),
-            clock: Mutex::new(Clock { resume_at: now, paid_at: [now; 2] }),
+            allowance,
         }
     }
 
@@ -110,40 +94,13 @@ impl Pacer {
             Traffic::Move if bytes >= LARGE_BYTES_MIN => &self.large_windows[1],
             _ => &self.windows[traffic as usize],
         };
+        // A window lets requests through in order, so they are ranked before it.
+        let urgency = Urgency::of(traffic);
+        self.allowance.take_turn(urgency).await;
         let mut slot = window.enter().await?;
-        while let Some(until) = self.turn(traffic, patience)? {
-            sleep_until(until).await;
-        }
+        self.allowance.stay_away(urgency, patience).await?;
         slot.taken_at = Instant::now();
         Ok(slot)
-    }
-
-    /// Sends nothing for `duration`, as the store asked.
-    pub fn pause(&self, duration: Duration) {
-        let mut clock = self.clock.lock();
-        clock.resume_at = clock.resume_at.max(Instant::now() + duration.min(PAUSE_MAX));
-    }
-
-    /// Takes a turn, or says when to ask again.
-    fn turn(&self, traffic: Traffic, patience: Duration) -> Result<Option<Instant>, StoreError> {
-        let (now, mut clock) = (Instant::now(), self.clock.lock());
-        let pause = clock.resume_at - now;
-        if pause > patience {
-            let message = format!("it asked for a pause, which ends in {} s", pause.as_secs());
-            return Err(StoreError { kind: StoreErrorKind::Throttled, message });
-        }
-        if !pause.is_zero() {
-            // Without jitter, every paused device would come back in the same instant.
-            return Ok(Some(clock.resume_at + jitter(pause / 4)));
-        }
-        let Some(interval) = self.interval else { return Ok(None) };
-        // Control requests answer only to their own spending. The rest get what is left over.
-        let accounts = &mut clock.paid_at[usize::from(traffic > Traffic::Control)..];
-        if accounts[0] > now + BURST {
-            return Ok(Some(accounts[0] - BURST));
-        }
-        accounts.iter_mut().for_each(|paid_at| *paid_at = now.max(*paid_at) + interval);
-        Ok(None)
     }
 }
 
@@ -265,24 +222,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn control_passes_full_windows_and_a_spent_rate_limit() {
-        for rate in [None, Some(20)] {
-            let pacer = Pacer::new(rate);
-            let _bulk = (fill(&pacer, Traffic::Content), fill(&pacer, Traffic::Move));
-            assert!(!fill(&pacer, Traffic::Control).is_empty());
-        }
+    async fn control_passes_full_windows() {
+        let pacer = Pacer::new(Arc::default());
+        let _bulk = (fill(&pacer, Traffic::Content), fill(&pacer, Traffic::Move));
+        assert!(!fill(&pacer, Traffic::Control).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_lease_passes_suspended_control_requests() {
-        let pacer = Pacer::new(None);
+        let pacer = Pacer::new(Arc::default());
         let _suspended = fill(&pacer, Traffic::Control);
         assert!(!fill(&pacer, Traffic::Lease).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn one_overload_halves_the_window_once_and_successes_widen_it() {
-        let pacer = Pacer::new(None);
+        let pacer = Pacer::new(Arc::default());
         fill(&pacer, Traffic::Content).into_iter().for_each(Slot::strain);
         assert_eq!(fill(&pacer, Traffic::Content).len(), WINDOW_START / 2);
         for _ in 0..40 {
@@ -293,7 +248,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_outwaits_slow_requests_but_not_stuck_ones() {
-        let pacer = Pacer::new(None);
+        let pacer = Pacer::new(Arc::default());
         let mut slots = fill(&pacer, Traffic::Content);
         let mut queued = pin!(pacer.admit(Traffic::Content, 0, PATIENCE));
         assert!(timeout(QUEUE_TIME_MAX * 10, &mut queued).await.is_err());
@@ -304,32 +259,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn large_transfers_multiply_only_on_a_link_that_carries_them() {
         for (time, expected) in [(Duration::from_millis(100), 132), (Duration::from_secs(60), 2)] {
-            let pacer = Pacer::new(None);
+            let pacer = Pacer::new(Arc::default());
             let first = fill_with(&pacer, Traffic::Content, 4 << 20);
             assert_eq!(first.len(), LARGE_WINDOW_START);
             tokio::time::advance(time).await;
             first.into_iter().for_each(|slot| slot.succeed(4 << 20));
             assert_eq!(fill_with(&pacer, Traffic::Content, 4 << 20).len(), expected);
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_rate_limit_holds() {
-        let (pacer, start) = (Pacer::new(Some(100)), Instant::now());
-        for _ in 0..1000 {
-            pacer.admit(Traffic::Content, 0, PATIENCE).await.unwrap();
-        }
-        assert_eq!((start.elapsed() + BURST).as_secs_f64().round(), 10.0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_short_pause_is_waited_out_and_a_long_one_fails_at_once() {
-        let (pacer, start) = (Pacer::new(None), Instant::now());
-        pacer.pause(PATIENCE / 2);
-        pacer.admit(Traffic::Control, 0, PATIENCE).await.unwrap();
-        assert!(start.elapsed() >= PATIENCE / 2);
-        pacer.pause(PATIENCE * 2);
-        let refused = pacer.admit(Traffic::Control, 0, PATIENCE).now_or_never().unwrap();
-        assert_eq!(refused.err().unwrap().kind, StoreErrorKind::Throttled);
     }
 }

@@ -1,6 +1,6 @@
 //! Finding a blob, and putting it together from its pieces.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -9,6 +9,7 @@ use cranny_format::{
     layout::{Layout, Pieces},
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::sync::oneshot;
 
 use crate::{
     Error, Result, Space, Traffic,
@@ -22,33 +23,47 @@ const PATIENCE: Duration = Duration::from_secs(1);
 impl Space {
     /// Fetches a blob from whichever epoch holds it. A move puts the new copy before it deletes the
     /// old one, so looking upward finds it, once staleness has passed.
+    ///
+    /// A store that is out holds up neither the next epoch nor the next look. Its reads stay on
+    /// their way, and are waited for only when nobody else can have the blob.
     pub(super) async fn get_blob(&self, row: &UploadRow, blob: BlobId) -> Result<Bytes> {
-        let deadline = self.now() + self.staleness();
-        let mut everywhere = false;
-        loop {
-            let last = everywhere && self.now() >= deadline;
-            let top = self.top().id();
-            match self.find_blob(row, blob, last, Traffic::Content).await {
-                Ok(Some((_, plain))) => return Ok(plain),
-                Ok(None) => {}
-                // The store that is out may only hide that the blob has moved to an epoch not yet known.
-                Err(_) if self.hold_epoch().await?.epoch.id() != top => continue,
-                // Or that it was rescued into an epoch that receives no moves.
-                Err(error) => {
-                    let others = self.with(|state| state.unlikely_holders(row));
-                    let found = self.read_first(others, row, blob, Traffic::Content).await;
-                    return found.ok().flatten().map(|(_, plain)| plain).ok_or(error);
+        let visible = self.now() + self.staleness();
+        let mut search = Search::default();
+        for look in 0.. {
+            let is_last = look > 0 && self.now() >= visible;
+            search.failure = None;
+            for epoch in self.with(|state| state.epochs_to_search(row, is_last)) {
+                let (doubt, doubted) = oneshot::channel();
+                let stratum = self.stratum(epoch);
+                search.reads.push(async move {
+                    self.read_blob(&stratum, row, blob, Traffic::Content, Some(doubt)).await
+                });
+                if let ControlFlow::Break(plain) = search.beside(doubted).await {
+                    return Ok(plain);
                 }
             }
-            if last {
-                self.claims.note_damaged([blob.upload]);
-                return Err(Error::Missing);
+            if is_last {
+                break;
             }
             self.reach.rare("a blob was not where it was expected");
-            self.clock().sleep(self.staleness() / 4).await;
-            self.recheck_epoch().await?;
-            everywhere = true;
+            // A store that was stale once need not be again, so the second look comes at once.
+            let pause = if look == 0 { Duration::ZERO } else { self.staleness() / 4 };
+            let pause = self.clock().sleep_until(visible.min(self.now() + pause));
+            let ready = async { tokio::join!(biased; pause, self.recheck_epoch()).1 };
+            match search.beside(ready).await {
+                ControlFlow::Break(plain) => return Ok(plain),
+                ControlFlow::Continue(lease) => drop(lease?),
+            }
         }
+        if let Some(plain) = search.finish().await? {
+            return Ok(plain);
+        }
+        // Reads that overlap could pass a blob as it moves, so these go one after another.
+        let found = self.find_blob(row, blob, true, Traffic::Content).await?;
+        found.map(|(_, plain)| plain).ok_or_else(|| {
+            self.claims.note_damaged([blob.upload]);
+            Error::Missing
+        })
     }
 
     /// Looks once in each epoch that should hold a blob, and with `everywhere` in all others too.
@@ -79,7 +94,7 @@ impl Space {
     ) -> Result<Option<(EpochId, Bytes)>> {
         let mut result = Ok(None);
         for epoch in epochs {
-            match self.read_blob(&self.stratum(epoch), row, blob, traffic).await {
+            match self.read_blob(&self.stratum(epoch), row, blob, traffic, None).await {
                 Ok(Some(plain)) => return Ok(Some((epoch, plain))),
                 Ok(None) => {}
                 Err(error) => result = Err(error),
@@ -89,23 +104,30 @@ impl Space {
     }
 
     /// Fetches a blob from one epoch. `None` means that every store answered, and too few of them
-    /// have a good piece.
+    /// have a good piece. It drops `doubt` as soon as the blob is likely to be elsewhere.
     async fn read_blob(
         &self,
         stratum: &Stratum,
         row: &UploadRow,
         blob: BlobId,
         traffic: Traffic,
+        mut doubt: Option<oneshot::Sender<()>>,
     ) -> Result<Option<Bytes>> {
         let layout = &Arc::new(Layout::new(stratum, blob));
         let mut untried = VecDeque::from(self.ranks_to_try(layout));
         let (mut flight, mut awaited) = (FuturesUnordered::new(), VecDeque::new());
         let (mut pieces, mut result) = (Pieces::new(), Ok(None));
         let (mut to_ask, mut hedge, mut doubtful) = (layout.scheme.needed, None, false);
+        let mut lacking = 0;
         loop {
             for rank in untried.drain(..to_ask.min(untried.len())) {
                 flight.push(self.read_piece(layout, rank, traffic).map(move |piece| (rank, piece)));
                 awaited.push_back(rank);
+            }
+            let is_short = lacking > 0 && untried.is_empty();
+            if is_short && pieces.len() + awaited.len() < layout.scheme.quorum {
+                // Only a blob that has lost pieces can still turn up, so others may have the turn.
+                (doubt, hedge) = (None, None);
             }
             let hedge_due = async {
                 self.clock().sleep(PATIENCE).await;
@@ -121,10 +143,15 @@ impl Space {
                     to_ask = 1;
                     continue;
                 }
+                () = self.clock().sleep(PATIENCE), if is_short && doubt.is_some() => {
+                    (doubt, hedge, to_ask) = (None, None, 0);
+                    continue;
+                }
             };
             let Some((rank, piece)) = answer else { return result };
             let position = awaited.iter().position(|it| *it == rank).expect("it was asked");
             awaited.remove(position);
+            lacking += usize::from(matches!(piece, Ok(None)));
             to_ask = match piece {
                 Ok(Some(piece)) => {
                     pieces.insert(rank, piece);
@@ -145,7 +172,9 @@ impl Space {
                     }
                 }
                 // The likeliest cause is that this epoch has none of it, so ask the rest at once.
-                Ok(None) if pieces.is_empty() && awaited.is_empty() => untried.len(),
+                Ok(None) if pieces.is_empty() && (awaited.is_empty() || lacking > 1) => {
+                    untried.len()
+                }
                 Ok(None) => 1,
                 Err(error) => {
                     result = Err(error);
@@ -203,7 +232,51 @@ impl Space {
     }
 }
 
+/// The reads of one blob that are on their way.
+struct Search<F> {
+    reads: FuturesUnordered<F>,
+    failure: Option<Error>,
+}
+
+impl<F> Default for Search<F> {
+    fn default() -> Self {
+        Self { reads: FuturesUnordered::new(), failure: None }
+    }
+}
+
+impl<F: Future<Output = Result<Option<Bytes>>>> Search<F> {
+    /// Does `work`, unless a read brings the blob first.
+    async fn beside<T>(&mut self, work: impl Future<Output = T>) -> ControlFlow<Bytes, T> {
+        tokio::select! {
+            biased;
+            Ok(Some(plain)) = self.finish() => ControlFlow::Break(plain),
+            outcome = work => ControlFlow::Continue(outcome),
+        }
+    }
+
+    /// Waits for the blob, or for every read to end without it.
+    async fn finish(&mut self) -> Result<Option<Bytes>> {
+        while let Some(read) = self.reads.next().await {
+            match read {
+                Ok(None) => {}
+                Err(error) => self.failure = Some(error),
+                found => return found,
+            }
+        }
+        self.failure.clone().map_or(Ok(None), Err)
+    }
+}
+
 impl State {
+    /// The epochs in which to look for a blob, likeliest first. An upload may have been reserved
+    /// long before the epoch that it was put in.
+    fn epochs_to_search(&self, row: &UploadRow, everywhere: bool) -> Vec<EpochId> {
+        let mut epochs = self.holders(row);
+        epochs.sort_by_key(|epoch| row.epochs.first().is_some_and(|put_in| epoch < put_in));
+        epochs.extend(everywhere.then(|| self.unlikely_holders(row)).into_iter().flatten());
+        epochs
+    }
+
     /// The epochs beyond [`Self::holders`] in which a blob could lie, newest first.
     fn unlikely_holders(&self, row: &UploadRow) -> Vec<EpochId> {
         let holders = self.holders(row);

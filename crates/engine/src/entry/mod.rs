@@ -4,6 +4,7 @@
 mod create;
 mod join;
 mod leave;
+mod parity;
 mod pickup;
 mod recover;
 mod sponsor;

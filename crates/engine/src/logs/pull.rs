@@ -1,6 +1,9 @@
 //! Reading logs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     DeviceId,
@@ -11,6 +14,7 @@ use cranny_format::{
 
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
+    news::wait_for_promise,
     reach::Need,
     state::{State, chains::Verified},
     tasks::{concurrently, try_concurrently},
@@ -18,6 +22,9 @@ use crate::{
 
 /// One device's log in one epoch.
 pub(crate) type Log = (EpochId, DeviceId);
+
+/// How long some logs are said to be.
+pub(crate) type Lengths = BTreeMap<Log, u64>;
 
 /// Logs are read in batches that each commit once. Several overlap, so that one slow answer does
 /// not leave the link idle.
@@ -28,6 +35,8 @@ const LOGS_PER_OVERLAP: usize = 5 * LOGS_PER_BATCH;
 const BATCHES_AT_ONCE: [usize; 2] = [2, 16];
 /// The most positions of one log that are asked for together.
 const READ_AHEAD_MAX: u64 = 32;
+/// Up to this many devices, one that has just started reads this many times as far ahead as it has come.
+const GROWTHS: [(usize, u64); 2] = [(32, 16), (150, 4)];
 /// A longer log is taken in several goes, to bound memory.
 const BYTES_AT_ONCE: usize = 4 << 20;
 /// Manifests grow severalfold as rows in memory, so this many bytes of them make one commit.
@@ -81,6 +90,15 @@ impl Space {
             tokio::join!(biased; self.catch_up_from(visible), self.mend_own_log(own_log));
         caught_up.and(mended)?;
         self.flush().await
+    }
+
+    /// Sees all that a running device is promised to, without waiting out the stores' staleness. It
+    /// may miss what was saved in the last few seconds.
+    pub async fn read_news(&self) -> Result<()> {
+        let from = self.now() + wait_for_promise(self.staleness());
+        self.reach.hold_lease().await?;
+        self.clock().sleep_until(from).await;
+        self.catch_up_from(from).await
     }
 
     /// Catches up with requests sent from `moment` on. Beside a run's first reading, another would
@@ -165,7 +183,12 @@ impl Space {
 
     /// Reads these logs to their ends. One that fails does not stop the others.
     pub(crate) async fn scan(&self, logs: BTreeSet<Log>, need: Need) -> Result<()> {
-        self.scan_with(logs, need, true).await
+        self.scan_with(logs, &Lengths::new(), need, true).await
+    }
+
+    /// [`Self::scan`] for logs whose lengths a relay has reported, so that each takes one round trip.
+    pub(crate) async fn scan_reported(&self, lengths: &Lengths) -> Result<()> {
+        self.scan_with(lengths.keys().copied().collect(), lengths, Need::Quorum, true).await
     }
 
     /// Takes in entries that were read from logs or from a digest.
@@ -190,19 +213,26 @@ impl Space {
         for mut logs in self.with(State::admin_logs) {
             let revoked = self.with(|state| state.standing.revoked.clone());
             logs.retain(|(_, admin)| !revoked.contains(admin));
-            self.scan_with(logs, Need::Quorum, false).await?;
+            self.scan_with(logs, &Lengths::new(), Need::Quorum, false).await?;
         }
         self.read_closings().await
     }
 
-    async fn scan_with(&self, mut logs: BTreeSet<Log>, need: Need, guarded: bool) -> Result<()> {
+    async fn scan_with(
+        &self,
+        mut logs: BTreeSet<Log>,
+        lengths: &Lengths,
+        need: Need,
+        guarded: bool,
+    ) -> Result<()> {
         let mut result = Ok(());
         while !logs.is_empty() {
             let round = Vec::from_iter(std::mem::take(&mut logs));
             // No read may be left unpolled while a batch is accepted. It would keep its place in
             // the store's queue, in front of the requests that accepting makes.
-            let batches =
-                round.chunks(LOGS_PER_BATCH).map(|batch| self.scan_batch(batch, need, guarded));
+            let batches = round
+                .chunks(LOGS_PER_BATCH)
+                .map(|batch| self.scan_batch(batch, lengths, need, guarded));
             let [least, most] = BATCHES_AT_ONCE;
             let at_once = round.len().div_ceil(LOGS_PER_OVERLAP).clamp(least, most);
             for (unfinished, outcome) in concurrently(at_once, batches).await {
@@ -214,8 +244,15 @@ impl Space {
     }
 
     /// Reads some logs and accepts what they hold. Returns those that may go on.
-    async fn scan_batch(&self, logs: &[Log], need: Need, guarded: bool) -> (Vec<Log>, Result<()>) {
-        let read = |&log| async move { (log, self.read_log(log, need).await) };
+    async fn scan_batch(
+        &self,
+        logs: &[Log],
+        lengths: &Lengths,
+        need: Need,
+        guarded: bool,
+    ) -> (Vec<Log>, Result<()>) {
+        let read =
+            |&log| async move { (log, self.read_log(log, lengths.get(&log).copied(), need).await) };
         let (mut entries, mut unfinished, mut result) = (Vec::new(), Vec::new(), Ok(()));
         for (log, read) in concurrently(LOGS_PER_BATCH, logs.iter().map(read)).await {
             match read {
@@ -267,7 +304,7 @@ impl Space {
         let (epoch, admins) =
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
         for admin in admins {
-            let (entries, _) = self.read_log((epoch, admin), Need::Quorum).await?;
+            let (entries, _) = self.read_log((epoch, admin), None, Need::Quorum).await?;
             self.hold_epoch().await?;
             self.update(|state, update| {
                 entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
@@ -277,7 +314,12 @@ impl Space {
     }
 
     /// Reads a log from this device's cursor, and says whether it may go on.
-    async fn read_log(&self, log: Log, need: Need) -> Result<(Vec<Verified>, bool)> {
+    async fn read_log(
+        &self,
+        log: Log,
+        length: Option<u64>,
+        need: Need,
+    ) -> Result<(Vec<Verified>, bool)> {
         let start = self.with(|state| state.chains.cursor(log.0, log.1));
         // Without its high-water mark, a reader believes whichever entry of another device's a store
         // shows it last.
@@ -285,10 +327,11 @@ impl Space {
             if self.keeps(Safeguard::HighWaterMark) || log.1 == self.me { start } else { 0 };
         let (mut entries, mut next, mut bytes) = (Vec::new(), start, 0);
         // A device that has just started may be far behind. Among few logs, guessing costs little.
-        let few = self.with(|state| state.roster.devices.len()) <= READ_AHEAD_MAX as usize;
+        let devices = self.with(|state| state.roster.devices.len());
+        let bold = GROWTHS.into_iter().find(|(most, _)| devices <= *most).map(|(_, growth)| growth);
         // A log that this run has read before is at most an entry or two longer.
         let is_read = start > 0 && self.with(|state| state.chains.heard.contains_key(&log.1));
-        let growth = if few && !is_read && !self.is_caught_up() { READ_AHEAD_MAX / 2 } else { 1 };
+        let growth = bold.filter(|_| !is_read && !self.is_caught_up()).unwrap_or(1);
         // Large manifests alternate with small reservations, so the latest entry is no guide.
         let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
@@ -296,6 +339,8 @@ impl Space {
         while bytes < BYTES_AT_ONCE {
             let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
             let guess = if earlier.is_some() || is_urgent { room } else { (next - start) * growth };
+            let reported = length.and_then(|length| length.checked_sub(next));
+            let guess = reported.map_or(guess, |left| left.saturating_add(1));
             let window = next..next + guess.clamp(1, READ_AHEAD_MAX.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))

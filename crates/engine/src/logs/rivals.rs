@@ -48,18 +48,49 @@ const NOTES_AT_ONCE: usize = 8;
 /// Devices, each with the epochs to tell it of, lowest first.
 type Untold = Vec<(DeviceId, Vec<Arc<Epoch>>)>;
 
+/// For each epoch, the active devices that do not hold it. Finding them takes a pass over the roster.
+type Missed = BTreeMap<EpochId, Vec<DeviceId>>;
+
 impl State {
+    /// The active devices that do not hold `epoch`.
+    fn missed_by(&self, epoch: &Epoch) -> Vec<DeviceId> {
+        // Both are in order, so no recipient need be looked up.
+        let mut recipients = epoch.recipients.iter().peekable();
+        let others = self.roster.devices.keys().filter(|device| {
+            while recipients.next_if(|recipient| recipient < device).is_some() {}
+            recipients.peek() != Some(device)
+        });
+        others
+            .copied()
+            .filter(|id| !self.standing.revoked.contains(id) && !self.holds(*id, epoch))
+            .collect()
+    }
+
     /// The devices that may be in `epoch` and not know of some other open one.
     fn untold(&self, epoch: &Epoch) -> Untold {
+        self.untold_given(epoch, &mut Missed::new())
+    }
+
+    /// [`Self::untold`] for each open epoch.
+    fn all_untold(&self) -> Vec<(Arc<Epoch>, Untold)> {
+        let mut missed = Missed::new();
+        self.open_records().map(|it| (it.clone(), self.untold_given(it, &mut missed))).collect()
+    }
+
+    fn untold_given(&self, epoch: &Epoch, missed: &mut Missed) -> Untold {
         let known: BTreeSet<_> = epoch.strata().map(|stratum| stratum.id).collect();
         let is_admin = |device: &DeviceId| epoch.admins.iter().any(|admin| admin.id() == *device);
         let is_tip = self.standing.tips.iter().any(|tip| tip.id() == epoch.id());
         let mut untold = BTreeMap::<_, Vec<_>>::new();
         for other in self.open_records().filter(|other| !known.contains(&other.id())) {
+            let missed = missed.entry(other.id()).or_insert_with(|| self.missed_by(other));
+            let mut lacking = BTreeSet::from_iter(missed.iter().copied());
             // A clone may have overwritten the grant that an admin seems to hold.
-            let lacks =
-                |device: &DeviceId| is_tip && is_admin(device) || !self.holds(*device, other);
-            let mut lacking = Vec::from_iter(self.active().filter(lacks));
+            lacking.extend(epoch.admins.iter().map(Identity::id).filter(|admin| {
+                is_tip
+                    && self.roster.devices.contains_key(admin)
+                    && !self.standing.revoked.contains(admin)
+            }));
             lacking.retain(|device| *device != self.me && self.is_last_in(*device, epoch));
             if lacking.is_empty() || self.standing.silenced.contains(&other.issuer) {
                 continue;
@@ -108,8 +139,7 @@ impl Space {
         }
         self.clock().sleep(LOOK_PAUSE).await;
         let mut next = Next::Idle;
-        for epoch in self.with(|state| Vec::from_iter(state.open_records().cloned())) {
-            let untold = self.with(|state| state.untold(&epoch));
+        for (epoch, untold) in self.with(State::all_untold) {
             let Some(newest) = untold.iter().flat_map(|(_, all)| all).map(|it| it.id()).max()
             else {
                 continue;

@@ -16,7 +16,6 @@ use super::{pace::DIGEST_PAUSE, relay::size_of, takeover::Strain};
 use crate::{
     Result, Space,
     logs::Log,
-    reach::Need,
     state::{State, chains::Verified},
 };
 
@@ -150,15 +149,16 @@ impl Space {
                 return Ok(());
             }
             logs.sort();
-            let logs: BTreeSet<_> = logs.into_iter().take(count).map(|(_, log)| log).collect();
+            let logs = logs.into_iter().take(count).map(|(_, log)| (log, backlog.wanted[&log].0));
+            let logs = BTreeMap::from_iter(logs);
             let began = self.now();
-            self.scan(logs.clone(), Need::Quorum).await?;
+            self.scan_reported(&logs).await?;
             self.accept_held(backlog).await?;
-            backlog.wanted.retain(|log, (_, since)| !(logs.contains(log) && is_vain(*since)));
+            backlog.wanted.retain(|log, (_, since)| !(logs.contains_key(log) && is_vain(*since)));
             if self.now() > began + self.reach.lease_length() {
                 return Ok(());
             }
-            tried.extend(logs);
+            tried.extend(logs.into_keys());
             count = count.saturating_mul(2);
         }
     }

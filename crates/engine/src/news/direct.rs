@@ -18,18 +18,42 @@ impl Space {
     /// reads every log each time, and seldom. Returns the pause to take.
     pub(super) async fn watch_logs(&self, listener: &mut Listener) -> Result<Duration> {
         let began = self.now();
-        self.hold_epoch().await?;
         let last = listener.watch_until.is_some_and(|until| began >= until);
         let devices = self.with(State::headcount);
         let is_large = devices > SMALL_SPACE_DEVICES;
         if last || is_large || listener.swept_at.is_none_or(|at| began >= at + SWEEP_PAUSE) {
-            self.scan_all(State::open_logs, Need::Quorum).await?;
-            if self.swept(listener, began)? {
+            if self.sweep_alone(listener).await? {
                 listener.watch_until = None;
             }
         } else {
-            self.scan(self.hot_logs(listener, HOT_FOR[0]), Need::Peek(self.reach.turn())).await?;
+            self.hold_epoch().await?;
+            let mut hot = self.hot_logs(listener, HOT_FOR[0]);
+            let drained = self.with(|state| state.drained_epochs(listener.drained));
+            hot.retain(|(epoch, _)| !drained.contains(epoch));
+            self.scan(hot, Need::Peek(self.reach.turn())).await?;
         }
         Ok(if is_large { own_sweep_pause(devices, self.news_delay()) } else { DIRECT_PAUSE })
+    }
+
+    /// Reads every log that may still grow, and returns whether that ends the watch. Where reads are
+    /// cheap it takes in the drained ones too, which a device on a slow link may have added to.
+    pub(super) async fn sweep_alone(&self, listener: &mut Listener) -> Result<bool> {
+        let (began, top) = (self.now(), self.top().id());
+        let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES
+            && listener.thrifty_pause < DIRECT_PAUSE;
+        let drained = listener.drained.filter(|_| !is_cheap);
+        let scan = || self.scan_all(|state| state.logs_to_sweep(drained), Need::Quorum);
+        if listener.thrifty_pause < DIRECT_PAUSE {
+            let (lease, scanned) = tokio::join!(biased; self.hold_epoch(), scan());
+            lease.and(scanned)?;
+        } else {
+            // A look that came first could lapse before anything was found, and be needed again.
+            scan().await?;
+            self.hold_epoch_for(Duration::ZERO).await?;
+        }
+        if self.top().id() != top {
+            scan().await?;
+        }
+        self.swept(listener, began)
     }
 }

@@ -12,10 +12,10 @@ use super::{
     Listener,
     backlog::Backlog,
     lane::{Lane, Venues},
-    pace::{self, DIGEST_PAUSE},
+    pace::{self, DIGEST_PAUSE, Route},
     takeover::Vacancy,
 };
-use crate::{Result, Space};
+use crate::{Result, Space, state::State};
 
 impl Space {
     /// Reads both lanes once, and relays for a term if one is vacant. Returns the pause to take.
@@ -60,24 +60,42 @@ impl Space {
             self.recheck_epoch().await?;
         }
         let mut due = began + DIGEST_PAUSE;
+        if self.route() == Route::Guarded {
+            match listener.lanes.iter().filter_map(Lane::on_time_until).max() {
+                Some(until) if now < until => due = due.min(until),
+                _ => self.sweep_for_want_of_relays(listener).await?,
+            }
+        }
+        let is_any_alive = listener.lanes.iter().any(|lane| lane.is_alive(now));
         for (index, lane) in (0..).zip(&mut listener.lanes) {
             if lane.is_alive(now) || lane.is_settled(&bells) {
                 lane.vacancy = None;
                 due = due.min(lane.alive_until.filter(|until| *until > now).unwrap_or(due));
                 continue;
             }
-            let vacancy =
-                lane.vacancy.get_or_insert_with(|| Vacancy::new(now, self.takeover_wait(index)));
-            let turn = vacancy.still_open(now, listener.strain);
+            let draw = || Vacancy::new(now, self.draw_turn(index, is_any_alive));
+            let vacancy = lane.vacancy.get_or_insert_with(draw);
+            let (turn, pause) = (vacancy.still_open(now, listener.strain), vacancy.turn.pause);
             // Its relay may only have moved on ahead of the other.
             if turn <= now && self.recheck_epoch().await?.epoch.id() == venues.current.id {
                 lane.vacancy = None;
-                self.relay(listener, index).await?;
+                self.relay(listener, index, pause.mul_f64(listener.strain.slowdown())).await?;
                 return Ok(Duration::ZERO);
             }
             due = due.min(turn);
         }
         covered.map(|()| due.saturating_sub(began))
+    }
+
+    /// Reads every log, unless this device has just done so. Under overload it does so more rarely.
+    async fn sweep_for_want_of_relays(&self, listener: &mut Listener) -> Result<()> {
+        let pause =
+            pace::affordable_sweep_pause(self.with(State::headcount)).max(pace::SWEEP_PAUSE);
+        let pause = pause.mul_f64(listener.strain.slowdown());
+        if listener.swept_at.is_none_or(|at| at + pause <= self.now()) {
+            self.sweep_alone(listener).await?;
+        }
+        Ok(())
     }
 
     /// The epochs in which to look for relays now.
@@ -95,7 +113,9 @@ impl Space {
         let Listener { lanes, backlog, strain, .. } = listener;
         let began = self.now();
         self.reach.hold_lease().await?;
-        self.read_both_boards(venues, lanes, backlog).await?;
+        // Accepting needs the epoch lease, and should not have to wait for a look after the boards.
+        let lease = self.hold_epoch_for(self.reach.patience());
+        tokio::join!(biased; self.read_both_boards(venues, lanes, backlog), lease).0?;
         // A store that was stale once need not be again, and the next poll is far off.
         if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.wall())) {
             self.read_both_boards(venues, lanes, backlog).await?;
@@ -105,6 +125,8 @@ impl Space {
         for (index, lane) in (0..).zip(lanes) {
             if self.with(|state| backlog.is_whole(state)) {
                 lane.skip_to_latest();
+            } else {
+                self.accept_held(backlog).await?;
             }
             self.hold(backlog, self.read_missed(venues, (index, lane), patience).await);
         }

@@ -66,6 +66,8 @@ pub(super) struct Lane {
     heard_at: Option<Duration>,
     /// When its relay counts as gone, unless the board changes.
     pub alive_until: Option<Duration>,
+    /// How long before the latest board its relay's latest complete sweep began.
+    lag: Option<Duration>,
     /// What the latest board proves read, once its digests are.
     covers: Option<Duration>,
     /// The bell values that a relay covered in full before it stopped.
@@ -82,6 +84,12 @@ impl Lane {
 
     pub fn is_alive(&self, now: Duration) -> bool {
         self.alive_until.is_some_and(|until| now < until)
+    }
+
+    /// When its next board counts as overdue, if its relay is at work and keeps up with the logs.
+    pub fn on_time_until(&self) -> Option<Duration> {
+        let keeps_up = self.lag.is_some_and(|lag| lag <= pace::LAG_MAX);
+        Some(self.heard_at.filter(|_| keeps_up)? + pace::BOARD_OVERDUE)
     }
 
     /// Whether its relay is at work and, by the wall clock, has put a board since the latest one.
@@ -190,7 +198,7 @@ impl Space {
             .unwrap_or(sent.saturating_sub(patience))
             .saturating_sub(staleness + DIGEST_PAUSE);
         lane.heard_at = (recent && lane.finished.is_none()).then(|| self.now());
-        lane.alive_until = lane.heard_at.map(|at| at + patience);
+        (lane.alive_until, lane.lag) = (lane.heard_at.map(|at| at + patience), lag);
         lane.covers = lag
             .filter(|_| recent)
             .map(|lag| put_after.saturating_sub(lag).saturating_sub(staleness));

@@ -15,7 +15,7 @@ mod relay;
 mod takeover;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -28,7 +28,13 @@ use cranny_format::{
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
-use self::{backlog::Backlog, lane::Lane, pace::RING_COVERS, takeover::Strain};
+pub(crate) use self::pace::wait_for_promise;
+use self::{
+    backlog::Backlog,
+    lane::Lane,
+    pace::{DIGEST_PAUSE, RING_COVERS, Route},
+    takeover::Strain,
+};
 use crate::{
     Result, Space,
     logs::Log,
@@ -111,6 +117,10 @@ struct Listener {
     /// When this poll should have begun.
     due: Option<Duration>,
     strain: Strain,
+    /// The least pause between polls that the home stores' rate limits leave room for.
+    thrifty_pause: Duration,
+    /// The latest shortage that it allows for.
+    short_at: Option<Duration>,
     lanes: [Lane; LANES as usize],
     backlog: Backlog,
 }
@@ -125,6 +135,21 @@ impl State {
         let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
         let single = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];
         relayed.chain(single).map(|place| place.name).collect()
+    }
+
+    /// The logs that a sweep must read, given the latest epoch whose ancestors have drained.
+    fn logs_to_sweep(&self, drained: Option<EpochId>) -> BTreeSet<Log> {
+        let (mut logs, drained) = (self.open_logs(), self.drained_epochs(drained));
+        logs.retain(|(epoch, _)| !drained.contains(epoch));
+        logs
+    }
+
+    /// Those ancestors, if their logs can no longer grow.
+    fn drained_epochs(&self, below: Option<EpochId>) -> BTreeSet<EpochId> {
+        let is_only_line = self.standing.open.len() > 1 && self.standing.tips.len() == 1;
+        let below = below.and_then(|epoch| self.epochs.records.get(&epoch));
+        let below = below.filter(|epoch| is_only_line && !self.misses_a_device(epoch));
+        below.map(|epoch| self.epochs.ancestors(epoch.id())).unwrap_or_default()
     }
 
     /// How many devices are not revoked.
@@ -162,7 +187,7 @@ impl Space {
         };
         // Someone who has just saved is likely to get an answer soon.
         let idle = listener.watch_until.is_none();
-        let due = began + pause;
+        let due = began + pause.max(self.give_way_to_saves(listener, began));
         listener.due = Some(due.max(self.now())).filter(|_| !idle);
         while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
             let changes = self.reach.changed.get();
@@ -176,14 +201,32 @@ impl Space {
         Ok(Next::Again)
     }
 
-    fn uses_relays(&self) -> bool {
-        let devices = self.with(State::headcount);
-        devices > SMALL_SPACE_DEVICES
-            && !pace::must_sweep(devices, self.staleness(), self.reach.lease_length())
+    /// The least pause before the next poll. Polls would use up all of a small allowance of requests.
+    fn give_way_to_saves(&self, listener: &mut Listener, began: Duration) -> Duration {
+        let short_at = self.reach.short_at(&self.top().stratum.homes);
+        let was_short = std::mem::replace(&mut listener.short_at, short_at) != short_at;
+        let short = was_short.then(|| self.now() - began);
+        let pause = pace::thrifty_pause(listener.thrifty_pause, short, self.news_delay());
+        listener.thrifty_pause = pause;
+        // A follower that came more rarely would need the digests that it had missed.
+        let pause = if self.uses_relays() { pause.min(2 * DIGEST_PAUSE) } else { pause };
+        // Devices that were refused together must not come back together.
+        pause - self.clock().jitter(pause / 16)
     }
 
+    fn route(&self) -> Route {
+        pace::route(self.with(State::headcount), self.staleness(), self.reach.lease_length())
+    }
+
+    fn uses_relays(&self) -> bool {
+        self.route() != Route::Direct
+    }
+
+    /// A device keeps the long lease well after its link has recovered, so that counts only while it
+    /// is needed.
     fn news_delay(&self) -> Duration {
-        pace::delay(self.staleness(), self.reach.lease_length())
+        let lease = (4 * self.reach.best_round_trip()).max(self.announced_lease());
+        pace::delay(self.staleness(), lease.min(self.reach.lease_length()))
     }
 
     /// Moves to a new epoch's bell. Writers in the old one ring a bell that this device no longer
@@ -268,25 +311,8 @@ impl Space {
         });
     }
 
-    /// The logs that a sweep must read. An older epoch's drop out once they can no longer grow.
-    fn logs_to_sweep(&self, listener: &Listener) -> std::collections::BTreeSet<Log> {
-        self.with(|state| {
-            let mut logs = state.open_logs();
-            let drained = listener.drained.and_then(|epoch| state.epochs.records.get(&epoch));
-            if let Some(drained) = drained
-                && state.standing.open.len() > 1
-                && state.standing.tips.len() == 1
-                && !state.misses_a_device(drained)
-            {
-                let older = state.epochs.ancestors(drained.id());
-                logs.retain(|(epoch, _)| !older.contains(epoch));
-            }
-            logs
-        })
-    }
-
     /// The logs of devices that wrote or rang lately.
-    fn hot_logs(&self, listener: &Listener, within: Duration) -> std::collections::BTreeSet<Log> {
+    fn hot_logs(&self, listener: &Listener, within: Duration) -> BTreeSet<Log> {
         let now = self.now();
         self.with(|state| {
             let lately = state

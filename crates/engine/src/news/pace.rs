@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::status::PROMISE;
+use crate::{state::standing::SMALL_SPACE_DEVICES, status::PROMISE};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -51,7 +51,26 @@ const SWEEP_TIME: Duration = millis(4_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
 
-/// The most staleness, and the lease of the slowest link, under which relays keep the promise.
+/// A claim to a lane is given this long, beyond S, to show.
+const CLAIM_TIME: Duration = millis(500);
+/// The most devices that claim a vacant lane at once.
+const CLAIMANTS_MAX: f64 = 48.0;
+/// Of those, about this many begin to sweep at once, and this many before any claim must show.
+const EARLY_SWEEPERS: [f64; 2] = [2.0, 8.0];
+
+/// Left, under a rate limit, for a poll that is refused at first, and for fetching the file.
+const THRIFTY_POLL_TIME: Duration = millis(9_500);
+/// The first pause between polls once a home store has run short of requests.
+const THRIFTY_PAUSE_MIN: Duration = millis(1_500);
+
+/// A device that cannot wait for a takeover sweeps when no board has come for this long, or when the
+/// relays' own sweeps are this old.
+pub(super) const BOARD_OVERDUE: Duration = millis(4_500);
+pub(super) const LAG_MAX: Duration = millis(12_000);
+/// What a write takes to reach that device if the relays die with it, besides 2S and the link.
+const RELAYED_TIME: Duration = millis(6_500);
+
+/// The most staleness, and the lease of the slowest link, under which a takeover keeps the promise.
 const RELAYED_STALENESS_MAX: Duration = millis(3_000);
 const RELAYED_LEASE_MAX: Duration = millis(2_500);
 /// Past this [`delay`] nothing keeps it, and relays are the cheaper way to be late. That covers the
@@ -70,19 +89,57 @@ pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
     staleness + 2 * lease.saturating_sub(ORDINARY_LEASE)
 }
 
-/// Whether a device reads the logs itself although its space is not small. Through a relay a write
-/// pays staleness and the link twice, and up to four times if the relay dies.
-pub(super) fn must_sweep(devices: usize, staleness: Duration, lease: Duration) -> bool {
-    let relays_are_late = staleness > RELAYED_STALENESS_MAX || lease > RELAYED_LEASE_MAX;
-    relays_are_late
-        && devices <= SWEEPING_DEVICES_MAX
-        && delay(staleness, lease) <= DIRECT_DELAY_MAX
+/// How long a single look must wait, to show all that a running device is promised to. Reading
+/// takes time too, and so does a link's keeper, so most of the 30 s are left for those.
+pub(crate) fn wait_for_promise(staleness: Duration) -> Duration {
+    staleness.saturating_sub(PROMISE / 3)
 }
 
-/// The pause between such a device's sweeps. It is as long as the promise and their cost allow.
+/// How a device in an active space finds the news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    /// It reads the logs itself.
+    Direct,
+    /// It follows the relays, and reads the logs itself as soon as they fall behind.
+    Guarded,
+    /// It follows the relays, and waits for a takeover if they die.
+    Relayed,
+}
+
+/// The cheapest route that keeps the promise. Through a relay a write pays staleness and the link
+/// twice, and up to four times if the relay has to be replaced first.
+pub(super) fn route(devices: usize, staleness: Duration, lease: Duration) -> Route {
+    let is_takeover_late = staleness > RELAYED_STALENESS_MAX || lease > RELAYED_LEASE_MAX;
+    let can_sweep = devices <= SWEEPING_DEVICES_MAX && delay(staleness, lease) <= DIRECT_DELAY_MAX;
+    match is_takeover_late && can_sweep {
+        _ if devices <= SMALL_SPACE_DEVICES => Route::Direct,
+        true if 2 * staleness + 4 * lease + RELAYED_TIME > PROMISE => Route::Direct,
+        true => Route::Guarded,
+        false => Route::Relayed,
+    }
+}
+
+/// The least time between one device's sweeps of a space that is not small.
+pub(super) fn affordable_sweep_pause(devices: usize) -> Duration {
+    SWEEP_PAUSE_PER_DEVICE * devices as u32
+}
+
+/// The least pause between polls, given the one before, and how long the latest poll took if the
+/// home stores have run short since. It grows fast, because saves wait meanwhile, and stays within
+/// the promise.
+pub(super) fn thrifty_pause(
+    before: Duration,
+    short: Option<Duration>,
+    delay: Duration,
+) -> Duration {
+    let longest = PROMISE.saturating_sub(delay + THRIFTY_POLL_TIME).max(SWEEP_PAUSE);
+    let grown = |took: Duration| (3 * before).max(4 * took).clamp(THRIFTY_PAUSE_MIN, longest);
+    short.map_or(before * 7 / 8, grown)
+}
+
+/// The pause between the sweeps of one that has no use for relays. It is as long as the promise and their cost allow.
 pub(super) fn own_sweep_pause(devices: usize, delay: Duration) -> Duration {
-    let affordable = SWEEP_PAUSE_PER_DEVICE * devices as u32;
-    PROMISE.saturating_sub(delay + WAKING_TIME).max(affordable)
+    PROMISE.saturating_sub(delay + WAKING_TIME).max(affordable_sweep_pause(devices))
 }
 
 /// The pause between polls of the bell after `quiet` without news. It reaches its longest within
@@ -98,14 +155,32 @@ pub(super) fn relay_patience(delay: Duration) -> Duration {
     delay + DIGEST_PAUSE + millis(1_000)
 }
 
-/// How long a device leaves a vacant lane to others, given how old its news is and a `draw` in
-/// `0..1`. The number that have stepped in grows exponentially, from two at once to everyone just
-/// before the promise would be broken. So one acts soon, and few act before they hear of it.
-pub(super) fn takeover_wait(news_age: Duration, devices: usize, draw: f64) -> Duration {
+/// A device's turn at a vacant lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Turn {
+    /// How long it leaves the lane to others before it claims it.
+    pub wait: Duration,
+    /// How long it then looks for a better claim before it begins to sweep.
+    pub pause: Duration,
+}
+
+/// Draws a turn, given how old the device's news is and a `draw` in `0..1`.
+///
+/// A claim costs one small put, and a sweep a read of every log. So dozens claim at once, and only a
+/// few of them sweep before they can have seen each other. The rest step in only after those claims
+/// must show, in growing numbers, and all of them before the promise would be broken.
+pub(super) fn takeover(news_age: Duration, staleness: Duration, devices: usize, draw: f64) -> Turn {
     let slack =
         PROMISE.saturating_sub(news_age + SWEEP_TIME).clamp(SWEEP_TIME, TAKEOVER_SPREAD_MAX);
-    let crowd = (devices as f64 / 2.0).max(2.0);
-    slack.mul_f64((draw * crowd).max(1.0).log(crowd))
+    let shows = (staleness + CLAIM_TIME).min(slack);
+    let (rank, all) = (draw * devices as f64, devices as f64);
+    let claimants = (all / 4.0).clamp(EARLY_SWEEPERS[0], CLAIMANTS_MAX);
+    // Where the rank lies between two others, on a scale on which their number grows exponentially.
+    let between = |[low, high]: [f64; 2]| (rank / low).max(1.0).log(high / low).min(1.0);
+    if rank <= claimants {
+        return Turn { wait: Duration::ZERO, pause: shows.mul_f64(between(EARLY_SWEEPERS)) };
+    }
+    Turn { wait: shows + (slack - shows).mul_f64(between([claimants, all])), pause: Duration::ZERO }
 }
 
 #[cfg(test)]
@@ -121,12 +196,30 @@ mod tests {
     }
 
     #[test]
-    fn few_devices_take_over_at_once_and_all_do_in_time() {
-        let age = Duration::from_secs(18);
-        let waits: Vec<_> =
-            (0..2000).map(|i| takeover_wait(age, 2000, f64::from(i) / 2000.0)).collect();
-        assert_eq!(waits.iter().filter(|wait| wait.is_zero()).count(), 3);
-        assert!(waits.iter().filter(|wait| wait.as_secs() < 3).count() < 30);
-        assert!(waits.iter().all(|wait| age + *wait + SWEEP_TIME <= PROMISE));
+    fn few_devices_sweep_before_a_claim_shows_and_all_do_in_time() {
+        let (age, staleness) = (millis(21_500), millis(3_000));
+        let turn = |rank| takeover(age, staleness, 2000, f64::from(rank) / 2000.0);
+        let turns = Vec::from_iter((0..2000).map(turn));
+        assert_eq!(turns.iter().filter(|turn| turn.wait <= staleness).count(), 49);
+        assert_eq!(turns.iter().filter(|turn| turn.wait + turn.pause <= staleness).count(), 7);
+        assert!(turns.iter().all(|turn| age + turn.wait + turn.pause + SWEEP_TIME <= PROMISE));
+    }
+
+    #[test]
+    fn the_route_is_the_cheapest_that_keeps_the_promise() {
+        let at = |devices, stale| route(devices, Duration::from_secs(stale), ORDINARY_LEASE);
+        assert_eq!([at(16, 0), at(100, 12)], [Route::Direct; 2]);
+        assert_eq!([at(17, 5), at(150, 7)], [Route::Guarded; 2]);
+        assert_eq!([at(17, 3), at(151, 7)], [Route::Relayed; 2]);
+    }
+
+    #[test]
+    fn polls_give_way_to_a_rate_limit_within_the_promise_and_come_back() {
+        let after = |pause, short, polls| {
+            (0..polls).fold(pause, |pause, _| thrifty_pause(pause, short, millis(5_000)))
+        };
+        let longest = after(Duration::ZERO, Some(DIRECT_PAUSE), 4);
+        assert_eq!(longest + millis(5_000) + THRIFTY_POLL_TIME, PROMISE);
+        assert!(after(longest, None, 30) < DIRECT_PAUSE);
     }
 }

@@ -14,22 +14,27 @@ use cranny_format::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::sync::oneshot;
 
 use super::{
     Listener,
     pace::{
         self, COMPLETE_EVERY, DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, LOGS_ALWAYS_LISTED,
-        RELAY_RING_PAUSE, SWEEP_PAUSE,
+        RELAY_RING_PAUSE, Route, SWEEP_PAUSE,
     },
 };
-use crate::{Error, Result, Space, logs::Log, reach::Need, state::State, tasks::Signal};
+use crate::{
+    Error, Result, Space, StoreErrorKind, logs::Log, reach::Need, state::State, tasks::Signal,
+};
 
 /// A sweep is spread over this many slices, with a look at recent writers in each.
 const SLICES: u32 = 2;
 /// A slice does without that look if the one before has run this far into it.
 const HOT_LATENESS_MAX: Duration = Duration::from_secs(1);
-/// A relay that has not finished a sweep for this long leaves the lane to another.
-const SWEEP_OVERDUE: Duration = Duration::from_secs(25);
+/// A relay that has not finished a sweep, or not put a board, for this long leaves the lane to another.
+/// Until then it keeps trying: an outage ends for everyone at once, and a takeover would take longer.
+const OVERDUE: Duration = Duration::from_secs(25);
+const RETRY_PAUSE: Duration = Duration::from_millis(750);
 
 /// A relay that has published this many digests does not yield to a newcomer.
 const ESTABLISHED_AFTER: u32 = 4;
@@ -69,22 +74,50 @@ pub(super) fn size_of(entry: &LogEntry) -> usize {
     entry.carried.iter().chain([&entry.manifest]).map(|manifest| manifest.size()).sum()
 }
 
+/// The lower of two new terms wins, so this favours the device that begins to sweep first.
+fn term_id(sweeps_at: Duration, mut random: Hash) -> Hash {
+    random.0[..8].copy_from_slice(&(sweeps_at.as_millis() as u64).to_be_bytes());
+    random
+}
+
+/// Whether the stores are up, and would turn any relay away.
+fn is_refusal(error: &Error) -> bool {
+    let kinds = [StoreErrorKind::Full, StoreErrorKind::Refused];
+    matches!(error, Error::Unavailable { cause, .. } if kinds.contains(&cause.kind))
+        || !error.is_transient()
+}
+
 impl Space {
-    /// Relays in a lane until the space goes quiet or another device has the lane.
-    pub(super) async fn relay(&self, listener: &mut Listener, lane: u8) -> Result<()> {
-        self.reach.rare("a device became a relay");
-        let _flag = Relaying::raise(self);
+    /// Relays in a lane until the space goes quiet or another device has the lane. With a `pause`, it
+    /// first only claims the lane, and looks that long for a better claim.
+    pub(super) async fn relay(
+        &self,
+        listener: &mut Listener,
+        lane: u8,
+        pause: Duration,
+    ) -> Result<()> {
         let mut rng = self.rng();
         // Rivals start far apart, so that they seldom overwrite each other's digests.
-        let first = rng.random_range(0..1 << 20);
+        let first = rng.random_range(1..1 << 20);
         let term = Term {
-            id: Hash::random(&mut rng),
+            id: term_id(self.clock().wall() + pause, Hash::random(&mut rng)),
             lane,
             replaced: listener.lanes[usize::from(lane)].latest(),
             began: self.wall(),
             first,
             progress: Mutex::new(Progress { next: first, published: 0 }),
         };
+        if !pause.is_zero() {
+            let claim =
+                async { tokio::join!(biased; self.claim(&term), self.clock().sleep(pause)) };
+            tokio::select! {
+                biased;
+                () = self.until_outranked(&term) => return Ok(()),
+                _ = claim => {}
+            }
+        }
+        self.reach.rare("a device became a relay");
+        let _flag = Relaying::raise(self);
         listener.watch(self.now(), self.staleness());
         let sweeps = Signal::new(Sweeps::default());
         let pause = pace::own_sweep_pause(self.with(State::headcount), self.news_delay());
@@ -105,13 +138,28 @@ impl Space {
         }
     }
 
+    /// Puts a board that brings nothing, and is a term of one digest to its readers.
+    async fn claim(&self, term: &Term) -> Result<()> {
+        let lease = self.hold_epoch().await?;
+        let (first, (entries, logs)) = (term.first - 1, Default::default());
+        let digest = Digest { term: term.id, number: first, entries, logs, complete: false };
+        let (relay, time) = (self.me, self.wall());
+        let board = Board { relay, first, time, lag: None, rang_ago: None, finished: None, digest };
+        let place = lease.epoch.stratum.key.board(term.lane);
+        let (space, board) = (self.clone(), place.seal(&board, &mut self.rng()));
+        // If it fails, more devices sweep for a moment.
+        self.reach.spawn(async move { drop(space.put_leased(&lease, place.name, board).await) });
+        Ok(())
+    }
+
     async fn keep_sweeping(&self, listener: &mut Listener, sweeps: &Signal<Sweeps>) -> Error {
         let (started, mut previous) = (self.now(), None);
         for turn in 0.. {
             let began = self.now();
-            // Two peeks in a row are as good as a quorum, at half the requests.
-            let earlier =
-                previous.filter(|_| listener.watch_until.is_some_and(|until| began < until));
+            let is_pressed = self.route() == Route::Guarded;
+            // Two peeks in a row are as good as a quorum, at half the requests and twice the wait.
+            let is_watching = listener.watch_until.is_some_and(|until| began < until);
+            let earlier = previous.filter(|_| is_watching && !is_pressed);
             let need = earlier.map_or(Need::Quorum, |_| Need::Peek(turn));
             let proven = earlier.unwrap_or(began);
             let swept =
@@ -127,14 +175,13 @@ impl Space {
                     if ended {
                         break;
                     }
-                    self.clock().sleep_until(began + SWEEP_PAUSE).await;
+                    let pause = if is_pressed { DIGEST_PAUSE } else { SWEEP_PAUSE };
+                    self.clock().sleep_until(began + pause).await;
                 }
-                Err(error)
-                    if self.now() > sweeps.get().began.unwrap_or(started) + SWEEP_OVERDUE =>
-                {
+                Err(error) if self.now() > sweeps.get().began.unwrap_or(started) + OVERDUE => {
                     return error;
                 }
-                Err(_) => self.clock().sleep(DIGEST_PAUSE / 4).await,
+                Err(_) => self.clock().sleep(RETRY_PAUSE).await,
             }
         }
         std::future::pending().await
@@ -146,7 +193,7 @@ impl Space {
     /// So recent writers are read apart from the rest, and no scan waits for another.
     async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
         self.notice_epoch(listener);
-        let mut swept = self.logs_to_sweep(listener);
+        let mut swept = self.with(|state| state.logs_to_sweep(listener.drained));
         let hot = &swept & &self.hot_logs(listener, HOT_FOR[1]);
         let cold = &swept - &hot;
         let slices = if need == Need::Quorum { 1 } else { SLICES };
@@ -187,63 +234,84 @@ impl Space {
         swept: &mut BTreeSet<Log>,
     ) -> Result<()> {
         self.notice_epoch(listener);
-        let newcomers = &self.logs_to_sweep(listener) - swept;
+        let newcomers = &self.with(|state| state.logs_to_sweep(listener.drained)) - swept;
         swept.extend(&newcomers);
         self.scan(newcomers, Need::Quorum).await
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
     async fn keep_publishing(&self, term: &Term, sweeps: &Signal<Sweeps>) -> Result<()> {
+        let mut published_at = self.now();
         loop {
-            let (began, lease) = (self.now(), self.hold_epoch().await?);
-            let stratum = &lease.epoch.stratum;
-            let Sweeps { began: swept, finished } = sweeps.get();
-            // A relay that ended just before a rotation stops with none of the new bell covered.
-            let finished = finished
-                .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
-            let (rang, loud_at) = self.news.with(|tidings| (tidings.rang, tidings.loud_at));
-            let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
-            let digest = self.next_digest(term, finished.is_some());
-            // Entries of a later epoch must not go under this one's keys. Readers fetch them instead.
-            if self.top().id() != stratum.id {
+            let (began, latest, before) =
+                (self.now(), sweeps.get(), term.progress.lock().published);
+            let (was_swept, is_last) = (latest.began.is_some(), latest.finished.is_some());
+            if let Err(error) = self.publish_board(term, latest).await {
+                if is_refusal(&error) || self.now() > published_at + OVERDUE {
+                    return Err(error);
+                }
+                // The next digest repeats these entries, so that nobody need look for this one.
+                term.progress.lock().published = before;
+                self.clock().sleep(RETRY_PAUSE).await;
                 continue;
             }
-            let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
-            let sealed = slot.seal(&digest, &mut self.rng());
-            let board = Board {
-                relay: self.me,
-                first: term.first,
-                time: self.wall(),
-                lag: swept.map(|at| began.saturating_sub(at)),
-                rang_ago: rang.map(|at| began.saturating_sub(at)),
-                finished,
-                digest,
-            };
-            let place = stratum.key.board(term.lane);
-            // While writers are busy, the relay rings for them all.
-            let busy =
-                loud_at.is_some_and(|at| began < at + RELAY_RING_PAUSE) && board.finished.is_none();
-            let rings = busy && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
-            let (slot_put, board_put, _) = tokio::join!(
-                biased;
-                self.put_leased(&lease, slot.name, sealed),
-                self.put_leased(&lease, place.name, place.seal(&board, &mut self.rng())),
-                async { if rings { self.ring(&lease).await } else { Ok(()) } },
-            );
-
-            slot_put.and(board_put)?;
-            if board.finished.is_some() {
+            if is_last {
                 return Ok(());
             }
-
-            let first_sweep_done = sweeps
-                .wait_for(|now| now.began.is_some() && swept.is_none() || now.finished.is_some());
+            published_at = self.now();
+            let first_sweep_done =
+                sweeps.wait_for(|now| now.began.is_some() && !was_swept || now.finished.is_some());
             tokio::select! {
                 biased;
                 () = self.clock().sleep_until(began + DIGEST_PAUSE) => {}
                 _ = first_sweep_done => {}
             }
         }
+    }
+
+    /// Puts the term's next digest, in its slot and on the board.
+    async fn publish_board(&self, term: &Term, sweeps: Sweeps) -> Result<()> {
+        let lease = self.hold_epoch().await?;
+        let (began, stratum) = (self.now(), &lease.epoch.stratum);
+        // A relay that ended just before a rotation stops with none of the new bell covered.
+        let finished = sweeps
+            .finished
+            .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
+        let (rang, loud_at) = self.news.with(|tidings| (tidings.rang, tidings.loud_at));
+        let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
+        let digest = self.next_digest(term, finished.is_some());
+        // Entries of a later epoch must not go under this one's keys.
+        if self.top().id() != stratum.id {
+            return Err(Error::Waiting("the keys changed during a write"));
+        }
+        let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
+        let sealed_digest = slot.seal(&digest, &mut self.rng());
+        // While writers are busy, the relay rings for them all.
+        let busy = loud_at.is_some_and(|at| began < at + RELAY_RING_PAUSE) && finished.is_none();
+        let rings = busy && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
+        let board = Board {
+            relay: self.me,
+            first: term.first,
+            time: self.wall(),
+            lag: sweeps.began.map(|at| began.saturating_sub(at)),
+            rang_ago: rang.map(|at| began.saturating_sub(at)),
+            finished,
+            digest,
+        };
+        let place = stratum.key.board(term.lane);
+        let (space, sealed_board) = (self.clone(), place.seal(&board, &mut self.rng()));
+        let (report, outcome) = oneshot::channel();
+        // Only the board is waited for, and not until a time-out: the next may get through at once.
+        self.reach.spawn(async move {
+            let _ = tokio::join!(
+                biased;
+                space.put_leased(&lease, slot.name, sealed_digest),
+                async { report.send(space.put_leased(&lease, place.name, sealed_board).await) },
+                async { if rings { space.ring(&lease).await } else { Ok(()) } },
+            );
+        });
+        let outcome = self.clock().timeout(DIGEST_PAUSE + self.reach.patience(), outcome).await;
+        outcome.and_then(Result::ok).unwrap_or(Err(Error::Waiting("the home stores answer slowly")))
     }
 
     /// Returns once the lane shows a rival with a better claim. A newcomer looks often, because many

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::pace::{self, DIGEST_PAUSE};
-use crate::{Space, status::PROMISE};
+use super::pace::{self, DIGEST_PAUSE, Turn};
+use crate::{Space, state::State, status::PROMISE};
 
 /// The most lateness in a device's own polls that counts. A laptop that wakes is hours late.
 const STRAIN_MAX: Duration = Duration::from_secs(4);
@@ -19,41 +19,47 @@ const GRACE_PER_STRAIN: u32 = 4;
 
 /// By how much this device's recent polls ran late.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Strain(Duration);
+pub(super) struct Strain {
+    level: Duration,
+    /// By how much the latest did.
+    latest: Duration,
+}
 
 /// A lane with no relay, and this device's place in the queue for it.
 pub(super) struct Vacancy {
     since: Duration,
     looked_at: Duration,
-    /// What is left of the wait that this device drew.
-    wait: Duration,
+    /// The turn that this device drew, with what is left of its wait.
+    pub turn: Turn,
 }
 
 impl Strain {
-    /// Notes a poll that ended `late` after it should have.
+    /// Notes a poll that ended `late` after it should have. Overload makes every poll late. One late
+    /// poll shows only an outage or a pause, after which a new relay is needed all the sooner.
     pub fn note(&mut self, late: Duration) {
-        self.0 = late.min(STRAIN_MAX).max(self.0 * 2 / 3);
+        let both = std::mem::replace(&mut self.latest, late).min(late);
+        self.level = both.min(STRAIN_MAX).max(self.level * 2 / 3);
     }
 
     /// Whether polls have been on time lately, so that there is room for another request.
     pub fn is_slight(self) -> bool {
-        self.0 < STRAIN_SLIGHT
+        self.level < STRAIN_SLIGHT
     }
 
     /// How much longer than usual others are given to act.
     pub fn grace(self) -> Duration {
-        GRACE_PER_STRAIN * self.0
+        GRACE_PER_STRAIN * self.level
     }
 
     /// How many times slower than usual everything is taken to go.
     pub fn slowdown(self) -> f64 {
-        1.0 + self.0.as_secs_f64()
+        1.0 + self.level.as_secs_f64()
     }
 }
 
 impl Vacancy {
-    pub fn new(now: Duration, wait: Duration) -> Self {
-        Self { since: now, looked_at: now, wait }
+    pub fn new(now: Duration, turn: Turn) -> Self {
+        Self { since: now, looked_at: now, turn }
     }
 
     /// Notes that a poll has found the lane still vacant, and returns when to step in.
@@ -63,16 +69,16 @@ impl Vacancy {
     pub fn still_open(&mut self, now: Duration, strain: Strain) -> Duration {
         let opens = self.since + strain.grace();
         let watched = now.saturating_sub(self.looked_at.max(opens)).min(2 * DIGEST_PAUSE);
-        self.wait = self.wait.saturating_sub(watched.div_f64(strain.slowdown()));
+        self.turn.wait = self.turn.wait.saturating_sub(watched.div_f64(strain.slowdown()));
         self.looked_at = now;
-        now.max(opens) + self.wait.mul_f64(strain.slowdown())
+        now.max(opens) + self.turn.wait.mul_f64(strain.slowdown())
     }
 }
 
 impl Space {
-    /// How long this device leaves a vacant lane to others.
-    pub(super) fn takeover_wait(&self, lane: u8) -> Duration {
-        let (now, devices) = (self.now(), self.with(|state| state.roster.devices.len()));
+    /// Draws this device's turn at a vacant lane. It can wait longer if the other has a relay.
+    pub(super) fn draw_turn(&self, lane: u8, is_other_alive: bool) -> Turn {
+        let (now, devices) = (self.now(), self.with(State::headcount));
         let (covered, woke_it) = self.news.with(|tidings| {
             let just_rang = tidings.rang_myself.is_some_and(|at| now < at + DIGEST_PAUSE);
             (
@@ -82,7 +88,9 @@ impl Space {
         });
         // A writer that has just woken a quiet space is known to be online, so it goes first.
         let draw = if woke_it && lane == 0 { 0.0 } else { self.rng().random() };
-        pace::takeover_wait(covered.map_or(PROMISE, |at| now.saturating_sub(at)), devices, draw)
+        let age = covered.map_or(PROMISE, |at| now.saturating_sub(at));
+        let age = if is_other_alive { Duration::ZERO } else { age };
+        pace::takeover(age, self.staleness(), devices, draw)
     }
 }
 
@@ -91,10 +99,11 @@ mod tests {
     use super::*;
 
     const WAIT: Duration = Duration::from_secs(10);
+    const TURN: Turn = Turn { wait: WAIT, pause: Duration::ZERO };
 
     #[test]
     fn a_turn_comes_on_time_when_polls_do() {
-        let mut vacancy = Vacancy::new(Duration::ZERO, WAIT);
+        let mut vacancy = Vacancy::new(Duration::ZERO, TURN);
         for poll in 0..4 {
             assert_eq!(vacancy.still_open(poll * DIGEST_PAUSE, Strain::default()), WAIT);
         }
@@ -102,8 +111,10 @@ mod tests {
 
     #[test]
     fn a_stall_uses_up_little_of_the_wait() {
-        let (mut vacancy, mut strain) = (Vacancy::new(Duration::ZERO, WAIT), Strain::default());
+        let (mut vacancy, mut strain) = (Vacancy::new(Duration::ZERO, TURN), Strain::default());
         let stall = Duration::from_secs(100);
+        strain.note(stall);
+        assert!(strain.is_slight(), "one late poll is no overload");
         strain.note(stall);
         vacancy.still_open(stall, strain);
         assert!(vacancy.still_open(stall, Strain::default()) > stall + WAIT * 3 / 4);

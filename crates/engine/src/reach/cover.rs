@@ -52,7 +52,10 @@ impl Reach {
         let client = self.client(store)?;
         tokio::select! {
             biased;
-            result = client.put_under(&lease, name, bytes, traffic) => self.record(store, result),
+            result = client.put_under(&lease, name, bytes, traffic) => {
+                // A store that is full still answers gets.
+                self.record(store, result).inspect_err(|_| self.shun(store))
+            }
             Err(error) = self.extend_as_needed(&lease, cover) => Err(error),
         }
     }

@@ -1,23 +1,26 @@
 //! The read lease: a device touches a space only soon after it has seen its own pickup.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     future::poll_fn,
     pin::pin,
     task::Poll,
     time::Duration,
 };
 
+use bytes::Bytes;
 use cranny_format::{
     StoreId,
     envelope::Place,
     keys::Secret,
     limits::{SLOW_LEASE, SMALL_RECORD_BYTES_MAX},
+    parity::{Parity, Piece},
     pickup::{Anchor, Notice, Share, Ticket, read_quorum, write_quorum},
 };
 use futures::FutureExt;
+use rand::RngExt;
 
-use super::{Need, Reach};
+use super::{Need, Reach, Urgency, survey::Survey};
 use crate::{Error, Result, Runtime, Safeguard, Traffic, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
@@ -25,6 +28,9 @@ const NOMINAL_LEASE: Duration = Duration::from_secs(2);
 
 /// How many renewals in a row show what the link is like. One slow answer is not a slow link.
 const RENEWALS_JUDGED: usize = 3;
+
+/// The longest that work which can wait leaves a lease lapsed, while requests are scarce.
+const REST_MAX: Duration = Duration::from_secs(3);
 
 pub(super) struct Lease {
     anchor: Option<Anchor>,
@@ -34,8 +40,12 @@ pub(super) struct Lease {
     doubt_until: Duration,
     /// Advances with each renewal, so that the device does not always ask the same stores.
     turn: usize,
+    /// A number in `0..1` that is drawn anew with each renewal.
+    draw: f64,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
     discounted: BTreeSet<StoreId>,
+    /// The parity that each repaired home store last served, sealed and opened.
+    parities: BTreeMap<StoreId, (Bytes, Piece)>,
     /// How long the latest renewals took.
     round_trips: VecDeque<Duration>,
     /// The quickest of all in this run.
@@ -50,17 +60,23 @@ impl Lease {
         let doubt = |anchor: &Anchor| staleness(anchor) + anchor.ticket.lease;
         let doubt_until = runtime.now() + anchor.as_ref().map(doubt).unwrap_or_default();
         let owes_flag = anchor.as_ref().is_some_and(|anchor| anchor.ticket.lease == SLOW_LEASE);
-        let (discounted, round_trips) = Default::default();
+        let (discounted, parities, round_trips) = Default::default();
         Self {
             anchor,
             doubt_until,
             until: Duration::ZERO,
             turn,
+            draw: 0.0,
             discounted,
+            parities,
             round_trips,
             quickest: Duration::MAX,
             owes_flag,
         }
+    }
+
+    fn begin_turn(&mut self, draw: f64) {
+        (self.turn, self.draw) = (self.turn + 1, draw);
     }
 }
 
@@ -149,6 +165,9 @@ impl Reach {
         loop {
             let until = self.lease.lock().until;
             self.runtime().sleep_until(until.saturating_sub(self.lease_length() / 2)).await;
+            if let Some(moment) = self.thrifty_renewal() {
+                self.runtime().sleep_until(moment).await;
+            }
             if self.lease.lock().until > until {
                 continue;
             }
@@ -158,6 +177,21 @@ impl Reach {
                 return self.check_running().err().unwrap_or(error);
             }
         }
+    }
+
+    /// When to renew a lease during which the home stores ran short of requests. Devices that all kept
+    /// theirs going could use up the allowance on renewals alone. So work that can wait lets the lease
+    /// lapse, which also holds its requests back, and the devices come to take turns.
+    fn thrifty_renewal(&self) -> Option<Duration> {
+        let lease = self.lease.lock();
+        let Ticket { homes, lease: length, .. } = &lease.anchor.as_ref()?.ticket;
+        let (until, draw, homes, length) = (lease.until, lease.draw, homes.clone(), *length);
+        drop(lease);
+        self.short_at(&homes).filter(|at| *at + length > until)?;
+        Some(match Urgency::of(Traffic::Control) {
+            Urgency::News => until + REST_MAX.mul_f64(draw),
+            _ => until.saturating_sub(length / 8),
+        })
     }
 
     async fn renew(&self) -> Result<()> {
@@ -185,6 +219,11 @@ impl Reach {
     /// The longest of the latest renewals.
     pub fn round_trip(&self) -> Duration {
         self.lease.lock().round_trips.iter().copied().max().unwrap_or_default()
+    }
+
+    /// The quickest of the latest renewals.
+    pub fn best_round_trip(&self) -> Duration {
+        self.lease.lock().round_trips.iter().copied().min().unwrap_or_default()
     }
 
     /// How much longer the latest renewal took than the quickest.
@@ -260,19 +299,12 @@ impl Reach {
     async fn ask_for_pickup(&self) -> Result<Secret> {
         let anchor = self.anchor().ok_or(Error::PickupLost)?;
         let ticket = &anchor.ticket;
-        self.lease.lock().turn += 1;
+        let draw = self.runtime().rng().random();
+        self.lease.lock().begin_turn(draw);
         let sent = self.now();
-        let share = |store| {
-            let index = ticket.homes.iter().position(|home| *home == store).unwrap_or_default();
-            let place = ticket.share(index, &anchor.unwrap_key);
-            async move {
-                let bytes =
-                    self.get_unleased(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
-                Ok(bytes.await?.and_then(|bytes| place.open::<Share>(bytes).ok()))
-            }
-        };
-        let survey = self.survey(&ticket.homes, Need::Present, share).await;
-        let opens = survey.found.len() >= read_quorum(ticket.homes.len());
+        let (survey, shares) = self.gather_shares(&anchor).await;
+        let opens = shares.len() >= read_quorum(ticket.homes.len());
+        let is_short = ticket.homes.iter().any(|home| self.is_short(*home));
         let length = ticket.lease.min(self.lease_length());
         let newly_lost = {
             let mut lease = self.lease.lock();
@@ -284,10 +316,13 @@ impl Reach {
             }
             if opens {
                 lease.until = lease.until.max(sent + length);
+                let trip = self.now() - sent;
+                // A rate limit is no slow link. It earns the long lease, which delays this device's
+                // cut-off, only if it leaves nothing of the usual one.
+                let trip = if is_short && trip < length { trip.min(length / 2) } else { trip };
                 if lease.round_trips.len() == RENEWALS_JUDGED {
                     lease.round_trips.pop_front();
                 }
-                let trip = self.now() - sent;
                 lease.round_trips.push_back(trip);
                 lease.quickest = lease.quickest.min(trip);
             }
@@ -299,7 +334,6 @@ impl Reach {
                 self.returned.lock().extend(&survey.lacking);
                 self.announce_change();
             }
-            let shares: Vec<_> = survey.found.into_iter().map(|(_, share)| share).collect();
             return Ok(Share::combine(&shares, ticket.homes.len())?);
         }
         if !survey.lacking.is_empty() {
@@ -308,6 +342,50 @@ impl Reach {
         // A store that is out cannot make up for more than its own share.
         let hopeless = survey.lacking.len() >= write_quorum(ticket.homes.len());
         Err(survey.error.filter(|_| !hopeless).unwrap_or(Error::PickupLost))
+    }
+
+    /// Asks for this device's shares, and takes a parity in place of one that was lost.
+    async fn gather_shares(&self, anchor: &Anchor) -> (Survey<Piece>, Vec<Share>) {
+        let Anchor { ticket, unwrap_key, .. } = anchor;
+        let gather = async |takes_parity| {
+            let ask = |store| self.ask_for_piece(anchor, store, takes_parity);
+            let survey = self.survey(&ticket.homes, Need::Present, ask).await;
+            let pieces = Vec::from_iter(survey.found.iter().map(|(_, piece)| piece.clone()));
+            (survey, ticket.open_shares(&pieces, unwrap_key))
+        };
+        let (survey, shares) = gather(true).await;
+        // Whoever knows the ticket can put a false parity, which shows only now.
+        let quorum = read_quorum(ticket.homes.len());
+        if shares.len() < quorum && survey.found.len() >= quorum {
+            Box::pin(gather(false)).await
+        } else {
+            (survey, shares)
+        }
+    }
+
+    async fn ask_for_piece(
+        &self,
+        anchor: &Anchor,
+        store: StoreId,
+        takes_parity: bool,
+    ) -> Result<Option<Piece>> {
+        let ticket = &anchor.ticket;
+        let index = ticket.homes.iter().position(|home| *home == store).unwrap_or_default();
+        let get = |name| self.get_unleased(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
+        let place = ticket.share(index, &anchor.unwrap_key);
+        let Some(sealed) = get(place.name).await? else { return Ok(None) };
+        if let Some(share) = Piece::of_share(&sealed) {
+            return Ok(place.open::<Share>(sealed).is_ok().then_some(share));
+        }
+        let known = self.lease.lock().parities.get(&store).filter(|it| it.0 == sealed).cloned();
+        if known.is_some() || !takes_parity {
+            return Ok(known.map(|(_, piece)| piece).filter(|_| takes_parity));
+        }
+        let key = get(ticket.parity_key().name).await?;
+        let piece =
+            key.and_then(|key| Parity { sealed: sealed.clone(), key }.open(ticket, index).ok());
+        self.lease.lock().parities.extend(piece.clone().map(|piece| (store, (sealed, piece))));
+        Ok(piece)
     }
 
     /// Looks for a revocation notice. On finding one, wipes this device's keys and stops.

@@ -1,13 +1,19 @@
 //! A device's reach into the stores: single requests, quorums, and the read lease over both.
 
 mod cover;
+mod health;
 mod lease;
 mod quorum;
+mod survey;
+mod thrift;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -22,17 +28,20 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
+pub use self::thrift::Urgency;
 pub(crate) use self::{
     cover::Cover,
-    quorum::{Found, Need, Rest},
+    quorum::{Found, Rest},
+    survey::Need,
+};
+use self::{
+    health::{Health, Latency},
+    thrift::Thrift,
 };
 use crate::{
     Env, Error, Event, Result, Runtime, Store, StoreError, StoreErrorKind, Traffic,
     tasks::{Signal, SingleFlight},
 };
-
-/// How long a store that failed or dawdled is asked last.
-const SHUN_FOR: Duration = Duration::from_secs(15);
 
 /// Hundreds of control objects are read at once, and a hostile store can make each as large as the
 /// format allows. So those above this size are read only [`LARGE_READS_AT_ONCE`] at a time.
@@ -50,6 +59,7 @@ pub(crate) struct Shared {
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
     lease: Mutex<lease::Lease>,
     renewal: SingleFlight,
+    latency: Mutex<Latency>,
     large_reads: Semaphore,
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
@@ -66,7 +76,15 @@ struct Known {
     spec: StoreSpec,
     client: Option<Arc<dyn Store>>,
     trouble: Option<StoreError>,
-    shunned_until: Duration,
+    health: Health,
+    thrift: Thrift,
+}
+
+/// One read's turn at holding a large control object.
+#[derive(Default)]
+struct Room<'a> {
+    is_wanted: AtomicBool,
+    turn: OnceCell<SemaphorePermit<'a>>,
 }
 
 impl Deref for Reach {
@@ -86,6 +104,7 @@ impl Reach {
             stores: Mutex::default(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
+            latency: Mutex::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
             changed: Signal::new(0),
@@ -111,8 +130,9 @@ impl Reach {
         let mut stores = self.stores.lock();
         for spec in specs {
             if stores.get(&spec.id).is_none_or(|known| known.spec != *spec) {
-                let (spec, shunned_until) = (spec.clone(), Duration::ZERO);
-                stores.insert(spec.id, Known { spec, client: None, trouble: None, shunned_until });
+                let (client, trouble, health, thrift) = Default::default();
+                stores
+                    .insert(spec.id, Known { spec: spec.clone(), client, trouble, health, thrift });
             }
         }
     }
@@ -159,13 +179,18 @@ impl Reach {
 
     /// Whether a store failed or dawdled lately.
     pub fn is_shunned(&self, store: StoreId) -> bool {
-        self.stores.lock().get(&store).is_some_and(|known| known.shunned_until > self.now())
+        self.with_health(store, |health| health.is_shunned(self.now()))
     }
 
+    /// Makes a store the last choice for transfers, for a while.
     pub fn shun(&self, store: StoreId) {
-        if let Some(known) = self.stores.lock().get_mut(&store) {
-            known.shunned_until = self.now() + SHUN_FOR;
-        }
+        self.with_health(store, |health| health.note_slow(self.now()));
+    }
+
+    /// How long a small request is given before it counts as slow.
+    pub fn patience(&self) -> Duration {
+        let latency = *self.latency.lock();
+        latency.patience(self.lease_length())
     }
 
     /// Fetches from one store under the read lease.
@@ -176,13 +201,15 @@ impl Reach {
         limit: usize,
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
+        self.give_way(store, traffic).await;
         self.under_lease(self.get_unleased(store, name, limit, traffic)).await
     }
 
     /// Whether a store serves anything at all under a name.
     pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
+        self.give_way(store, traffic).await;
         self.under_lease(async {
-            match self.client(store)?.get(name, SMALL_RECORD_BYTES_MAX, traffic).await {
+            match self.send_get(store, name, SMALL_RECORD_BYTES_MAX, traffic).await? {
                 Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(true),
                 result => self.record(store, result).map(|bytes| bytes.is_some()),
             }
@@ -197,13 +224,13 @@ impl Reach {
         store: StoreId,
         name: Name,
         traffic: Traffic,
-        room: &OnceCell<SemaphorePermit<'a>>,
+        room: &Room<'a>,
     ) -> Result<Option<Bytes>> {
-        let usual = async { Ok(self.client(store)?.get(name, USUAL_RECORD_BYTES, traffic).await) };
-        match self.under_lease(usual).await? {
+        match self.under_lease(self.send_get(store, name, USUAL_RECORD_BYTES, traffic)).await? {
             Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
                 let turn = async || self.large_reads.acquire().await.expect("it is never closed");
-                room.get_or_init(turn).await;
+                room.is_wanted.store(true, Relaxed);
+                room.turn.get_or_init(turn).await;
                 self.get(store, name, RECORD_BYTES_MAX, traffic).await
             }
             result => self.record(store, result),
@@ -218,7 +245,7 @@ impl Reach {
         limit: usize,
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
-        match self.client(store)?.get(name, limit, traffic).await {
+        match self.send_get(store, name, limit, traffic).await? {
             Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
                 self.report_tampering(store);
                 Ok(None)
@@ -227,8 +254,30 @@ impl Reach {
         }
     }
 
+    /// Sends a get, and notes what its outcome says of the store and the link.
+    async fn send_get(
+        &self,
+        store: StoreId,
+        name: Name,
+        limit: usize,
+        traffic: Traffic,
+    ) -> Result<Result<Option<Bytes>, StoreError>> {
+        let sent = self.now();
+        let result = self.client(store)?.get(name, limit, traffic).await;
+        if result.is_ok() {
+            self.with_health(store, |health| health.note_answer(sent));
+        }
+        if result.is_ok() && traffic <= Traffic::Control {
+            // The device may have slept meanwhile.
+            let took = (self.now() - sent).min(self.lease_length());
+            self.latency.lock().add(took);
+        }
+        Ok(result)
+    }
+
     /// Deletes from one store.
     pub async fn delete(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
+        self.give_way(store, traffic).await;
         self.hold_lease().await?;
         self.record(store, self.client(store)?.delete(name, traffic).await)
     }
@@ -311,7 +360,16 @@ impl Reach {
         let known = stores.get_mut(&store).ok_or(Error::Waiting("a store is not described yet"))?;
         let connect =
             || self.env.connector.connect(&known.spec.with_own(&self.env.own_credentials));
-        Ok(known.client.get_or_insert_with(connect).clone())
+        let client = known.client.get_or_insert_with(connect).clone();
+        known.thrift.note(client.shortages(), self.now());
+        Ok(client)
+    }
+
+    fn with_health<T>(&self, store: StoreId, act: impl FnOnce(&mut Health) -> T) -> T {
+        match self.stores.lock().get_mut(&store) {
+            Some(known) => act(&mut known.health),
+            None => act(&mut Health::default()),
+        }
     }
 
     fn url(&self, store: StoreId) -> String {
@@ -322,12 +380,14 @@ impl Reach {
     fn record<T>(&self, store: StoreId, result: Result<T, StoreError>) -> Result<T> {
         let trouble = result.as_ref().err().cloned();
         let fails = trouble.is_some();
-        let mut stores = self.stores.lock();
-        let before =
-            stores.get_mut(&store).and_then(|k| std::mem::replace(&mut k.trouble, trouble));
-        drop(stores);
+        let before = self.stores.lock().get_mut(&store).and_then(|known| {
+            if let Some(client) = &known.client {
+                known.thrift.note(client.shortages(), self.now());
+            }
+            std::mem::replace(&mut known.trouble, trouble)
+        });
         if fails {
-            self.shun(store);
+            self.with_health(store, |health| health.note_out(self.now()));
         } else if before.as_ref().is_some_and(|error| error.kind == StoreErrorKind::Unreachable) {
             self.returned.lock().insert(store);
         }

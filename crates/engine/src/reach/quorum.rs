@@ -1,6 +1,6 @@
 //! Reading and writing control objects on the home stores.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cranny_format::{
@@ -8,39 +8,10 @@ use cranny_format::{
     pickup::{read_quorum, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::sync::{OnceCell, oneshot};
+use tokio::sync::oneshot;
 
-use super::{Cover, Reach};
+use super::{Cover, Need, Reach, Room, survey::Survey};
 use crate::{Error, Result, Traffic, tasks::concurrently};
-
-/// How many answers a read needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
-    /// Any one store's. Enough for a hint.
-    One,
-    /// One store's, and a quorum's if that store has the object. Consecutive numbers ask different
-    /// stores, so two peeks in a row miss nothing that a quorum has.
-    Peek(usize),
-    /// Enough that one of them has seen every confirmed write.
-    Quorum,
-    /// A quorum's and, if none of those has the object, that of every other store that is up.
-    Wary,
-    /// A quorum's, counting the stores that lack this device's share. They are known not to be wiped.
-    Intact,
-    /// A quorum that has the object, or else every store's answer.
-    Present,
-    /// Every store's, except those declared destroyed.
-    All,
-}
-
-/// The answers to one read.
-pub(crate) struct Survey<T> {
-    pub found: Vec<(StoreId, T)>,
-    /// The stores that had nothing, or nothing authentic.
-    pub lacking: Vec<StoreId>,
-    /// Why too few answered, if so.
-    pub error: Option<Error>,
-}
 
 /// An object as the home stores gave it.
 pub(crate) struct Found<T> {
@@ -70,97 +41,6 @@ impl Reach {
         if need == Need::Quorum && self.anchor().is_none() { Need::Wary } else { need }
     }
 
-    /// The stores in the order to ask them: in turn, with those that failed lately last.
-    pub fn preferred(&self, homes: &[StoreId]) -> Vec<StoreId> {
-        let mut order = self.existing(homes);
-        let turn = self.turn() % order.len().max(1);
-        order.rotate_left(turn);
-        order.sort_by_key(|id| self.is_shunned(*id));
-        order
-    }
-
-    /// Asks as few stores as will do, and more when one fails or dawdles.
-    pub async fn survey<T, F: Future<Output = Result<Option<T>>>>(
-        &self,
-        homes: &[StoreId],
-        need: Need,
-        ask: impl Fn(StoreId) -> F,
-    ) -> Survey<T> {
-        let discounted = if need == Need::Intact { BTreeSet::new() } else { self.discounted() };
-        let mut order = self.preferred(homes);
-        // A store that has lost a share is still asked in turn for it, to notice if it comes back.
-        if need != Need::Present {
-            // In a quorum read it goes first: its "not found" will not count, but it may hold the
-            // only copy that is left.
-            let is_last = |id: &StoreId| discounted.contains(id) != (need == Need::Quorum);
-            order.sort_by_key(|id| (self.is_shunned(*id), is_last(id)));
-        }
-        if let Need::Peek(turn) = need {
-            let sound = order
-                .iter()
-                .filter(|id| !self.is_shunned(**id) && !discounted.contains(id))
-                .count();
-            // With one sound store or none, the second choice must take its turn too.
-            let choices = sound.max(read_quorum(homes.len())).min(order.len());
-            order[..choices].sort();
-            order[..choices].rotate_left(turn % choices.max(1));
-        }
-        let needed = match need {
-            Need::One | Need::Peek(_) => 1,
-            Need::Quorum | Need::Wary | Need::Intact | Need::Present => read_quorum(homes.len()),
-            Need::All => order.len(),
-        };
-        let quorum = read_quorum(homes.len()).min(order.len());
-        let mut needed = needed.min(order.len());
-        let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
-        let (mut order, mut asked, mut counted) = (VecDeque::from(order), Vec::new(), 0);
-        // With one store out, a single dropped request to another would fail a scan of many logs.
-        let mut second_tries = BTreeSet::from_iter(order.iter().copied());
-        second_tries.retain(|store| self.trouble(*store).is_none());
-        let mut flight = FuturesUnordered::new();
-        let mut hedged = false;
-        while counted < needed {
-            while hedged || counted + flight.len() < needed {
-                let Some(store) = order.pop_front() else { break };
-                let request = ask(store);
-                asked.push(store);
-                flight.push(async move { (store, request.await) });
-            }
-            let next = match order.len() {
-                0 => Some(flight.next().await),
-                _ => self.runtime().timeout(self.lease_length() / 4, flight.next()).await,
-            };
-            let Some(next) = next else {
-                hedged = true;
-                continue;
-            };
-            let Some((store, answer)) = next else { return survey };
-            asked.retain(|waiting| *waiting != store);
-            match answer {
-                Ok(Some(value)) => {
-                    counted += 1;
-                    needed = if matches!(need, Need::Peek(_)) { quorum } else { needed };
-                    survey.found.push((store, value));
-                }
-                Ok(None) => {
-                    let counts =
-                        need == Need::All || need != Need::Present && !discounted.contains(&store);
-                    counted += usize::from(counts);
-                    survey.lacking.push(store);
-                }
-                Err(error) => {
-                    order.extend(second_tries.take(&store));
-                    survey.error = Some(error);
-                }
-            }
-        }
-        if hedged {
-            asked.into_iter().for_each(|store| self.shun(store));
-        }
-        survey.error = None;
-        survey
-    }
-
     /// Reads a control object. Bytes that `open` refuses are reported, and count as absent.
     pub async fn find<T: PartialEq>(
         &self,
@@ -171,9 +51,10 @@ impl Reach {
         open: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Found<T>> {
         self.hold_lease().await?;
-        let room = OnceCell::new();
+        let room = Room::default();
         let ask = |store| self.get_record(store, name, traffic, &room);
-        let Survey { found, lacking, error } = self.survey(homes, need, ask).await;
+        let Survey { found, lacking, error } =
+            self.survey_sparing(homes, need, ask, || room.is_wanted.load(Relaxed)).await;
         error.map_or(Ok(()), Err)?;
         let mut result = Found {
             values: Vec::new(),

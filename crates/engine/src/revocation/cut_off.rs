@@ -11,7 +11,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Result, Safeguard, Space, Traffic,
+    Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Need},
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
@@ -67,7 +67,7 @@ impl Space {
     pub(crate) fn start_cut_offs(&self) -> Next {
         for device in self.with(State::cuts_owed) {
             if self.revoker.begin_cutting(device) {
-                self.reach.spawn(self.clone().cut_off(device));
+                self.reach.spawn(Urgency::CutOff.over(self.clone().cut_off(device)));
             }
         }
         Next::Idle
@@ -129,9 +129,11 @@ impl Space {
         // The first pass has waited out the leases.
         let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
         let leases = try_concurrently(REQUESTS_AT_ONCE, leases);
-        let gone = self.confirm_gone(deleted, Traffic::Control);
+        let gone = self.read_back(deleted, Traffic::Control);
         let (announcements, gone, leases) = tokio::join!(biased; announcements, gone, leases);
-        let lease = announcements.and(gone).and(leases)?.into_iter().max();
+        // A repair's put may have landed after the deletion, and given the device one more lease.
+        let unseen = if announcements.and(gone)? { self.now() } else { unseen };
+        let lease = leases?.into_iter().max();
         self.clock().sleep_until(unseen + lease.unwrap_or_default()).await;
         if self.with(|state| state.roster.devices[&device].pickups) > count {
             self.reach.rare("a device was moving its pickup while it was cut off");

@@ -35,8 +35,13 @@ impl Space {
     /// If a store proves staler than its bound, this raises the bound and fails, so that the caller
     /// starts again with the longer wait.
     pub(crate) async fn confirm_gone(&self, deleted: Copies, traffic: Traffic) -> Result<()> {
+        self.read_back(deleted, traffic).await.map(drop)
+    }
+
+    /// [`Self::confirm_gone`], which also says whether anything had to be deleted again.
+    pub(super) async fn read_back(&self, deleted: Copies, traffic: Traffic) -> Result<bool> {
         if !self.keeps(Safeguard::StalenessWait) {
-            return Ok(());
+            return Ok(false);
         }
         // A move has answers enough, over all its pieces.
         let wanted = if traffic == Traffic::Move { 0 } else { ANSWERS_MIN };
@@ -46,7 +51,9 @@ impl Space {
         let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
         let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
         let present = repeats.into_iter().flatten().chain([present?]).flatten();
-        self.delete_again(present.collect(), traffic).await
+        let present = BTreeSet::from_iter(present);
+        let was_back = !present.is_empty();
+        self.delete_again(present, traffic).await.map(|()| was_back)
     }
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 
-use crate::{Error, Result, Space, state::State, tasks::Signal};
+use crate::{Error, Result, Space, Urgency, state::State, tasks::Signal};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -104,6 +104,27 @@ impl Duty {
         Self::Compact,
     ];
 
+    /// Where it stands when requests are scarce.
+    fn urgency(self) -> Urgency {
+        match self {
+            Self::StateRevocations | Self::CutOff => Urgency::CutOff,
+            Self::Outbox | Self::Admit | Self::Rotate | Self::Forward | Self::Links => {
+                Urgency::Save
+            }
+            Self::News | Self::Rivals => Urgency::News,
+            Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
+                Urgency::Move
+            }
+            Self::Audit
+            | Self::Trail
+            | Self::Litter
+            | Self::LinkAudit
+            | Self::Pickup
+            | Self::Repair
+            | Self::Compact => Urgency::Upkeep,
+        }
+    }
+
     fn step(self, space: &Space) -> futures::future::BoxFuture<'_, Result<Next>> {
         match self {
             Self::News => Box::pin(space.poll_news()),
@@ -168,7 +189,9 @@ impl Space {
                 self.duties.troubles().remove(&Duty::Rotate).filter(is_failure)
             } else {
                 let cut_offs = self.revoker.cut_off_troubles().into_values();
-                self.duties.troubles().into_values().chain(cut_offs).find(is_failure)
+                let mut troubles = self.duties.troubles();
+                troubles.remove(&Duty::Pickup);
+                troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;
             self.clock()
@@ -203,7 +226,8 @@ impl Space {
         Ok(self.owes_rotation()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.owes_archive_check()
-            || self.owes_pickup_move()
+            // The old pickup serves until every new home store is up.
+            || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
             || self.owes_links()?
             || !self.missed_manifests()?.is_empty())
     }
@@ -214,7 +238,7 @@ impl Space {
             let mut pause = RETRY_PAUSES[0];
             loop {
                 let changes = self.reach.changed.get();
-                let result = duty.step(&self).await;
+                let result = duty.urgency().over(duty.step(&self)).await;
                 self.note_trouble(duty, result.as_ref().err());
                 let changed = self.reach.changed.wait_for(|now| *now != changes);
                 match result {

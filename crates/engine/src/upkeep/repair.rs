@@ -17,7 +17,7 @@ use crate::{
     revocation::Search,
     state::{State, chains::Verified, uploads},
     tables::Table,
-    tasks::concurrently,
+    tasks::{concurrently, try_concurrently},
 };
 
 /// How often an admin looks at every store's markers, and how soon at one that has been out.
@@ -38,7 +38,17 @@ impl Space {
                 self.mend_archive().await?;
             }
         }
-        self.check_on(None, repair).await
+        let mut check = self.check_on(None, repair).await?;
+        if repair
+            && check.unchecked == 0
+            && self.with(|it| it.is_acting_admin() && it.standing.is_settled())
+        {
+            let homes = self.reach.existing(&self.top().stratum.homes);
+            let mends = homes.iter().map(|home| self.mend_shares(*home));
+            check.repaired +=
+                try_concurrently(homes.len().max(1), mends).await?.iter().sum::<u64>();
+        }
+        Ok(check)
     }
 
     /// Looks at the markers, hourly and whenever a store comes back.
@@ -112,6 +122,9 @@ impl Space {
         let lease = self.hold_epoch().await?;
         if check.unchecked > 0 || lease.epoch.id() != top.id() || self.with(State::owes_move) {
             return Err(Error::Waiting("the store is not whole yet"));
+        }
+        if top.stratum.homes.contains(&store) && self.with(|state| state.standing.is_settled()) {
+            self.mend_shares(store).await?;
         }
         self.put_marker(&top.stratum, store).await?;
         self.sweep_if_late(&lease, name, vec![store]).await

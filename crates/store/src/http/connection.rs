@@ -88,7 +88,8 @@ struct Metered(Box<dyn Stream>, Arc<Meter>);
 
 /// A get in flight. Quorum reads abandon their slowest get all the time, so dropping this reads
 /// and discards the reply instead of closing the connection.
-struct Drainable {
+struct Drainable<'a> {
+    pool: &'a Arc<Pool>,
     exchange: Option<BoxFuture<'static, Result<Reply, Broken>>>,
     meter: Arc<Meter>,
 }
@@ -127,7 +128,7 @@ impl Connection {
         if !is_get {
             return exchange.await;
         }
-        let mut get = Drainable { exchange: Some(exchange.boxed()), meter };
+        let mut get = Drainable { pool, exchange: Some(exchange.boxed()), meter };
         let outcome = get.exchange.as_mut().expect("it was just set").await;
         get.exchange = None;
         outcome
@@ -210,13 +211,11 @@ impl Meter {
     }
 }
 
-impl Drop for Drainable {
+impl Drop for Drainable<'_> {
     fn drop(&mut self) {
         let Some(exchange) = self.exchange.take() else { return };
         self.meter.abandoned.store(true, Relaxed);
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(timeout(DRAIN_TIME_MAX, exchange.map(drop)));
-        }
+        self.pool.adopt(async { timeout(DRAIN_TIME_MAX, exchange).await });
     }
 }
 

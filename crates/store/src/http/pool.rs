@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_engine::StoreError;
-use futures::future::BoxFuture;
+use futures::{TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -32,8 +32,9 @@ const SURPLUS_IDLE_MAX: Duration = Duration::from_secs(1);
 /// One that was slow to open is kept for this many times as long as that took, if that is longer.
 const IDLE_PER_DIAL: u32 = 10;
 
-/// How many connections may go on opening after their request has left. Through a proxy each
-/// costs several round trips, and the next request will want it.
+/// How many connections may go on opening, or reading a reply, after their request has left. Each
+/// costs round trips, and the next request will want it. But a store that is silent or overloaded
+/// frees none, and no window counts these.
 const ORPHANS_MAX: usize = 8;
 
 type Dial = BoxFuture<'static, Result<Box<Connection>, StoreError>>;
@@ -85,6 +86,19 @@ impl Pool {
         tokio::spawn(async move { dial.await.map(|connection| pool.give(connection)) });
     }
 
+    /// Sees through the work on a connection that its request has left, or else closes it.
+    pub fn adopt(self: &Arc<Self>, work: impl Future + Send + 'static) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let adopt = |orphans| (orphans < ORPHANS_MAX).then_some(orphans + 1);
+        if self.orphans.fetch_update(Relaxed, Relaxed, adopt).is_ok() {
+            let pool = self.clone();
+            runtime.spawn(async move {
+                work.await;
+                pool.orphans.fetch_sub(1, Relaxed);
+            });
+        }
+    }
+
     /// The most recently used connection that is still open.
     fn take(&self) -> Option<Box<Connection>> {
         loop {
@@ -107,20 +121,9 @@ impl Pool {
 
 impl Drop for Opening<'_> {
     fn drop(&mut self) {
-        let (Some(dial), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
-        else {
-            return;
-        };
-        let adopt = |orphans| (orphans < ORPHANS_MAX).then_some(orphans + 1);
-        if self.1.orphans.fetch_update(Relaxed, Relaxed, adopt).is_ok() {
-            let pool = self.1.clone();
-            runtime.spawn(async move {
-                if let Ok(connection) = dial.await {
-                    pool.give(connection);
-                }
-                pool.orphans.fetch_sub(1, Relaxed);
-            });
-        }
+        let Some(dial) = self.0.take() else { return };
+        let pool = self.1.clone();
+        self.1.adopt(dial.map_ok(move |connection| pool.give(connection)));
     }
 }
 

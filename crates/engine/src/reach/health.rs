@@ -1,0 +1,116 @@
+//! What a device's recent requests say about each store, and about its own link.
+
+use std::time::Duration;
+
+/// How long a store that failed or dawdled is asked last.
+const SHUN_FOR: Duration = Duration::from_secs(15);
+
+/// A second request sent sooner saves nothing that a user would notice.
+const PATIENCE_MIN: Duration = Duration::from_millis(250);
+/// A request is slow once it has taken this many times the mean. About one in twenty does.
+const PATIENCE_PER_MEAN: f64 = 2.5;
+
+/// One store's record. All moments are by the device's clock.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Health {
+    /// Until then it is taken to be out, unless it answers.
+    out_until: Duration,
+    /// Until then it is a poor choice for transfers, even if it answers.
+    slow_until: Duration,
+    /// When the latest request that it has answered was sent.
+    answered: Duration,
+    /// When it was last asked something again that it had not answered.
+    probed_at: Duration,
+}
+
+impl Health {
+    pub fn note_answer(&mut self, sent: Duration) {
+        (self.out_until, self.answered) = (Duration::ZERO, self.answered.max(sent));
+    }
+
+    pub fn note_out(&mut self, now: Duration) {
+        self.out_until = now + SHUN_FOR;
+    }
+
+    pub fn note_slow(&mut self, now: Duration) {
+        self.slow_until = now + SHUN_FOR;
+    }
+
+    pub fn is_out(&self, now: Duration) -> bool {
+        self.out_until > now
+    }
+
+    pub fn is_shunned(&self, now: Duration) -> bool {
+        self.out_until.max(self.slow_until) > now
+    }
+
+    /// Sorts stores from best to worst. Of two that seem out, the one that did so last comes last.
+    pub fn rank(&self, now: Duration) -> (Duration, bool) {
+        (self.out_until.saturating_sub(now), self.slow_until > now)
+    }
+
+    /// Whether it has answered a request that was sent after `sent`.
+    pub fn has_overtaken(&self, sent: Duration) -> bool {
+        self.answered > sent
+    }
+
+    /// Claims the one repeat that a store gets in each `pause` while it answers nothing. A store that
+    /// is only overloaded must not be sent everything twice.
+    pub fn claim_probe(&mut self, now: Duration, pause: Duration) -> bool {
+        let is_due = now >= self.probed_at + pause;
+        self.probed_at = if is_due { now } else { self.probed_at };
+        is_due
+    }
+}
+
+/// How long small requests have taken lately, over all stores.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Latency(Option<Duration>);
+
+impl Latency {
+    pub fn add(&mut self, sample: Duration) {
+        self.0 = Some(self.0.map_or(sample, |mean| (mean * 7 + sample) / 8));
+    }
+
+    /// How long a request is given before another store is asked too. It grows with the queues, so
+    /// an overload does not bring on more requests.
+    pub fn patience(self, lease: Duration) -> Duration {
+        self.0
+            .map_or(lease / 4, |mean| mean.mul_f64(PATIENCE_PER_MEAN).min(lease))
+            .max(PATIENCE_MIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn an_answer_clears_an_outage_but_not_a_slow_transfer() {
+        let mut health = Health::default();
+        health.note_out(SECOND);
+        health.note_answer(SECOND);
+        assert!(!health.is_shunned(SECOND));
+        health.note_slow(SECOND);
+        health.note_answer(SECOND);
+        assert!(health.is_shunned(SECOND) && !health.is_shunned(SECOND + SHUN_FOR));
+    }
+
+    #[test]
+    fn a_silent_store_gets_one_repeat_at_a_time() {
+        let mut health = Health::default();
+        let claims = [2, 2, 3, 4].map(|at| health.claim_probe(SECOND * at, 2 * SECOND));
+        assert_eq!(claims, [true, false, false, true]);
+    }
+
+    #[test]
+    fn patience_follows_the_link() {
+        let (mut latency, lease) = (Latency::default(), 2 * SECOND);
+        latency.add(Duration::from_millis(40));
+        assert_eq!(latency.patience(lease), PATIENCE_MIN);
+        (0..20).for_each(|_| latency.add(SECOND));
+        assert_eq!(latency.patience(lease), lease);
+    }
+}

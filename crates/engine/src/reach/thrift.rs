@@ -1,0 +1,176 @@
+//! Making do with a store that serves fewer requests than its devices would send.
+//!
+//! Devices cannot agree on shares of a store's allowance, and are not told what it is. So each kind
+//! of work gives way by itself when the store runs short, and the less urgent the further. A cut-off
+//! or a save does not slow down at all, polls slow to what the promise allows, and the rest to a trickle.
+
+use std::time::Duration;
+
+use cranny_format::{StoreId, pickup::read_quorum};
+
+use super::{Known, Reach};
+use crate::Traffic;
+
+/// How long a store counts as short after it last was.
+const SHORT_FOR: Duration = Duration::from_secs(5);
+
+/// The time that each request of a move costs once a store runs short: at first, and at most.
+const SPACINGS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(8)];
+/// It doubles at most this often, so that the requests that were on their way count as one shortage.
+const DOUBLING_PAUSE: Duration = Duration::from_millis(500);
+/// It halves in this time.
+const HALF_LIFE: Duration = Duration::from_secs(5);
+/// So many requests go together, and share one renewal of the read lease.
+const BURST: u32 = 4;
+
+tokio::task_local! {
+    static URGENCY: Urgency;
+}
+
+/// The order in which a scarce allowance of requests is spent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Renewing the read lease, without which nothing else can go on.
+    Lease,
+    /// Cutting a lost device off.
+    CutOff,
+    /// Manifests, keys, and whatever else a user waits for.
+    Save,
+    /// Looking for news.
+    News,
+    /// Documents' bytes.
+    Content,
+    /// Moving old data under new keys.
+    Move,
+    /// Checking, repairing and compacting.
+    Upkeep,
+}
+
+impl Urgency {
+    /// That of a request which the calling task is making.
+    pub fn of(traffic: Traffic) -> Self {
+        let work = URGENCY.try_with(|it| *it).unwrap_or(Self::Save);
+        match traffic {
+            Traffic::Lease => Self::Lease,
+            // Even upkeep's manifests hold up the saves behind them.
+            Traffic::Control => work.min(Self::News),
+            Traffic::Content => work.max(Self::Content),
+            Traffic::Move => work.max(Self::Move),
+        }
+    }
+
+    /// Runs `work` with this urgency. The tasks that it spawns do not inherit it.
+    pub(crate) fn over<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        URGENCY.scope(self, work)
+    }
+}
+
+/// What this device has learned of one store's allowance.
+#[derive(Default)]
+pub(super) struct Thrift {
+    /// The store's count of shortages when it was last looked at.
+    shortages: Option<u64>,
+    short_at: Option<Duration>,
+    /// What each request that can wait cost at `doubled_at`.
+    spacing: Duration,
+    doubled_at: Duration,
+    /// When the latest burst of those began, and how many it has had.
+    burst: (Duration, u32),
+}
+
+impl Thrift {
+    /// Takes in the store's count of shortages.
+    pub fn note(&mut self, shortages: u64, now: Duration) {
+        if self.shortages.replace(shortages).is_none_or(|before| before == shortages) {
+            return;
+        }
+        self.short_at = Some(now);
+        if now >= self.doubled_at + DOUBLING_PAUSE {
+            (self.spacing, self.doubled_at) =
+                ((2 * self.spacing(now)).clamp(SPACINGS[0], SPACINGS[1]), now);
+        }
+    }
+
+    fn spacing(&self, now: Duration) -> Duration {
+        let halvings = (now - self.doubled_at).div_duration_f64(HALF_LIFE);
+        Some(self.spacing.mul_f64(0.5f64.powf(halvings)))
+            .filter(|spacing| *spacing >= SPACINGS[0] / 8)
+            .unwrap_or_default()
+    }
+
+    /// Takes a turn for a request that can wait, or says how long it is until the next.
+    fn take_turn(&mut self, now: Duration) -> Option<Duration> {
+        let (began, count) = self.burst;
+        let left = (began + self.spacing(now) * count).saturating_sub(now);
+        self.burst = match left.is_zero() {
+            true => (now, 1),
+            false if count < BURST => (began, count + 1),
+            // The spacing falls meanwhile.
+            false => return Some(left.min(HALF_LIFE)),
+        };
+        None
+    }
+}
+
+impl Reach {
+    /// When these home stores last ran short of requests, so that no read quorum had any to spare.
+    pub fn short_at(&self, homes: &[StoreId]) -> Option<Duration> {
+        let known = self.stores.lock();
+        let homes_known = homes.iter().filter_map(|home| known.get(home));
+        let is_out =
+            |known: &&Known| known.health.is_out(self.now()) && known.thrift.short_at.is_none();
+        let mut moments =
+            Vec::from_iter(homes_known.filter(|it| !is_out(it)).map(|it| it.thrift.short_at));
+        moments.sort();
+        moments.get(read_quorum(homes.len()) - 1).copied().flatten()
+    }
+
+    /// Whether a store has just run short of requests.
+    pub(super) fn is_short(&self, store: StoreId) -> bool {
+        let short_at = self.stores.lock().get(&store).and_then(|known| known.thrift.short_at);
+        short_at.is_some_and(|at| self.now() < at + SHORT_FOR)
+    }
+
+    /// Holds a request back if it can wait and its store is short. That comes before its lease, which
+    /// would take requests of its own to keep.
+    pub(super) async fn give_way(&self, store: StoreId, traffic: Traffic) {
+        let turn = || self.stores.lock().get_mut(&store)?.thrift.take_turn(self.now());
+        while traffic == Traffic::Move
+            && let Some(wait) = turn()
+        {
+            self.runtime().sleep(wait).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn turns(thrift: &mut Thrift, now: Duration) -> usize {
+        (0..100).take_while(|_| thrift.take_turn(now).is_none()).count()
+    }
+
+    #[test]
+    fn moves_slow_to_a_trickle_while_a_store_is_short_and_then_recover() {
+        let mut thrift = Thrift::default();
+        thrift.note(7, SECOND);
+        assert_eq!(turns(&mut thrift, SECOND), 100);
+        (2..20).for_each(|at| thrift.note(u64::from(at) + 7, SECOND * at));
+        assert_eq!([19, 22].map(|at| turns(&mut thrift, SECOND * at)), [BURST as usize, 0]);
+        assert_eq!(turns(&mut thrift, SECOND * 100), 100);
+    }
+
+    #[test]
+    fn a_request_has_the_urgency_of_its_work() {
+        let of = |work: Urgency, traffic| work.over(async { Urgency::of(traffic) }).now_or_never();
+        assert_eq!(Urgency::of(Traffic::Control), Urgency::Save);
+        assert_eq!(of(Urgency::CutOff, Traffic::Control), Some(Urgency::CutOff));
+        assert_eq!(of(Urgency::Upkeep, Traffic::Move), Some(Urgency::Upkeep));
+        assert_eq!(of(Urgency::Upkeep, Traffic::Lease), Some(Urgency::Lease));
+    }
+}

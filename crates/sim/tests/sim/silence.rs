@@ -1,0 +1,160 @@
+//! Nothing waits out a time-out on one store while others would answer.
+
+use std::time::Duration;
+
+use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable};
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+
+use crate::script::*;
+
+/// Well below the time-out of a request.
+const PROMPTLY: Duration = secs(8);
+
+async fn promptly<T>(what: &str, work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PROMPTLY, work).await.unwrap_or_else(|_| panic!("too slow: {what}"))
+}
+
+/// Drops a device's requests for a while. It is told nothing until they time out.
+async fn drop_requests(cluster: &Cluster, node: &Node, length: Duration) {
+    let from = node.machine().id();
+    let dropped = cluster.world().rule(Action::Hold, move |request| request.from == from);
+    cluster.world().sleep(length).await;
+    dropped.disarm();
+}
+
+#[test]
+fn a_reader_whose_requests_were_dropped_asks_a_store_that_has_come_back() {
+    play(setup(), async |cluster| {
+        let (writer, [reader]) = team(cluster, [Writer]).await;
+        cluster.store(0).stop();
+        writer.write("first", "").await.unwrap();
+        sees(cluster, &reader, "first").await;
+        drop_requests(cluster, &reader, secs(3)).await;
+        cluster.store(0).start();
+        writer.write("news", "").await.unwrap();
+        cluster.store(1).go_silent();
+        promptly("the news", sees(cluster, &reader, "news")).await;
+        cluster.store(1).start();
+        cluster.world().release_all();
+    });
+}
+
+#[test]
+fn a_file_is_read_past_a_silent_store_however_often_the_keys_have_changed() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader, lost @ ..]) = team(cluster, [Writer; 5]).await;
+        let old = writer.write("old", "old").await.unwrap();
+        cluster.store(0).go_silent();
+        for device in &lost {
+            admin.revoke(device).await.unwrap();
+            admin.reach(device, Stage::CutOff).await;
+            cluster.world().sleep(secs(10)).await;
+        }
+        let new = writer.write("new", "new").await.unwrap();
+        sees(cluster, &reader, "new").await;
+        for (version, text) in [(new, b"new"), (old, b"old")] {
+            let read = reader.call(async |space| space.read(version).await);
+            assert_eq!(promptly("the file", read).await.unwrap(), text);
+        }
+        cluster.store(0).start();
+    });
+}
+
+#[test]
+fn a_file_that_shows_late_is_read_past_a_store_that_is_out() {
+    for (stores, is_silent) in [(3, false), (3, true), (5, true)] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let writer = cluster.node(0);
+            if is_silent {
+                cluster.store(0).go_silent()
+            } else {
+                cluster.store(0).stop()
+            }
+            all_stale(cluster);
+            let version = writer.write("plan", "secret").await.unwrap();
+            let read = writer.call(async |space| space.read(version).await);
+            assert_eq!(promptly("the file", read).await.unwrap(), b"secret");
+            cluster.store(0).start();
+        });
+    }
+}
+
+#[test]
+fn stores_that_answer_nothing_are_not_sent_every_request_again() {
+    play(setup(), async |cluster| {
+        let (_, [reader, ..]) = team(cluster, [Writer; 12]).await;
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        let logs = named(Vec::from_iter(
+            cluster.nodes().iter().filter(|it| it.id() != reader.id()).flat_map(log_of),
+        ));
+        let leases =
+            |request: &cranny_sim::Request| request.traffic == cranny_engine::Traffic::Lease;
+        let (from, mut has_begun) = (reader.machine().id(), false);
+        let held = cluster.world().rule(Action::Hold, move |it| {
+            has_begun |= it.from == from && logs(it);
+            has_begun && it.from == from && it.verb == Verb::Get
+        });
+        let refresh = reader.call(async |space| space.refresh().await);
+        tokio::select! {
+            biased;
+            _ = refresh => panic!("the stores answer nothing"),
+            () = async { caught(cluster, &held, 1).await; cluster.world().sleep(secs(9)).await } => {}
+        }
+        let (renewals, others): (Vec<_>, Vec<_>) = held.caught().into_iter().partition(leases);
+        assert!(others.len() <= 3 * 14 + 3 && renewals.len() <= 3 * 9, "{others:?} {renewals:?}");
+        held.release();
+        reader.start();
+    });
+}
+
+/// A home store loses its disk while the devices are off, and an admin refills it.
+async fn wipe_and_repair(cluster: &Cluster, admin: &Node, store: usize) {
+    cluster.store(store).wipe();
+    admin.write(&format!("news-{store}"), "").await.unwrap();
+    admin.insist(async |space| space.check(true).await).await.unwrap();
+    cluster.world().sleep(STALENESS).await;
+}
+
+#[test]
+fn a_device_that_was_off_while_homes_lost_their_disks_starts_with_another_out() {
+    for (stores, wiped, out) in [(3, &[0][..], 1), (3, &[0], 2), (3, &[0, 1], 2), (2, &[0], 1)] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let (admin, [sleeper]) = team(cluster, [Writer]).await;
+            sleeper.crash();
+            for store in wiped {
+                wipe_and_repair(cluster, &admin, *store).await;
+                cluster.world().sleep(secs(60)).await;
+            }
+            cluster.store(out).stop();
+            sleeper.start();
+            promptly("the news", sees(cluster, &sleeper, "news-0")).await;
+            cluster.store(out).start();
+        });
+    }
+}
+
+#[test]
+fn a_repair_that_lands_after_a_cut_off_does_not_undo_it() {
+    play(setup(), async |cluster| {
+        let (admin, [owner]) = team(cluster, [Writer]).await;
+        let laptop = cluster.join_mine(&owner, Writer).await;
+        laptop.crash();
+        let late = on(cluster, Action::Hold, (&admin, Verb::Put), named(shares(&laptop)));
+        let is_last_share = named([shares(&laptop)[2]]);
+        let kept = cluster.world().rule(Action::Fail(Unreachable), move |request| {
+            request.verb == Verb::Delete && is_last_share(request)
+        });
+        cluster.store(0).wipe();
+        caught(cluster, &late, 1).await;
+        owner.revoke(&laptop).await.unwrap();
+        owner.reach(&laptop, Stage::CutOff).await;
+        late.release();
+        cluster.world().sleep(3 * STALENESS).await;
+        assert!(!is_stored(cluster, anchor(&laptop).ticket.parity_key().name));
+        laptop.start();
+        assert_eq!(laptop.opened().await.err(), Some(Error::Revoked));
+        kept.release();
+    });
+}
