@@ -66,6 +66,7 @@ chain, or the closer sees the device's.
 | A stolen admin admits an accomplice and names an honest sponsor. | reasoning | The signer is a sponsor too. |
 | An admin's disk and one store are both restored while another store is out. The admin overwrites its own decision. | the model, 13 steps | Mailboxes cannot show this. Reports do, if anyone saved there. |
 | An admin decides, is restored from a backup, and confirms the other side of a fork. | the model, 22 steps | A last word is also one that a blank follows. |
+| An admin's first reading spans both the other's spreading and a restore, and its accept comes after the last look. | the model, 19 steps | The decision itself is spread, and ends any ballot that reads it. |
 | A revoked admin forks again after each reset, so that no closing ever comes. | reasoning; the model's thief signs too few records | A closer hears it once after its cut-off, and then only through devices' reports. |
 
 One counterexample was the model's own fault: a second acknowledgement of a letter made the first look

@@ -25,6 +25,9 @@ pub const AGREED: &str = "one value is decided";
 /// A fork is found by the look that precedes a closing.
 pub const CONFIRMED: &str = "no value is confirmed beside another that is decided";
 
+/// Stands for the letter that announces a decision. Whoever reads one gives its own ballot up.
+const DECIDED: u64 = u64::MAX;
+
 /// Each admin proposes its own number.
 type Value = u8;
 
@@ -89,7 +92,7 @@ pub enum Action {
     Read(usize, Vec<Vec<Letter<Vote<Value>>>>),
     /// It sends its first vote.
     Begin(usize),
-    /// Having decided, it puts its letters on every store.
+    /// Having decided, it says so, and puts its letters on every store.
     Spread(usize),
     /// It forgets everything.
     Crash(usize),
@@ -209,6 +212,7 @@ impl Agreement {
                 };
                 state.vote(me, sender, ballot);
             }
+            Admin::Voting(..) if view.iter().flatten().flatten().any(|it| it.round == DECIDED) => {}
             Admin::Voting(sender, ballot) => match ballot.conclude(&seen, self.wish(state, me)) {
                 Outcome::Next(ballot) => state.vote(me, sender, ballot),
                 Outcome::Decided(value) => {
@@ -298,6 +302,8 @@ impl Model for Agreement {
             }
             Action::Spread(me) => {
                 let Admin::Decided(value) = state.admins[me] else { return None };
+                let letters = vec![Some(Vote { round: DECIDED, value: Some(value) })];
+                state.mailboxes[me].push(Position { letters, stores: WRITTEN, sure: [0; 4] });
                 if self.keeps(Safeguard::Spread) {
                     state.mailboxes[me]
                         .iter_mut()
