@@ -242,10 +242,10 @@ fn a_device_does_not_leave_while_an_unclosed_epoch_lacks_a_write_of_its() {
             on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log.clone()));
         traveller.write("plan", "").await.unwrap();
         let erased = log[log_end(cluster, &traveller) - 1];
-        let is_everywhere = || (0..3).all(|store| cluster.store(store).peek(erased).is_some());
-        until(cluster, "its last copy lands", is_everywhere).await;
         admin.revoke(&laptop).await.unwrap();
         until(cluster, "a rotation", || epoch(&traveller) != first).await;
+        // Its own client would put back a copy that a stale store still shows it.
+        laptop.crash();
         laptop.tamper(erased, None).await;
         cluster.world().sleep(2 * STALENESS).await;
         assert!(!is_stored(cluster, erased));
