@@ -138,8 +138,9 @@ impl Player {
             Op::StoreSilent { store, seconds } => {
                 self.trouble(Fault::StoreTroubled(store, Manner::Silent, None), store, seconds)?;
             }
-            Op::StoreBusy { store, seconds, retry_after_s: wait, puts_only, device } => {
-                let manner = if puts_only { Manner::BusyForPuts(wait) } else { Manner::Busy(wait) };
+            Op::StoreBusy { store, seconds, retry_after_s: wait, uploads_only, device } => {
+                let manner =
+                    if uploads_only { Manner::BusyForUploads(wait) } else { Manner::Busy(wait) };
                 let deferred = seconds + f64::from(wait);
                 self.trouble(Fault::StoreDeferred(store, device), store, deferred)?;
                 self.trouble(Fault::StoreTroubled(store, manner, device), store, seconds)?;

@@ -92,13 +92,13 @@ pub enum Op {
     StoreRestore { store: StoreNo },
     /// A store takes requests and never answers them.
     StoreSilent { store: StoreNo, seconds: f64 },
-    /// A store answers 503 with `Retry-After`: to one device or to all, and maybe only to puts.
+    /// A store answers 503 with `Retry-After`: to one device or to all, and maybe only to uploads.
     StoreBusy {
         store: StoreNo,
         seconds: f64,
         retry_after_s: u32,
         #[serde(default)]
-        puts_only: bool,
+        uploads_only: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         device: Option<DeviceNo>,
     },

@@ -38,7 +38,7 @@ pub(super) fn busy_stores(b: &mut Builder) {
                 store,
                 seconds: 3.0,
                 retry_after_s,
-                puts_only: false,
+                uploads_only: false,
                 device: Some(device),
             },
         );
@@ -51,7 +51,7 @@ pub(super) fn busy_stores(b: &mut Builder) {
         let store = (first + turn) % b.shape.stores.min(HOMES);
         let retry_after_s = b.rng.random_range(b.part(0.03)..b.part(0.15)).ceil() as u32;
         let (t, seconds) = (b.part(0.42 + 0.27 * f64::from(turn)), b.part(0.1));
-        b.at(t, Op::StoreBusy { store, seconds, retry_after_s, puts_only: false, device: None });
+        b.at(t, Op::StoreBusy { store, seconds, retry_after_s, uploads_only: false, device: None });
     }
     let t = b.rng.random_range(b.part(0.4)..b.part(0.7));
     b.steal_and_revoke(t, 0, b.writer(2));
@@ -63,18 +63,18 @@ pub(super) fn retried_puts(b: &mut Builder) {
     for round in 0..3 {
         let (t, device) = (b.part(0.05 + 0.3 * f64::from(round)), b.writer(2 * round + 1));
         let store = b.rng.random_range(0..b.shape.stores.min(HOMES));
-        let retry_after_s = b.rng.random_range(14..18);
+        let retry_after_s = b.rng.random_range(23..29);
         b.at(
             t,
             Op::StoreBusy {
                 store,
                 seconds: 2.0,
                 retry_after_s,
-                puts_only: true,
+                uploads_only: true,
                 device: Some(device),
             },
         );
-        b.write(t + 0.1, device, archived(1000 + round));
+        b.write(t + 0.1, device, b.desk_document(device, 100 + round));
         b.steal_and_revoke(t + 1.0, 0, b.writer(2 * round));
         b.at(t + f64::from(retry_after_s) + 3.0, Op::Kill { device });
     }

@@ -74,7 +74,7 @@ pub struct Faults {
     #[arg(long)]
     pub undelete: bool,
     /// Turn requests away, as in '{"manner": "silent", "who": ["laptop"]}'; repeats. The manners
-    /// are "hang_up", "silent", "full", {"busy": SECONDS}, {"busy_for_puts": SECONDS} and
+    /// are "hang_up", "silent", "full", {"busy": SECONDS}, {"busy_for_uploads": SECONDS} and
     /// {"rationed": REQUESTS}
     #[arg(long = "trouble", value_name = "JSON", value_parser = Trouble::parse)]
     pub troubles: Vec<Trouble>,

@@ -107,7 +107,9 @@ impl Service {
         let delay = (faults.delay(&mut *self.rng.lock()) + faults.distance(client)) / 2;
         let retry_after = faults.manners(&line.who).find_map(|manner| match manner {
             Manner::Busy(seconds) => Some(seconds),
-            Manner::BusyForPuts(seconds) if line.op == Op::Put => Some(seconds),
+            Manner::BusyForUploads(seconds) if line.op == Op::Put && line.traffic == "content" => {
+                Some(seconds)
+            }
             _ => None,
         });
         let breakage = self.breakage(&line.who);

@@ -24,8 +24,8 @@ pub enum Manner {
     Silent,
     /// It answers 503, with `Retry-After` at this many seconds.
     Busy(u32),
-    /// It answers so to puts only.
-    BusyForPuts(u32),
+    /// It answers so only to puts that are labelled as content.
+    BusyForUploads(u32),
     /// It answers 429 past this many requests in a second.
     Rationed(u32),
     /// It answers every put with 507.

@@ -65,10 +65,10 @@ async fn it_offers_three_verbs_and_nothing_more() {
 #[tokio::test]
 async fn a_trouble_strikes_only_the_clients_that_it_names() {
     let store = StandIn::start(Faults::default()).await;
-    let (struck, spared) = ("cranny-lab: a control\r\n", "cranny-lab: b control\r\n");
+    let (struck, spared) = ("cranny-lab: a content\r\n", "cranny-lab: b control\r\n");
     for (manner, reply) in [
         (Manner::Busy(7), Some(&["503", "retry-after: 7"][..])),
-        (Manner::BusyForPuts(8), Some(&["503", "retry-after: 8"])),
+        (Manner::BusyForUploads(8), Some(&["503", "retry-after: 8"])),
         (Manner::Rationed(0), Some(&["429"])),
         (Manner::Full, Some(&["507"])),
         (Manner::HangUp, Some(&[])),
