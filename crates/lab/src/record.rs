@@ -342,6 +342,13 @@ impl Requests {
     }
 }
 
+impl Status {
+    /// Whether a file may wait for this cause, as `status --json` spells it.
+    pub fn may_withhold_for(cause: &serde_json::Value) -> bool {
+        matches!(cause.as_str(), Some("open" | "deletion-brake" | "overwrite-brake"))
+    }
+}
+
 impl Who {
     /// The label under which stores log its requests.
     pub fn label(self) -> String {

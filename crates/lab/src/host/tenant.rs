@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use cranny_device::{Device, Options, Session, SystemRuntime};
 use cranny_engine::{InviteTerms, NewSpace};
-use cranny_folder::{Event, Item, Selection};
+use cranny_folder::{Event, Folder, Item, Selection};
 use cranny_format::{
     code::{Invite, Kit},
     epoch::{StoreSpec, StoreState},
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{
     task::{AbortHandle, block_in_place},
-    time::sleep,
+    time::{interval, sleep},
 };
 
 use super::{
@@ -31,7 +31,7 @@ use super::{
     protocol::{self, Disk, Goal, Request, Shared},
 };
 use crate::{
-    record::{self, Fact},
+    record::{self, Fact, Status},
     trace::{DeviceNo, Setup},
 };
 
@@ -40,6 +40,9 @@ const INVITE_LIFE: Duration = Duration::from_secs(3600);
 
 /// Enough to outlast a fault that strikes by chance, and few enough to report a dead store.
 const RETRIES_MAX: u32 = 30;
+
+/// How often a folder is asked which of its files wait. It is well within the 30 s.
+const STATUS_EVERY: Duration = Duration::from_secs(10);
 
 /// The session that is open now, with its observer.
 type Current = Arc<Mutex<Option<(Session, AbortHandle)>>>;
@@ -253,7 +256,16 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
     let (host, folder, mut events) =
         (host.clone(), session.folder.clone(), session.folder.subscribe());
     tokio::spawn(async move {
-        while let Some(event) = events.recv().await {
+        let mut looks = interval(STATUS_EVERY);
+        loop {
+            let event = tokio::select! {
+                event = events.recv() => event,
+                _ = looks.tick() => {
+                    note_withheld(&host, device, &folder);
+                    continue;
+                }
+            };
+            let Some(event) = event else { return };
             match event {
                 Event::Fetched(Item { path, file: Some(file), .. })
                 | Event::Matched(Item { path, file: Some(file), .. }) => {
@@ -266,6 +278,17 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
             }
         }
     });
+}
+
+/// Records the files that a folder's status says are held open or braked, if any are.
+fn note_withheld(host: &Host, device: DeviceNo, folder: &Folder) {
+    let (began, waiting) = (record::now(), folder.status().waiting.into_iter());
+    let waiting = waiting.filter(|file| Status::may_withhold_for(&json!(file.reason)));
+    let withheld: Vec<_> = waiting.map(|file| file.path).collect();
+    if !withheld.is_empty() {
+        let status = Status { device, began, withheld, ..Status::default() };
+        host.record.add(Fact::Status(Box::new(status)));
+    }
 }
 
 fn new_space(urls: &[String], setup: &Setup) -> Result<NewSpace> {

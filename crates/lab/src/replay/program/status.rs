@@ -30,9 +30,6 @@ const TEXT_EVERY: u32 = 3;
 
 const LIMIT: &str = "--timeout=20s";
 
-/// The causes for which a file may wait, as `status --json` spells them.
-const EXCUSED_CAUSES: [&str; 3] = ["open", "deletion-brake", "overwrite-brake"];
-
 impl Rig {
     /// Asks again and again, for as long as this `cranny run` lasts.
     pub(super) async fn keep_asking(self: Arc<Self>, daemon: Arc<Daemon>) {
@@ -169,7 +166,7 @@ fn understand(line: &Value, asked: Status) -> Status {
         Some("needs-attention" | "offline") => line["queued"] == 0,
         _ => false,
     };
-    let is_excused = |item: &&Value| EXCUSED_CAUSES.iter().any(|cause| item["cause"] == *cause);
+    let is_excused = |item: &&Value| Status::may_withhold_for(&item["cause"]);
     let withheld = items("waiting").filter(is_excused).filter_map(path).collect();
     Status { all_saved, skipped: items("skipped").filter_map(path).collect(), withheld, ..asked }
 }
