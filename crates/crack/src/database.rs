@@ -8,6 +8,7 @@ use cranny_engine::{
 };
 use cranny_format::{
     DeviceId, Hash,
+    chain::History,
     checkpoint::Closing,
     code::Invite,
     document::Version,
@@ -29,6 +30,11 @@ pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
     loot.warden = loot.warden.take().or(local.warden);
 
     rows::<Epoch>(&db, Table::Epoch).for_each(|epoch| loot.learn_epoch(&epoch));
+    for (history, newest) in rows::<(History, Option<Epoch>)>(&db, Table::Authority).take(1) {
+        loot.learn_history(&history);
+        newest.iter().for_each(|epoch| loot.learn_epoch(epoch));
+    }
+    rows::<Enrolment>(&db, Table::Application).for_each(|papers| loot.learn_enrolment(&papers));
     rows::<Stratum>(&db, Table::Stratum).for_each(|stratum| loot.learn_stratum(&stratum));
     rows::<Invite>(&db, Table::Invite).for_each(|invite| loot.learn_invite(invite));
     for (enrolment, tickets) in rows::<(Enrolment, Vec<SealedTicket>)>(&db, Table::Enrolment) {

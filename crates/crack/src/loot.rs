@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, DocPath, Hash, Name, StoreId,
+    chain::History,
     checkpoint::Closing,
     code::Invite,
     document::{Content, UploadId, Version},
@@ -20,6 +21,7 @@ use cranny_format::{
     news::Digest,
     pickup::{Anchor, SealedTicket, Ticket},
 };
+use cranny_protocol::{letter::Records, proven::Proven};
 use serde::{Deserialize, Serialize};
 
 /// Every key, name and credential that the thief has found.
@@ -43,6 +45,8 @@ pub struct Loot {
     pub(crate) identities: BTreeMap<DeviceId, Identity>,
     /// Each issuer's highest rotation number.
     pub(crate) rotations: BTreeMap<DeviceId, u32>,
+    /// How many letters each admin is known to have sent it.
+    pub(crate) letters: BTreeMap<DeviceId, u64>,
     /// The device's own pickups, then those that it could open the tickets of.
     pub(crate) tickets: Vec<Ticket>,
     sealed_tickets: Vec<(DeviceId, SealedTicket)>,
@@ -75,6 +79,7 @@ impl Loot {
             logs: Vector::new(),
             identities: BTreeMap::new(),
             rotations: BTreeMap::new(),
+            letters: BTreeMap::new(),
             tickets: vec![anchor.ticket.clone()],
             sealed_tickets: Vec::new(),
             invites: anchor.joining.iter().cloned().collect(),
@@ -112,13 +117,21 @@ impl Loot {
     pub(crate) fn learn_epoch(&mut self, epoch: &Epoch) {
         epoch.strata().for_each(|stratum| self.learn_stratum(stratum));
         self.learn_stores(&epoch.stores);
-        self.learn_admins(&epoch.admins, &epoch.rotations);
-        self.learn_identity(epoch.settings.kit.0);
+        self.learn_admins(&[&epoch.admins[..], &[epoch.settings.kit.0]].concat(), &BTreeMap::new());
         self.content_key = Some(epoch.settings.content_key.0.clone());
         epoch.roots.iter().for_each(|root| self.learn_enrolment(root));
-        for device in epoch.recipients.iter().chain(epoch.revocations.keys()) {
-            self.learn_log(*device, 0);
-        }
+    }
+
+    pub(crate) fn learn_history(&mut self, history: &History) {
+        history.signers.iter().for_each(|signer| self.learn_identity(*signer));
+        let Ok(chain) = Proven::new(self.anchor.space, history.clone(), None) else { return };
+        self.learn_admins(&[], chain.roster().rotations());
+        chain.roster().devices().keys().for_each(|device| self.learn_log(*device, 0));
+    }
+
+    pub(crate) fn learn_records(&mut self, records: &Records) {
+        records.epoch.iter().for_each(|epoch| self.learn_epoch(epoch));
+        records.papers.iter().for_each(|papers| self.learn_enrolment(papers));
     }
 
     pub(crate) fn learn_stratum(&mut self, stratum: &Stratum) {
@@ -136,7 +149,8 @@ impl Loot {
     }
 
     pub(crate) fn learn_welcome(&mut self, welcome: &Welcome) {
-        welcome.tips.iter().for_each(|epoch| self.learn_epoch(epoch));
+        self.learn_history(&welcome.history);
+        welcome.epochs.iter().for_each(|epoch| self.learn_epoch(epoch));
         self.member_key = Some(welcome.member_key.clone());
         self.warden = self.warden.take().or(welcome.warden.clone());
     }

@@ -56,8 +56,6 @@ pub enum Kind {
     Entry,
     /// An epoch key, wrapped to the device.
     Grant,
-    /// A rotation that the device prepared.
-    Draft,
     /// An epoch's record.
     Commit,
     /// An entry in a device's log.

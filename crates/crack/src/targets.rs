@@ -31,13 +31,15 @@ pub(crate) enum Target {
         issuer: DeviceId,
         number: u32,
     },
-    Draft(Place),
+    /// With the name that its wrapping is bound to.
+    Letter(Place, Name, DeviceId),
+    Report(Place),
     Commit(Place),
     Log(Place),
     Bell(Place),
-    Rivals(Place),
+
     Board(Place),
-    Introduction(Name),
+
     Digest(Place),
     Marker(Place),
     Link(Place),
@@ -48,16 +50,16 @@ pub(crate) enum Target {
 impl Target {
     pub(crate) fn name(&self) -> Name {
         match self {
-            Self::Grant { name, .. } | Self::Introduction(name) => *name,
+            Self::Grant { name, .. } => *name,
             Self::Share(place)
             | Self::Notice(place)
             | Self::Request(place)
             | Self::Answer(place)
-            | Self::Draft(place)
+            | Self::Letter(place, ..)
+            | Self::Report(place)
             | Self::Commit(place)
             | Self::Log(place)
             | Self::Bell(place)
-            | Self::Rivals(place)
             | Self::Board(place)
             | Self::Digest(place)
             | Self::Marker(place)
@@ -71,11 +73,11 @@ impl Target {
             Self::Share(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
             Self::Request(_) | Self::Answer(_) => Kind::Entry,
-            Self::Grant { .. } | Self::Introduction(_) => Kind::Grant,
-            Self::Draft(_) => Kind::Draft,
+            Self::Grant { .. } | Self::Letter(..) | Self::Report(_) => Kind::Grant,
+
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
-            Self::Bell(_) | Self::Rivals(_) | Self::Board(_) | Self::Digest(_) => Kind::News,
+            Self::Bell(_) | Self::Board(_) | Self::Digest(_) => Kind::News,
             Self::Link(_) => Kind::Link,
             Self::Marker(_) => Kind::Marker,
             Self::Blob(..) => Kind::Blob,
@@ -118,7 +120,7 @@ impl Loot {
             targets.push(Target::Commit(key.commit()));
             targets.push(Target::Marker(key.marker()));
             targets.extend([key.bell(), key.slow_flag()].map(Target::Bell));
-            targets.push(Target::Rivals(key.rivals()));
+
             targets.push(Target::Log(key.spare_closing()));
             for lane in 0..LANES {
                 targets.push(Target::Board(key.board(lane)));
@@ -159,16 +161,26 @@ impl Loot {
     fn add_grants(&self, targets: &mut Vec<Target>) {
         let Some(keys) = self.device_keys() else { return };
         let numbers = |issuer| 1..=self.rotations.get(&issuer).map_or(0, |n| *n) + LOOKAHEAD;
-        targets.extend(numbers(keys.id()).map(|number| Target::Draft(keys.draft(number))));
-        targets
-            .extend(self.tickets.iter().map(|ticket| Target::Introduction(ticket.introduction())));
+        let homes = BTreeSet::from_iter(self.strata.values().map(|stratum| &stratum.homes));
         // Any device may have become an admin since the theft.
         for (&issuer, identity) in &self.identities {
             let pair = keys.pair(identity);
             targets.extend(numbers(issuer).map(|number| {
-                let name = pair.grant(self.anchor.space, issuer, number);
+                let name = pair.grant(issuer, keys.id(), number);
                 Target::Grant { name, issuer, number }
             }));
+            if !self.rotations.contains_key(&keys.id()) {
+                continue;
+            }
+            targets.push(Target::Report(pair.report(issuer, keys.id())));
+            let length = self.letters.get(&issuer).map_or(0, |it| *it) + u64::from(LOOKAHEAD);
+            for homes in homes.iter().filter(|_| self.rotations.contains_key(&issuer)) {
+                let place = |position| pair.letter(issuer, keys.id(), homes, position);
+                let bound_to = place(0).name;
+                targets.extend(
+                    (0..length).map(|position| Target::Letter(place(position), bound_to, issuer)),
+                );
+            }
         }
     }
 }

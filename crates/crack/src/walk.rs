@@ -9,17 +9,19 @@ use bytes::Bytes;
 use cranny_engine::{Connector, Disk, Store, Traffic};
 use cranny_format::{
     FormatError, Hash, Name, Signed,
+    chain::Commit,
     checkpoint::Record,
     decode,
     enrolment::{Answer, Request, Welcome},
-    envelope::{Place, unbundle, unwrap},
-    epoch::{Appointment, Epoch, Grant, Rival},
+    envelope::{Place, unwrap},
+    epoch::{self, Grant},
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
     news::Board,
     pickup::Share,
 };
+use cranny_protocol::letter::Message;
 use futures::{StreamExt, future, stream};
 
 use crate::{CONCURRENCY, Kind, Loot, Report, Served, content::Blobs, database, targets::Target};
@@ -89,6 +91,7 @@ struct Walk {
     clients: Vec<Arc<dyn Store>>,
     asked: BTreeSet<(usize, Name)>,
     shares: BTreeMap<Name, Share>,
+    letters: BTreeSet<Name>,
     blobs: Blobs,
     pages_read: BTreeSet<Hash>,
 }
@@ -163,31 +166,34 @@ impl Walk {
             Target::Grant { name, issuer, number } => {
                 let grant: Signed<Grant> = unwrap(&keys(loot)?, *name, &bytes)?;
                 loot.learn_rotation(*issuer, *number);
-                grant.unverified()?.offer.iter().for_each(|offer| loot.learn_offer(offer));
+                loot.learn_offer(&grant.unverified()?.offer);
             }
-            Target::Draft(place) => loot.learn_epoch(&place.open(bytes)?),
+            Target::Letter(place, bound_to, sender) => {
+                let letter: Option<Bytes> = place.open(bytes)?;
+                *loot.letters.entry(*sender).or_default() +=
+                    u64::from(self.letters.insert(place.name));
+                if let Some(wrapped) = letter {
+                    let Message { decided, vote } = unwrap(&keys(loot)?, *bound_to, &wrapped)?;
+                    let proposed = vote.and_then(|(_, vote)| vote.value);
+                    proposed
+                        .iter()
+                        .chain([&decided])
+                        .for_each(|records| loot.learn_records(records));
+                }
+            }
+            Target::Report(place) => {
+                if let Some(wrapped) = place.open::<epoch::Report>(bytes)?.offer {
+                    loot.learn_offer(&unwrap(&keys(loot)?, place.name, &wrapped)?);
+                }
+            }
             Target::Commit(place) => {
-                let epoch: Signed<Epoch> = place.open(bytes)?;
-                loot.learn_epoch(&epoch.unverified()?);
+                let Commit { epoch, history } = place.open(bytes)?;
+                loot.learn_epoch(&epoch);
+                loot.learn_history(&history);
             }
             Target::Log(place) => loot.learn_entry(&place.open::<LogEntry>(bytes)?),
             Target::Board(place) => loot.learn_digest(&place.open::<Board>(bytes)?.digest),
             Target::Digest(place) => loot.learn_digest(&place.open(bytes)?),
-            Target::Introduction(name) => {
-                for signed in unwrap::<Vec<Signed<Appointment>>>(&keys(loot)?, *name, &bytes)? {
-                    let Appointment { admins, rotations, .. } = signed.unverified()?;
-                    loot.learn_admins(&admins, &rotations);
-                }
-            }
-            Target::Rivals(place) => {
-                let keys = keys(loot)?;
-                let open = |note: Bytes| unwrap::<Vec<Rival>>(&keys, place.name, &note).ok();
-                let own: Vec<_> = unbundle(&bytes)?.into_iter().filter_map(open).collect();
-                if own.is_empty() {
-                    return Err(FormatError::Forged);
-                }
-                own.iter().flatten().for_each(|rival| loot.learn_key(&rival.key));
-            }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }
         Ok(())

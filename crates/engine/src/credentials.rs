@@ -163,7 +163,7 @@ impl State {
     /// The strong credentials of the trusted epochs. Where they disagree, the worse case stands.
     fn recorded_credentials(&self) -> Vec<StrongCredential> {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
-        let tips = self.standing.trusted.iter().chain([&self.standing.top]);
+        let tips = self.authority.own.epoch.iter().chain([&self.standing.top]);
         for credential in tips.flat_map(|tip| &tip.strong_credentials) {
             let entry = merged.entry((credential.store, &credential.secret));
             let known = entry.or_insert_with(|| credential.clone());

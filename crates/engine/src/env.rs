@@ -71,6 +71,10 @@ pub enum Safeguard {
     EpochLease,
     /// An epoch closes only after every lease on it has run out.
     Drain,
+    /// An admin reads the others' votes only once its own must show.
+    BallotWait,
+    /// A device tells the admins which epoch it saves in.
+    Report,
     /// A device's head never goes down.
     HighWaterMark,
     /// Compaction keeps what an absent device has not seen superseded.

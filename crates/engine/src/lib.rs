@@ -12,11 +12,13 @@
 //! | `news` | deciding which logs to read, and when |
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
 //! | `entry` | creating, joining, recovering and leaving a space |
-//! | `revocation` | cut off, rotate, drain, move |
+//! | `admin` | deciding the records of the chain with other admins, and publishing them |
+//! | `revocation` | cut off, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `links` | read-only links to one document |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 
+mod admin;
 mod api;
 mod blobs;
 mod browse;

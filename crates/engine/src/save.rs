@@ -189,7 +189,7 @@ impl State {
                 !it.excluded.contains(device) && self.roster.role(*device, it) == Some(Role::Admin)
             })
         };
-        self.owes_move() && !self.standing.top.recipients.contains(&self.me)
+        self.authority.is_forked
             || self.standing.revoked.iter().any(was_admin)
             || self.is_abandoned()
     }

@@ -13,12 +13,14 @@ use cranny_format::{
     keys::{ContentKey, DeviceKeys},
     manifest::Vector,
 };
+use cranny_protocol::proven::Proven;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 
 use crate::{
     Db, Error, Event, Result, Runtime, Safeguard,
+    admin::Admin,
     blobs::{Claims, Freight},
     credentials::CredentialTests,
     entry::Sponsor,
@@ -27,7 +29,14 @@ use crate::{
     news::News,
     reach::Reach,
     revocation::Revoker,
-    state::{State, Update, calendar::Reading, epochs::Epochs, local::Local, roster::Roster},
+    state::{
+        State, Update,
+        authority::{Authority, Branch, Notes},
+        calendar::Reading,
+        epochs::Epochs,
+        local::Local,
+        roster::Roster,
+    },
     tables::{Table, Tx},
     upkeep::{Duties, hung::HungPuts},
     waits::Waits,
@@ -63,6 +72,7 @@ pub struct Inner {
     pub(crate) sponsor: Sponsor,
     /// Held while this device moves its pickup, or destroys its earlier ones.
     pub(crate) pickup_turn: tokio::sync::Mutex<()>,
+    pub(crate) admin: Admin,
     pub(crate) revoker: Revoker,
     pub(crate) credential_tests: CredentialTests,
     pub(crate) keeper: Keeper,
@@ -80,20 +90,25 @@ impl Deref for Space {
 }
 
 impl Space {
-    /// Writes the first rows of a new database.
+    /// Writes the first rows of a new database. `epochs` are committed ones of the chain, lowest first.
     pub(crate) fn initialise(
         db: &Arc<dyn Db>,
         local: &Local,
-        tips: Vec<Epoch>,
+        (chain, epochs): (Proven, Vec<Epoch>),
         wall: u64,
     ) -> Result<()> {
         let mut tx = Tx::new(db.clone());
-        let mut epochs = Epochs::default();
-        let mut roster = Roster::default();
-        for tip in tips {
-            tip.roots.iter().try_for_each(|root| roster.enrol(&mut tx, root, None, wall))?;
-            epochs.adopt(&mut tx, tip);
+        let (mut known, mut roster) = (Epochs::default(), Roster::default());
+        let epoch = epochs.last().cloned().map(Arc::new);
+        for root in epoch.iter().flat_map(|it| &it.roots) {
+            let admitted = &chain.roster().devices()[&root.identity.id()];
+            roster.enrol(&mut tx, root, admitted, None, wall)?;
         }
+        epochs.into_iter().for_each(|epoch| _ = known.adopt(&mut tx, epoch));
+        known.restate_exclusions(&mut tx, chain.roster());
+        let mut authority = Authority::new(Branch { chain: chain.into(), epoch }, Notes::default());
+        authority.notes.published = authority.own.chain.len();
+        authority.store(&mut tx);
         tx.put(Table::Local.key(()), local);
         Ok(db.write(tx.batch, true)?)
     }
@@ -128,6 +143,7 @@ impl Space {
             claims: Claims::default(),
             sponsor: Sponsor::default(),
             pickup_turn: Default::default(),
+            admin: Admin::default(),
             revoker: Revoker::default(),
             credential_tests: CredentialTests::default(),
             keeper: Keeper::default(),

@@ -83,7 +83,7 @@ impl Space {
                 .map(|device| revocation(self, &state, *device))
                 .collect(),
             relaying: self.news.is_relaying(),
-            rotating: self.revoker.is_rotating(),
+            rotating: self.admin.is_rotating(),
             moving: self.move_progress(&state),
         }
     }
@@ -195,13 +195,13 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
 
     let (cut_offs, duties) = (space.revoker.cut_off_troubles(), space.duties.troubles());
     let cut_trouble = devices.iter().find_map(|id| cut_offs.get(id));
-    let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear, Duty::Links];
+    let steps = [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
     let trouble =
         cut_trouble.or_else(|| steps.iter().find_map(|duty| duties.get(duty)).filter(|_| cut_off));
     let step = if !cut_off {
         "the device's keys to be gone from the home stores"
-    } else if state.standing.frozen {
-        "a third admin or the recovery kit, because two admins have revoked each other"
+    } else if state.authority.is_forked {
+        "an admin to settle keys that were changed side by side; if two admins have revoked each other, a third or the recovery kit must decide"
     } else if state.acting_admins().next().is_none() {
         "the recovery kit, because no admin's device is left"
     } else if !devices.iter().all(|id| state.standing.top.stratum.excluded.contains(id)) {

@@ -122,6 +122,16 @@ pub enum Table {
     Doubts,
     /// Manifest hash: the facts of it that its author, since demoted, may state no longer.
     Withheld,
+    /// No key: the chain that this device follows. `true`: what it notes about that.
+    Authority,
+    /// Hash of its papers: that hash, and a device that the chain has not admitted yet.
+    Applicant,
+    /// The same hash: the papers.
+    Application,
+    /// Hash of a mailbox: what has been read of it.
+    Inbox,
+    /// The same: how many of this admin's letters every home store has had.
+    Sent,
 }
 
 /// A database key.

@@ -10,8 +10,8 @@ use crate::Space;
 /// Work that is timed from when it was first noticed in an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Wait {
-    Admit,
     Credentials,
+    Decide,
     Drain,
     FinishJob,
     Forward,
@@ -20,10 +20,11 @@ pub(crate) enum Wait {
     Job,
     /// The last revoked device with no grant has been cut off.
     LastSaves,
-    OwnGrants,
+
     Pickup,
-    Rotate,
+
     StartJob,
+    TakeOver,
     Volunteer,
 }
 

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DeviceTag, MemberId, Signable, Signed, SpaceId,
+    DeviceId, DeviceTag, Hash, MemberId, Signable, Signed, SpaceId,
+    chain::History,
     epoch::{Epoch, EpochId},
     keys::{Identity, MemberKey, Secret, WrapKey},
     manifest::Vector,
@@ -96,7 +97,9 @@ pub struct Welcome {
     /// The joiner.
     pub to: DeviceId,
     /// The open epochs, lowest first.
-    pub tips: Vec<Epoch>,
+    pub epochs: Vec<Epoch>,
+    /// The sponsor's chain, which admits the joiner.
+    pub history: History,
     /// The key that the joiner shares with its owner's other devices.
     pub member_key: MemberKey,
     /// For admins, the secret that opens every device's ticket.
@@ -118,4 +121,11 @@ impl Signable for Consent {
 
 impl Signable for Welcome {
     const KIND: &'static str = "welcome";
+}
+
+impl Enrolment {
+    /// What the chain names it by.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&crate::encode(self))
+    }
 }

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash, Signable, Signed, SpaceId, StoreId, encode,
+    DeviceId, Hash, Signable, SpaceId, StoreId, encode,
     enrolment::{Enrolment, Role},
-    keys::{ContentKey, DeviceKeys, Identity, Secret, WrapKey},
+    keys::{ContentKey, Identity, Secret, WrapKey},
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
@@ -28,7 +29,7 @@ pub struct EpochId {
     pub tag: [u8; 8],
 }
 
-/// The record that commits an epoch, signed by the admin that issued it.
+/// The terms of an epoch. The record that begins it names them by their hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     /// The epoch itself.
@@ -37,14 +38,8 @@ pub struct Epoch {
     pub ancestors: Vec<Stratum>,
     /// Who issued it.
     pub issuer: DeviceId,
-    /// How many rotations each issuer has made, up to and including this one.
-    pub rotations: BTreeMap<DeviceId, u32>,
     /// Who may issue the next epoch, apart from the recovery kit.
     pub admins: Vec<Identity>,
-    /// The devices that were given a grant.
-    pub recipients: BTreeSet<DeviceId>,
-    /// Every revocation so far.
-    pub revocations: Revocations,
     /// Devices that have no sponsor: the founder, and those that the recovery kit let in.
     pub roots: Vec<Enrolment>,
     /// Every store that the space has used.
@@ -53,28 +48,7 @@ pub struct Epoch {
     pub strong_credentials: Vec<StrongCredential>,
     /// The space's settings.
     pub settings: Settings,
-    /// The recovery kit's word for the settings and for each root.
-    pub endorsements: Vec<Signed<Endorsement>>,
-    /// The appointments of this epoch and of those before it that were still open, lowest first.
-    pub appointments: Vec<Signed<Appointment>>,
 }
-
-/// An issuer's word for who may follow its rotation. Later epochs repeat it, so that an admin can
-/// prove its right to a device that missed the rotation, whatever has become of the commit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Appointment {
-    /// The epoch.
-    pub epoch: EpochId,
-    /// As [`Epoch::admins`].
-    pub admins: Vec<Identity>,
-    /// As [`Epoch::rotations`].
-    pub rotations: BTreeMap<DeviceId, u32>,
-}
-
-/// The hash of something that no admin may change. A stolen admin could otherwise name a kit or a
-/// root of the thief's own, which would outlast its revocation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Endorsement(pub Hash);
 
 /// What is needed to find and open the objects of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,8 +146,8 @@ pub struct Grant {
     pub to: DeviceId,
     /// The issuer's rotation number.
     pub number: u32,
-    /// The epoch, or `None` to say that this rotation missed the device: look at the next.
-    pub offer: Option<Offer>,
+    /// That epoch, or a later one of the issuer's.
+    pub offer: Offer,
 }
 
 /// What a grant holds. It lets a device walk on even after the epoch's commit has been deleted.
@@ -191,20 +165,13 @@ pub struct Offer {
     pub warden: Option<Secret>,
 }
 
-/// A concurrent epoch that an admin may not have heard of. Its commit says the rest.
+/// Tells an admin which epoch a device saves in, whatever the epoch's issuer hides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rival {
-    /// The epoch key.
-    pub key: EpochKey,
-    /// Where its commit is.
-    pub homes: Vec<StoreId>,
-}
-
-impl Rival {
-    /// What leads to an epoch's commit.
-    pub fn of(epoch: &Epoch) -> Self {
-        Self { key: epoch.stratum.key.clone(), homes: epoch.stratum.homes.clone() }
-    }
+pub struct Report {
+    /// The epoch.
+    pub epoch: EpochId,
+    /// Its [`Offer`], wrapped to the admin unless that is revoked there.
+    pub offer: Option<Bytes>,
 }
 
 impl EpochId {
@@ -218,27 +185,15 @@ impl EpochId {
     }
 }
 
-impl Endorsement {
-    /// Has the kit endorse its space's settings, or a root.
-    pub fn sign(record: &impl Serialize, kit: &DeviceKeys) -> Signed<Self> {
-        Signed::new(&Self::of(record), kit.identity().space(), kit)
-    }
-
-    fn of(record: &impl Serialize) -> Self {
-        Self(Hash::of(&encode(record)))
-    }
-}
-
 impl Epoch {
     /// The epoch's id.
     pub fn id(&self) -> EpochId {
         self.stratum.id
     }
 
-    /// Whom it names as admins.
-    pub fn appointment(&self) -> Appointment {
-        let (admins, rotations) = (self.admins.clone(), self.rotations.clone());
-        Appointment { epoch: self.id(), admins, rotations }
+    /// What its record names it by.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&encode(self))
     }
 
     /// The epoch and its ancestors.
@@ -246,12 +201,12 @@ impl Epoch {
         self.ancestors.iter().chain([&self.stratum])
     }
 
-    /// Whether the kit endorses it, every id matches its key, every parent and store is described,
+    /// Whether every id matches its key, every parent and store is described,
     /// and every wait is within the format's limits.
     pub fn is_valid(&self) -> bool {
         let epochs: BTreeSet<_> = self.ancestors.iter().map(|stratum| stratum.id).collect();
         let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
-        self.is_endorsed()
+        self.settings.space == self.settings.kit.0.space()
             && self.settings.lease <= LEASE_MAX
             && self.stores.iter().all(|store| store.staleness <= WAIT_MAX)
             && self.strata().all(|stratum| {
@@ -262,15 +217,6 @@ impl Epoch {
                     && !stratum.stores.is_empty()
                     && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
             })
-    }
-
-    fn is_endorsed(&self) -> bool {
-        let Settings { space, kit: (kit, _), .. } = &self.settings;
-        let mut needed =
-            self.roots.iter().map(Endorsement::of).chain([Endorsement::of(&self.settings)]);
-        let given = self.endorsements.iter().map(|signed| Some(signed.open(*space, kit).ok()?.0));
-        let given = given.collect::<Option<BTreeSet<_>>>().unwrap_or_default();
-        *space == kit.space() && needed.all(|needed| given.contains(&needed.0))
     }
 }
 
@@ -291,18 +237,6 @@ impl fmt::Debug for StrongCredential {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "StrongCredential({:?}, denied to {:?})", self.store, self.denied)
     }
-}
-
-impl Signable for Appointment {
-    const KIND: &'static str = "appointment";
-}
-
-impl Signable for Endorsement {
-    const KIND: &'static str = "endorsement";
-}
-
-impl Signable for Epoch {
-    const KIND: &'static str = "epoch";
 }
 
 impl Signable for Grant {

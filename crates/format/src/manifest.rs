@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, DocId, DocPath, Hash, Signable, Signed, VersionId,
+    chain::Record,
     checkpoint::Closing,
     document::{Upload, UploadId, Version},
     encoding::at_most,
@@ -145,6 +146,8 @@ pub enum Fact {
     Holds(Vec<Option<DocPath>>),
     /// An admin is still at a chore, so the others need not step in.
     AtWork(Chore),
+    /// Records that the admins have decided since the last rotation, oldest first.
+    Decided(Vec<Signed<Record>>),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -208,7 +211,7 @@ impl Fact {
             Self::Clear(_) | Self::Cleared { .. } | Self::Drop { .. } | Self::Freed { .. } => {
                 Role::Admin
             }
-            Self::AtWork(_) => Role::Admin,
+            Self::AtWork(_) | Self::Decided(_) => Role::Admin,
             Self::Version(_)
             | Self::Reserve { .. }
             | Self::Upload(_)

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Name, SpaceId,
+    DeviceId, Name, StoreId,
     code::Invite,
     document::{BlobId, UploadId},
     envelope::Place,
-    keys::{DeviceKeys, PairSecret, Secret},
+    keys::{PairSecret, Secret},
     pickup::Ticket,
 };
 
@@ -39,11 +39,6 @@ impl EpochKey {
     /// A second copy of the log entry with the latest closing that was written in this epoch.
     pub fn spare_closing(&self) -> Place {
         Place::derive(&self.0, "spare closing", &())
-    }
-
-    /// The object in which devices tell this epoch's admins of concurrent ones.
-    pub fn rivals(&self) -> Place {
-        Place::derive(&self.0, "rivals", &())
     }
 
     /// The object that says who relays in a lane, and how far they are.
@@ -87,15 +82,18 @@ pub struct ReadKey(Secret);
 
 impl PairSecret {
     /// The grant for the issuer's rotation `number`, counted from 1.
-    pub fn grant(&self, space: SpaceId, issuer: DeviceId, number: u32) -> Name {
-        Name::from_digest(&self.0.digest("grant", &(space, issuer, number)))
+    pub fn grant(&self, issuer: DeviceId, to: DeviceId, number: u32) -> Name {
+        Name::from_digest(&self.0.digest("grant to", &(issuer, to, number)))
     }
-}
 
-impl DeviceKeys {
-    /// Where an admin keeps rotation `number` until it is committed, so that it can resume.
-    pub fn draft(&self, number: u32) -> Place {
-        Place::derive(self.root(), "draft", &number)
+    /// One position of an admin's mailbox to another. Each set of home stores has its own.
+    pub fn letter(&self, from: DeviceId, to: DeviceId, homes: &[StoreId], position: u64) -> Place {
+        Place::derive(&self.0, "letter", &(from, to, homes, position))
+    }
+
+    /// Where a device tells an admin which epoch it saves in.
+    pub fn report(&self, from: DeviceId, to: DeviceId) -> Place {
+        Place::derive(&self.0, "report", &(from, to))
     }
 }
 
@@ -113,11 +111,6 @@ impl Ticket {
     /// The key to the [parity](crate::parity) that a home store holds in place of a lost share.
     pub fn parity_key(&self) -> Place {
         Place::derive(&self.seed, "parity key", &())
-    }
-
-    /// Where an admin that the device does not know yet leaves proof of its appointment.
-    pub fn introduction(&self) -> Name {
-        Name::from_digest(&self.seed.digest("introduction", &()))
     }
 
     /// Present if the device has taken the long read lease with this pickup.

@@ -9,14 +9,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
-    DeviceId, Hash, MemberId, StoreId, encode,
+    DeviceId, Hash, MemberId,
+    chain::{Admission, Change, Founding, Rotation},
+    encode,
     enrolment::Role,
-    epoch::{EpochId, StoreState},
+    epoch::EpochId,
 };
-use cranny_protocol::{
-    chain::{Chain, Choice},
-    record::{Admission, Change, Founding, Rotation},
-};
+use cranny_protocol::chain::{Chain, Choice};
 use stateright::{Model, Property};
 
 /// No false `done`.
@@ -218,7 +217,7 @@ impl Wish {
                 Change::Rotate(rotation)
             }
             Self::Admit => Change::Admit(vec![admission(Joiner)]),
-            Self::Close => Change::Close { epochs: past(after), archive: Hash::default() },
+            Self::Close => Change::Close(past(after)),
             Self::Empty => Change::Emptied(past(after)),
             Self::Reset => return after.reset(by.id(), rivals, rotation),
         };
@@ -466,11 +465,11 @@ impl Model for Space {
     fn init_states(&self) -> Vec<State> {
         let rotation = Rotation {
             roles: [Ana, Ben, Tom].map(|who| (who.id(), Role::Admin)).into(),
-            stores: [(StoreId::default(), StoreState::Active)].into(),
+            admit: [Ana, Ben, Tom, Writer].map(admission).into(),
             ..Rotation::default()
         };
-        let devices = [Ana, Ben, Tom, Writer].map(admission).into();
-        let chain = Chain::found(Founding { kit: Kit.id(), devices, rotation });
+
+        let chain = Chain::found(Founding { kit: Kit.id(), settings: Hash::default(), rotation });
         let chain = Arc::new(chain.expect("the founding is sound"));
         let (actors, offers, closed, forged, reach, done, is_lost) = Default::default();
         let (filled, blind_looks) = ([chain.roster().epoch()].into(), self.blind_looks);

@@ -6,12 +6,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cranny_format::{DeviceId, Hash, enrolment::Role, epoch::EpochId};
-
-use crate::{
-    record::{Admission, Change, Founding, Record, Reset, Rotation},
-    roster::{Refusal, Roster, require},
+use cranny_format::{
+    DeviceId, Hash,
+    chain::{Admission, Change, Founding, Record, Reset, Rotation},
+    enrolment::Role,
+    epoch::EpochId,
 };
+
+use crate::roster::{Refusal, Roster, require};
 
 /// Records that each follow the one before, from the founding on.
 #[derive(Clone, Debug)]
@@ -61,7 +63,7 @@ impl Chain {
     }
 
     /// Its records, oldest first.
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
+    pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.after(0)
     }
 
@@ -70,6 +72,17 @@ impl Chain {
         let mut records = self.records().take(count).cloned();
         let chain = Self::found((*self.founding).clone());
         chain.and_then(|chain| records.try_fold(chain, Self::extend)).expect("its records apply")
+    }
+
+    /// How many records there are up to the one with this hash, if it is in the chain.
+    pub fn length_at(&self, hash: Hash) -> Option<usize> {
+        let position = self.records.iter().rposition(|(known, _)| *known == hash);
+        position.map(|at| at + 1).or_else(|| (hash == self.founding.hash()).then_some(0))
+    }
+
+    /// What it starts from.
+    pub fn founding(&self) -> &Founding {
+        &self.founding
     }
 
     /// What follows from them.
@@ -108,7 +121,7 @@ impl Chain {
     }
 
     /// Whether whoever follows this chain can forget `other`.
-    fn covers(&self, other: &Self) -> bool {
+    pub fn covers(&self, other: &Self) -> bool {
         let shared = self.shared_with(other);
         let Some(first) = other.after(shared).next() else { return true };
         let mut trusted: BTreeSet<_> = other.roster.signers().collect();
@@ -120,7 +133,7 @@ impl Chain {
                     reset.supersedes.contains(&other.head) && self.keeps_revocations_of(other)
                 }
                 // Its closer looked for rivals, so whatever that admin forks later is a thief's.
-                Change::Close { .. } => !roster.may_sign(first.signer),
+                Change::Close(_) => !roster.may_sign(first.signer),
                 _ => false,
             };
             roster = roster.apply(*signer, change).expect("a chain's records apply");
@@ -143,7 +156,7 @@ impl Chain {
         other.roster.revoked().all(|id| !self.roster.is_in(id))
     }
 
-    /// Adds to a reset the records, epochs, devices and tickets that only `rival` has.
+    /// Adds to a reset the records and epochs that only `rival` has.
     fn keep_records(&self, rival: &Self, base: &Self, reset: &mut Reset) {
         for (hash, record) in &rival.records[base.records.len()..] {
             reset.supersedes.insert(*hash);
@@ -153,19 +166,9 @@ impl Chain {
         }
         let known: BTreeSet<EpochId> = self.roster.epochs().collect();
         reset.epochs.extend(rival.roster.epochs().filter(|epoch| !known.contains(epoch)));
-        for (&id, theirs) in rival.roster.devices() {
-            let mine = self.roster.devices().get(&id);
-            if mine.is_none() && reset.devices.iter().all(|admission| admission.device != id) {
-                reset.devices.push(Admission {
-                    device: id,
-                    member: theirs.member,
-                    role: theirs.role.min(Role::Writer),
-                    sponsors: theirs.sponsors.clone(),
-                    papers: theirs.papers,
-                });
-            }
-            let is_new = |ticket: &&Hash| mine.is_none_or(|mine| !mine.tickets.contains(ticket));
-            reset.tickets.extend(theirs.tickets.iter().filter(is_new).map(|ticket| (id, *ticket)));
+        for (admin, theirs) in rival.roster.rotations() {
+            let count = reset.rotations.entry(*admin).or_default();
+            *count = (*theirs).max(*count);
         }
     }
 
@@ -174,6 +177,16 @@ impl Chain {
     fn keep_rights(&self, rival: &Self, base: &Roster, rotation: &mut Rotation) {
         let role = |roster: &Roster, id| roster.devices().get(id).map(|device| device.role);
         for (id, theirs) in rival.roster.devices() {
+            let is_admitted = rotation.admit.iter().any(|admission| admission.device == *id);
+            if role(&self.roster, id).is_none() && !is_admitted {
+                rotation.admit.push(Admission {
+                    device: *id,
+                    member: theirs.member,
+                    role: theirs.first_role,
+                    sponsors: theirs.sponsors.clone(),
+                    papers: theirs.papers,
+                });
+            }
             if role(base, id) != Some(theirs.role) {
                 let mine = role(&self.roster, id).filter(|mine| Some(*mine) != role(base, id));
                 let claims = mine.into_iter().chain(rotation.roles.get(id).copied());
@@ -187,11 +200,6 @@ impl Chain {
                 spared.retain(|child| now.spared.contains(child));
             }
         }
-        for (id, theirs) in rival.roster.stores().filter(|it| base.stores().all(|old| old != *it)) {
-            // The signer has not seen that store destroyed, and must not lend its word to it.
-            let theirs = theirs.min(cranny_format::epoch::StoreState::Retired);
-            rotation.stores.entry(id).and_modify(|it| *it = theirs.max(*it)).or_insert(theirs);
-        }
     }
 
     /// How many records both begin with.
@@ -200,7 +208,7 @@ impl Chain {
         self.records.iter().zip(&other.records).take_while(|(a, b)| a.0 == b.0).count()
     }
 
-    fn after(&self, count: usize) -> impl Iterator<Item = &Record> {
+    fn after(&self, count: usize) -> impl DoubleEndedIterator<Item = &Record> {
         self.records[count..].iter().map(|(_, record)| &**record)
     }
 }

@@ -1,12 +1,13 @@
 //! Who is in a space and what has ended, as one chain of records that its admins agree on.
 //!
-//! Nothing here waits, locks, or touches a store or a key. Callers check signatures before they hand
-//! a record in. `cranny-model` runs this very code through every schedule of small cases, and
+//! Nothing here waits, locks, or touches a store or a key. `cranny-model`
+//! runs this very code through every schedule of small cases, and
 //! `journal/agreed-chain.md` derives each rule.
 //!
 //! | module | job |
 //! |---|---|
-//! | [`record`] | what admins sign |
+//! | [`proven`] | a chain whose signatures have been checked |
+//! | [`letter`] | what admins send each other |
 //! | [`roster`] | what follows from the records, and which are refused |
 //! | [`chain`] | a line of records; which of several to follow; ending a fork |
 //! | [`agreement`] | deciding the next record |
@@ -14,6 +15,8 @@
 
 pub mod agreement;
 pub mod chain;
+pub mod letter;
 pub mod mailbox;
-pub mod record;
+pub mod proven;
+
 pub mod roster;

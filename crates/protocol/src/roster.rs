@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Hash, MemberId, StoreId,
+    DeviceId, Hash, MemberId,
+    chain::{Admission, Change, Founding, Rotation},
     enrolment::Role,
-    epoch::{EpochId, StoreState},
+    epoch::EpochId,
 };
-
-use crate::record::{Admission, Change, Founding, Reset, Rotation};
 
 /// The state of a space after some records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +20,7 @@ pub struct Roster {
     devices: BTreeMap<DeviceId, Device>,
     /// Oldest first. Each hands out the keys of those before it.
     epochs: Vec<Epoch>,
-    stores: BTreeMap<StoreId, Store>,
+    rotations: BTreeMap<DeviceId, u32>,
 }
 
 /// A device that was ever admitted.
@@ -31,12 +30,14 @@ pub struct Device {
     pub member: MemberId,
     /// Its latest role.
     pub role: Role,
-    /// Who vouched for it or admitted it.
+    /// The role that it was admitted with.
+    pub first_role: Role,
+    /// Who admitted it.
+    pub signer: DeviceId,
+    /// That admin, and whoever vouched for it.
     pub sponsors: BTreeSet<DeviceId>,
     /// As in [`Admission::papers`].
     pub papers: Hash,
-    /// The tickets of its later pickups.
-    pub tickets: BTreeSet<Hash>,
     /// Set once it is revoked.
     pub revoked: Option<Revoked>,
 }
@@ -46,6 +47,8 @@ pub struct Device {
 pub struct Revoked {
     /// Those that it vouched for and that stay.
     pub spared: BTreeSet<DeviceId>,
+    /// Whether a record names it. Otherwise it went with a sponsor.
+    pub is_named: bool,
     /// How many epochs, from the oldest, it may hold keys to.
     epochs_held: usize,
 }
@@ -56,6 +59,9 @@ pub enum Refusal {
     /// It names another record as the one before it.
     #[error("it does not follow the last record")]
     OutOfPlace,
+    /// Its signature is not its signer's.
+    #[error("its signature is false")]
+    Forged,
     /// Its signer is neither an admin nor the kit.
     #[error("its signer is not an admin")]
     NotAnAdmin,
@@ -74,9 +80,6 @@ pub enum Refusal {
     /// It would leave only the kit able to sign.
     #[error("it leaves no admin")]
     LeavesNoAdmin,
-    /// It would leave nowhere to write.
-    #[error("it leaves no store")]
-    LeavesNoStore,
     /// It begins an epoch that has been before.
     #[error("it uses a key again")]
     ReusesAnEpoch,
@@ -92,19 +95,16 @@ struct Epoch {
     emptied_by: BTreeSet<DeviceId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Store {
-    is_retired: bool,
-    destroyed_by: BTreeSet<DeviceId>,
-}
-
 impl Roster {
     /// The roster before any record.
     pub fn found(founding: &Founding) -> Result<Self, Refusal> {
-        let (devices, epochs, stores) = Default::default();
-        let mut roster = Self { kit: founding.kit, devices, epochs, stores };
-        roster.admit(founding.kit, &founding.devices)?;
+        let (devices, epochs, rotations) = Default::default();
+        let mut roster = Self { kit: founding.kit, devices, epochs, rotations };
+
         roster.rotate(founding.kit, &founding.rotation)?;
+        // The founder hands the first epoch to the kit.
+        roster.rotations =
+            founding.rotation.admit.iter().take(1).map(|it| (it.device, 1)).collect();
         Ok(roster)
     }
 
@@ -115,15 +115,12 @@ impl Roster {
             Change::Admit(admissions) => {
                 let mut sponsors = admissions.iter().flat_map(|admission| &admission.sponsors);
                 sponsors.try_for_each(|id| require(self.is_in(*id), Refusal::NotIn(*id)))?;
+                require(admissions.iter().all(|it| it.role < Role::Admin), Refusal::AdmitsAnAdmin)?;
                 self.admit(signer, admissions)?;
             }
-            Change::Ticket(tickets) => {
-                tickets
-                    .iter()
-                    .try_for_each(|(device, ticket)| self.add_ticket(*device, *ticket))?;
-            }
+
             Change::Rotate(rotation) => self.rotate(signer, rotation)?,
-            Change::Close { epochs, .. } => {
+            Change::Close(epochs) => {
                 for id in epochs {
                     self.past_epoch(*id)?.closed_by.insert(signer);
                 }
@@ -138,7 +135,11 @@ impl Roster {
                 }
             }
             Change::Reset(reset, rotation) => {
-                self.take_over(signer, reset)?;
+                reset.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))?;
+                for (admin, theirs) in &reset.rotations {
+                    let count = self.rotations.entry(*admin).or_default();
+                    *count = (*theirs).max(*count);
+                }
                 self.rotate(signer, rotation)?;
             }
         }
@@ -168,6 +169,11 @@ impl Roster {
     /// All who may, the kit included.
     pub fn signers(&self) -> impl Iterator<Item = DeviceId> {
         self.devices.keys().copied().chain([self.kit]).filter(|id| self.may_sign(*id))
+    }
+
+    /// How many rotations each admin has signed. That numbers its grants.
+    pub fn rotations(&self) -> &BTreeMap<DeviceId, u32> {
+        &self.rotations
     }
 
     /// The epoch to write in.
@@ -203,15 +209,6 @@ impl Roster {
         self.devices.contains_key(&id) && self.epochs_held_by(id).all(|it| !live.contains(&it))
     }
 
-    /// Every store. One that only revoked devices called destroyed must be emptied after all.
-    pub fn stores(&self) -> impl Iterator<Item = (StoreId, StoreState)> {
-        self.stores.iter().map(|(id, store)| match store.is_retired {
-            _ if self.is_vouched(&store.destroyed_by) => (*id, StoreState::Destroyed),
-            true => (*id, StoreState::Retired),
-            false => (*id, StoreState::Active),
-        })
-    }
-
     fn is_vouched(&self, signers: &BTreeSet<DeviceId>) -> bool {
         signers.iter().any(|signer| self.is_in(*signer))
     }
@@ -222,54 +219,46 @@ impl Roster {
 
     fn admit(&mut self, signer: DeviceId, admissions: &[Admission]) -> Result<(), Refusal> {
         for Admission { device: id, member, role, sponsors, papers } in admissions.iter().cloned() {
-            require(role < Role::Admin, Refusal::AdmitsAnAdmin)?;
-            let (sponsors, tickets) = (&sponsors | &[signer].into(), BTreeSet::new());
-            let device = Device { member, role, sponsors, papers, tickets, revoked: None };
+            let sponsors = &sponsors | &[signer].into();
+            let device =
+                Device { member, role, first_role: role, sponsors, signer, papers, revoked: None };
             let is_new = id != self.kit && self.devices.insert(id, device).is_none();
             require(is_new, Refusal::AdmittedBefore(id))?;
         }
         Ok(())
     }
 
-    /// A revoked device's ticket is taken too: it names a pickup that must be destroyed.
-    fn add_ticket(&mut self, id: DeviceId, ticket: Hash) -> Result<(), Refusal> {
-        self.device(id)?.tickets.insert(ticket);
-        Ok(())
-    }
-
-    fn take_over(&mut self, signer: DeviceId, reset: &Reset) -> Result<(), Refusal> {
-        self.admit(signer, &reset.devices)?;
-        reset.tickets.iter().try_for_each(|(device, ticket)| self.add_ticket(*device, *ticket))?;
-        reset.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))
-    }
-
     fn rotate(&mut self, signer: DeviceId, rotation: &Rotation) -> Result<(), Refusal> {
+        self.admit(signer, &rotation.admit)?;
+        let count = self.rotations.entry(signer).or_default();
+        *count = count.saturating_add(1);
         for (id, role) in &rotation.roles {
             self.device(*id)?.role = *role;
         }
         for (id, spared) in &rotation.revoke {
-            self.revoke(*id, spared)?;
+            self.revoke(*id, spared, true)?;
         }
         while let Some(id) = self.first_unspared() {
-            self.revoke(id, &BTreeSet::new())?;
+            self.revoke(id, &BTreeSet::new(), false)?;
         }
-        for (id, state) in &rotation.stores {
-            let store = self.stores.entry(*id).or_default();
-            store.is_retired |= *state != StoreState::Active;
-            store.destroyed_by.extend((*state == StoreState::Destroyed).then_some(signer));
-        }
+
         require(self.is_in(signer), Refusal::RevokesItsSigner)?;
         require(self.signers().any(|id| id != self.kit), Refusal::LeavesNoAdmin)?;
-        require(self.stores.values().any(|store| !store.is_retired), Refusal::LeavesNoStore)?;
+
         self.add_epoch(rotation.epoch)
     }
 
     /// Revoking a device again spares no more, and counts every epoch so far as known to it.
-    fn revoke(&mut self, id: DeviceId, spared: &BTreeSet<DeviceId>) -> Result<(), Refusal> {
+    fn revoke(
+        &mut self,
+        id: DeviceId,
+        spared: &BTreeSet<DeviceId>,
+        is_named: bool,
+    ) -> Result<(), Refusal> {
         let epochs_held = self.epochs.len();
         let revoked = &mut self.device(id)?.revoked;
         let spared = revoked.as_ref().map_or(spared.clone(), |before| &before.spared & spared);
-        *revoked = Some(Revoked { spared, epochs_held });
+        *revoked = Some(Revoked { spared, is_named, epochs_held });
         Ok(())
     }
 

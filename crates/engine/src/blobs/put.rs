@@ -151,10 +151,9 @@ impl Space {
     /// this copy, and their next move takes the copy along.
     async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
         let lease = self.hold_epoch().await?;
-        let exposes_nothing = self.with(|State { standing, epochs, .. }| {
+        let exposes_nothing = self.with(|State { authority, standing, epochs, .. }| {
             let still_in = &standing.revoked - &lease.epoch.stratum.excluded;
-            !standing.frozen
-                && standing.top_is_vouched
+            !authority.is_forked
                 && !standing.revoked.contains(&self.me)
                 && source.is_some_and(|it| epochs.strata[&it].excluded.is_disjoint(&still_in))
         });

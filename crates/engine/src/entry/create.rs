@@ -3,19 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Signed,
+    DeviceId, Hash, Signed,
+    chain::{Founding, History, Rotation},
     code::{Kit, Signpost},
+    encode,
     enrolment::{Consent, Enrolment, Profile, Request, Role},
-    epoch::{Endorsement, Epoch, EpochId, Settings, Stratum},
+    epoch::{Epoch, EpochId, Settings, Stratum},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     limits::HOMES_MAX,
     names::EpochKey,
     pickup::{Anchor, SealedTicket, WardenKey},
 };
+use cranny_protocol::proven::Proven;
 use rand::CryptoRng;
 
 use super::pickup::{make_pickup, suitable_lease};
-use crate::{Env, Error, NewSpace, Result, Space, credentials, reach::Reach, state::local::Local};
+use crate::{
+    Env, Error, NewSpace, Result, Space, credentials,
+    reach::Reach,
+    state::{local::Local, succession::root_admission},
+};
 
 impl Space {
     /// Creates a space with this device as its admin. The kit is not kept anywhere.
@@ -52,14 +59,12 @@ impl Space {
             },
             ancestors: Vec::new(),
             issuer: keys.id(),
-            rotations: [(keys.id(), 1)].into(),
+
             admins: vec![keys.identity()],
-            recipients: [keys.id()].into(),
-            revocations: BTreeMap::new(),
+
             roots: Vec::new(),
             strong_credentials: credentials::carry(Vec::new(), &[], &new.stores, &BTreeSet::new()),
-            endorsements: vec![Endorsement::sign(&settings, &kit_keys)],
-            appointments: Vec::new(),
+
             stores: new.stores,
             settings,
         };
@@ -76,19 +81,27 @@ impl Space {
         let visible = reach.now() + epoch.stratum.staleness;
         let request = request(&keys, profile, &anchor, None);
         let root = enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?;
-        epoch.endorsements.push(Endorsement::sign(&root, &kit_keys));
+        let admit = vec![root_admission(&root)];
         epoch.roots.push(root);
+        let rotation =
+            Rotation { epoch: epoch.id(), admit, terms: epoch.hash(), ..Rotation::default() };
+        let founding =
+            Founding { kit: kit_keys.id(), settings: Hash::of(&encode(&epoch.settings)), rotation };
+        let founding = Signed::new(&founding, space, &kit_keys);
+        let history =
+            History { founding, records: Vec::new(), signers: [kit_keys.identity()].into() };
+        let chain = Proven::new(space, history, None).expect("a founding with one admin is sound");
         let (db, wall) = (env.disk.open(&keys.database_key())?, env.runtime.wall().as_secs());
         Self::initialise(
             &db,
             &Local::new(member_key, Some(warden), wall),
-            vec![epoch.clone()],
+            (chain, vec![epoch]),
             wall,
         )?;
         let signpost = Signpost { space, issuer: keys.identity(), number: 1, homes };
         let kit = Kit { secret: kit_keys.root().clone(), signpost };
         let this = Self::assemble(reach, space, keys, db, true)?;
-        this.issue(&epoch).await?;
+        this.publish_first_epoch().await?;
         this.clock().sleep_until(visible).await;
         this.reach.set_anchor(anchor)?;
         this.mark_covered(this.now())?;
@@ -131,6 +144,6 @@ pub(super) fn enrolment(
         member: owner.id(),
         role,
         epoch: epoch.id(),
-        rotations: epoch.rotations.clone(),
+        rotations: BTreeMap::new(),
     })
 }

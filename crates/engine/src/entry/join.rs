@@ -7,11 +7,12 @@ use cranny_format::{
     code::Invite,
     enrolment::{Answer, Profile, Welcome},
     envelope::unwrap,
-    epoch::Epoch,
     keys::{DeviceKeys, Secret},
     limits::HOMES_MAX,
     pickup::{Anchor, WardenKey},
 };
+
+use cranny_protocol::proven::Proven;
 
 use super::{
     create::request,
@@ -72,14 +73,13 @@ impl Space {
         let db = env.disk.open(&keys.database_key())?;
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();
         if fresh {
-            let Welcome { tips, member_key, warden, seen, .. } =
+            let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
                 open_welcome(invite, &keys, &answer)?;
             let wall = env.runtime.wall().as_secs();
-            let warden = warden.filter(|it| WardenKey::of(it) == tips[0].settings.warden);
+            let warden = warden.filter(|it| WardenKey::of(it) == epochs[0].settings.warden);
             let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
-            local.pickup_postdates =
-                tips.iter().flat_map(|tip| &tip.stratum.excluded).copied().collect();
-            Self::initialise(&db, &local, tips, wall)?;
+            local.pickup_postdates = chain.roster().revoked().collect();
+            Self::initialise(&db, &local, (chain, epochs), wall)?;
         }
         reach.set_anchor(Anchor { joining: None, unsent: None, ..anchor.clone() })?;
         let space = Self::assemble(reach, anchor.space, keys, db, fresh)?;
@@ -127,14 +127,16 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
     }
 }
 
-fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<Welcome> {
+fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<(Welcome, Proven)> {
     let signed: Signed<Welcome> = unwrap(keys, invite.answer().name, &answer.welcome)?;
     let welcome = signed.open(invite.space, &answer.sponsor)?;
-    let sound = |tip: &Epoch| tip.is_valid() && tip.settings.space == invite.space;
-    if welcome.to != keys.id() || welcome.tips.is_empty() || !welcome.tips.iter().all(sound) {
-        return Err(FormatError::Forged.into());
-    }
-    Ok(welcome)
+    let chain = Proven::new(invite.space, welcome.history.clone(), None)
+        .map_err(|_| FormatError::Forged)?;
+    let is_sound = welcome.to == keys.id()
+        && chain.roster().is_in(keys.id())
+        && welcome.epochs.iter().all(|epoch| chain.began(epoch))
+        && welcome.epochs.last().is_some_and(|epoch| chain.vouches_for(epoch));
+    if is_sound { Ok((welcome, chain)) } else { Err(FormatError::Forged.into()) }
 }
 
 /// Leaves only the fact that the invite is used. The sponsor deletes that when it expires, and

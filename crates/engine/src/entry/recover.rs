@@ -5,10 +5,12 @@
 
 use cranny_format::{
     code::{Kit, Signpost},
-    enrolment::{Profile, Role},
-    epoch::{Endorsement, Epoch, EpochId},
+    enrolment::{Enrolment, Profile, Role},
+    epoch::{Epoch, EpochId},
     keys::{DeviceKeys, MemberKey, Secret},
 };
+
+use cranny_protocol::proven::Proven;
 
 use super::{
     create::{enrolment, request},
@@ -36,7 +38,7 @@ impl Space {
             Ok(Signpost {
                 space: self.space,
                 issuer: state.identity(top.issuer).unwrap_or(top.settings.kit.0),
-                number: top.rotations.get(&top.issuer).copied().unwrap_or(1),
+                number: state.offer(top).rotations.get(&top.issuer).copied().unwrap_or(1),
                 homes: state.home_specs(),
             })
         })
@@ -44,8 +46,9 @@ impl Space {
 
     /// The newest epoch that a kit leads to. This only reads, and fetches no title or document.
     pub async fn try_kit(env: Env, kit: &Kit) -> Result<Option<EpochId>> {
-        let (epochs, _) = follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?;
-        Ok(epochs.iter().map(Epoch::id).max())
+        let (epochs, _, last) =
+            follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?;
+        Ok(Some(epochs.1[0].id()).max(last))
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
@@ -55,7 +58,7 @@ impl Space {
         let (space, reach) =
             (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
-        let (epochs, warden) = follow_grants(&reach, &kit).await?;
+        let (epochs, warden, _) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
             (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
         let (db, owner) =
@@ -64,34 +67,22 @@ impl Space {
 
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
         as_kit.read_as_kit().await?;
-        // An earlier attempt may have left a rotation half made, and devices look for it first.
-        let mut abandoned = as_kit.find_draft().await?;
-        if let Some(draft) = abandoned.take_if(|draft| !as_kit.is_overtaken(draft)) {
-            as_kit.issue(&draft).await?;
-        }
         let top = as_kit.top();
         let homes: Vec<_> = top.stratum.homes.iter().filter_map(|home| reach.spec(*home)).collect();
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
         let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
 
-        let mut epoch = as_kit.draft_after(abandoned)?;
-        let root = enrolment(
-            request(&keys, profile, &anchor, None),
-            Role::Admin,
-            &owner,
-            &epoch,
-            &mut rng,
-        )?;
-        epoch.endorsements.push(Endorsement::sign(&root, &as_kit.keys));
-        epoch.roots.push(root);
-        epoch.admins.push(keys.identity());
-        as_kit.begin_rotation(epoch).await?;
-        let excluded = as_kit.top().stratum.excluded.clone();
+        let root =
+            enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
+        as_kit.let_in(&root).await?;
         // The pickup shows meanwhile.
-        as_kit.gather_branches().await;
-        as_kit.edit_local(|local| {
-            local.pickup_postdates = excluded;
-            (local.last_rotation, local.grants_incomplete) = Default::default();
+        as_kit.gather_branches(&root).await;
+        as_kit.update(|state, update| {
+            state.edit_local(update, |local| local.pickup_postdates = top.stratum.excluded.clone());
+            state
+                .authority
+                .note(update, |notes| (notes.granted, notes.reported) = Default::default());
+            Ok(())
         })?;
         as_kit.close().await;
 
@@ -100,42 +91,33 @@ impl Space {
         Self::assemble(reach, space, keys, db, true)
     }
 
-    /// Rotates again while the kit's epoch has missed a device or a branch. Those know nothing of the
-    /// new admin, nor it of them, and only the kit is heard by all.
-    async fn gather_branches(&self) {
-        for _ in 0..FOLLOW_UPS_MAX {
-            // By then every rotation that ran beside the kit's is committed or abandoned.
-            self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
-            loop {
-                match self.follow_up().await {
-                    Ok(true) => break,
-                    Err(error) if error.is_transient() => {
-                        self.clock().sleep(self.reach.lease_length()).await;
-                    }
-                    // The new device is in, and carries on from here.
-                    Ok(false) | Err(_) => return,
-                }
-            }
+    /// Decides and publishes records until one chain stands, with the new admin in it.
+    async fn let_in(&self, entrant: &Enrolment) -> Result<()> {
+        let is_in = |state: &State| state.authority.roster().is_in(entrant.identity.id());
+        while !self.with(|state| is_in(state) && state.is_committed() && !state.authority.is_forked)
+        {
+            self.advance_chain(Some(entrant)).await?;
         }
+        Ok(())
     }
 
-    /// Issues another epoch if one is needed, and says whether it was.
-    async fn follow_up(&self) -> Result<bool> {
-        self.recheck_epoch().await?;
-        match self.catch_up().await {
-            // An archive may stay unreadable until the new admin's user acts.
-            Err(Error::Waiting(_)) => return Ok(false),
-            read => read?,
+    /// Resets while a drain turns up a rival chain. Its devices know nothing of the new admin, and
+    /// only the kit is heard by all.
+    async fn gather_branches(&self, entrant: &Enrolment) {
+        for _ in 0..FOLLOW_UPS_MAX {
+            self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
+            let epoch = self.top().id();
+            let looked = async {
+                self.recheck_epoch().await?;
+                self.look_for_rivals().await?;
+                self.let_in(entrant).await
+            };
+            // The new device is in, and carries on from here whatever fails.
+            if looked.await.is_ok() && self.top().id() == epoch {
+                return;
+            }
+            self.reach.rare("a recovery had missed a branch");
         }
-        let is_split = |state: &State| {
-            state.standing.tips.len() > 1 || state.misses_a_device(&state.standing.top)
-        };
-        let draft = self.find_draft().await?;
-        if draft.is_none() && !self.with(is_split) {
-            return Ok(false);
-        }
-        self.reach.rare("a recovery had missed a device or a branch");
-        self.issue_next(draft).await.map(|()| true)
     }
 
     /// Reads the space. An admin may close and delete logs while they are being read, and then they
@@ -143,7 +125,7 @@ impl Space {
     async fn read_as_kit(&self) -> Result<()> {
         for _ in 0..READINGS_MAX {
             self.refresh().await?;
-            if self.with(|state| state.knows_recipients(&state.standing.tips)) {
+            if self.with(|state| state.knows_everyone()) {
                 break;
             }
         }
@@ -152,16 +134,20 @@ impl Space {
 }
 
 /// Walks from a kit's signpost to the epochs that are in use, and the warden secret.
-async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Vec<Epoch>, Option<Secret>)> {
+async fn follow_grants(
+    reach: &Reach,
+    kit: &Kit,
+) -> Result<((Proven, Vec<Epoch>), Option<Secret>, Option<EpochId>)> {
     let Signpost { space, issuer, number, ref homes } = kit.signpost;
     let keys = DeviceKeys::new(kit.secret.clone());
     let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
-    let found = walk(reach, &keys, (space, keys.identity()), [first].into()).await?;
-    if found.epochs.is_empty() {
+    let found = walk(reach, &keys, ((space, None), keys.identity()), [first].into()).await?;
+    let Some(first) = found.commits.first() else {
         return Err(Error::Invalid(
             "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
-                .into(),
-        ));
-    }
-    Ok((found.epochs, found.warden))
+                .into(), ));
+    };
+    // The first look for grants then weighs the others against it.
+    let start = ((*first.chain).clone(), first.epoch.as_deref().cloned().into_iter().collect());
+    Ok((start, found.warden, found.commits.last().map(|it| it.roster().epoch())))
 }

@@ -17,14 +17,13 @@ use crate::{
     Error, InviteTerms, Result, Space, Traffic,
     logs::Draft,
     reach::{Cover, Need},
-    state::{State, Update},
+    state::{State, Update, authority::Authority},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
     upkeep::{
         Next,
         litter::{Litter, When},
     },
-    waits::Wait,
 };
 
 /// Someone is probably waiting at a screen for an invite this young, so it is polled often.
@@ -86,12 +85,12 @@ impl Offered {
             }
     }
 
-    fn is_sure_to_count(&self, state: &State) -> bool {
+    /// Whether the chain has admitted the joiner, and every device can find that record.
+    fn is_admitted(&self, state: &State) -> bool {
         let Stage::Enrolled(request) = &self.stage else { return false };
-        let (joiner, role) = (request.identity.id(), state.role(state.me));
-        role == Role::Admin
-            || self.owner == state.local.member_key && state.role(joiner) <= role
-            || state.standing.top.recipients.contains(&joiner)
+        let Authority { own, notes, .. } = &state.authority;
+        state.roster.devices.contains_key(&request.identity.id())
+            && notes.published >= own.chain.len()
     }
 
     fn homes(&self) -> Vec<StoreId> {
@@ -236,7 +235,6 @@ impl Space {
         let place = offered.invite.request();
         let sound = |request: &Request| {
             request.consent.admits(self.space, &request.identity, self.me)
-                && self.with(|state| state.key_sharers(&request.identity).next().is_none())
                 && offered.only.is_none_or(|tag| tag == request.profile.tag)
                 && request.ticket.is_valid()
                 && request.profile.device.len().max(request.profile.member.len()) <= NAME_BYTES_MAX
@@ -252,9 +250,7 @@ impl Space {
 
     async fn enrol(&self, requests: &[(Offered, Request)]) -> Result<()> {
         self.catch_up_once().await?;
-        while let Some(left) = self.lull_left() {
-            self.clock().sleep(left).await;
-        }
+
         self.hold_clean_epoch().await?;
         let draft = |state: &State| {
             state.check_writable()?;
@@ -289,17 +285,6 @@ impl Space {
         self.publish_with(draft, spend).await
     }
 
-    /// How long to admit nobody, after a rotation in a large space has missed a joiner. The next
-    /// rotation has to include it, and among many joiners each would miss another.
-    fn lull_left(&self) -> Option<Duration> {
-        let (missing, drain_time) = self.with(|state| {
-            let rotations = state.open_records().skip(1).filter(|_| state.is_large());
-            let missing = rotations.filter(|epoch| state.misses_a_device(epoch)).last();
-            (missing.map(|epoch| epoch.id()), state.drain_time())
-        });
-        self.wait_left(drain_time, Wait::Admit, missing.filter(|_| self.is_resident())?)
-    }
-
     /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.
     async fn answer_enrolled(&self) -> Result<()> {
         let mut enrolled = self.offered()?;
@@ -308,9 +293,16 @@ impl Space {
             return Ok(());
         }
         self.flush().await?;
+        let waits =
+            || self.with(|state| enrolled.iter().any(|offered| !offered.is_admitted(state)));
+        while waits() && self.owes_decision() {
+            self.advance_chain(None).await?;
+        }
+        self.flush().await?;
         self.hold_clean_epoch().await?;
-        // Others may not count an enrolment that this device has since lost the right to make.
-        self.with(|state| enrolled.retain(|offered| offered.is_sure_to_count(state)));
+        self.with(|state| {
+            enrolled.retain(|offered| offered.is_admitted(state) && state.standing.is_clean())
+        });
         let answers =
             concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|offered| self.answer(offered)))
                 .await;
@@ -332,7 +324,8 @@ impl Space {
                 state.roster.devices.contains_key(&to) && !state.standing.revoked.contains(&to);
             admitted.then(|| Welcome {
                 to,
-                tips: state.open_records().map(|epoch| (**epoch).clone()).collect(),
+                epochs: state.open_records().map(|epoch| (**epoch).clone()).collect(),
+                history: state.authority.own.chain.history().clone(),
                 member_key: offered.owner.clone(),
                 warden: state.local.warden.clone().filter(|_| state.role(to) == Role::Admin),
                 seen: state.chains.vector(),

@@ -96,7 +96,7 @@ impl Space {
         // The copy's log continues all that this device has saved, so stopping loses none of it.
         if found.iter().all(|other| other.manifest.previous == manifest.previous) {
             self.edit_local(|local| local.cloned = true)?;
-            return Err(self.stop_as_clone().await);
+            return Err(self.reach.stop(Error::Cloned));
         }
         // Once they are read, the entries are carried like any side of a fork.
         let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
@@ -141,7 +141,7 @@ impl Space {
         let missed = self.missed_manifests()?;
         if missed.is_empty() {
             self.waits.reset_all(Wait::Forward);
-            return if cloned { Err(self.stop_as_clone().await) } else { Ok(Next::Idle) };
+            return if cloned { Err(self.reach.stop(Error::Cloned)) } else { Ok(Next::Idle) };
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
         let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
@@ -171,7 +171,7 @@ impl Space {
         };
         let published = self.publish_with(|_| Ok(draft), then).await;
         if cloned && !published.as_ref().is_err_and(Error::is_transient) {
-            return Err(self.stop_as_clone().await);
+            return Err(self.reach.stop(Error::Cloned));
         }
         published?;
         // Whoever erased a closing may have destroyed its pages too.
@@ -197,8 +197,7 @@ impl Space {
         for row in rows.take(if none_closed && none_forked { 0 } else { usize::MAX }) {
             let row = row?;
             let closed = state.standing.closed.contains(&row.epoch)
-                || state.standing.shunned.contains(&row.epoch)
-                || state.standing.open.contains(&row.epoch) && !state.is_read_by_all(row.epoch);
+                || state.standing.shunned.contains(&row.epoch);
             if !closed && (none_forked || state.is_spread(&row)) {
                 continue;
             }

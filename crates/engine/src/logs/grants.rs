@@ -9,20 +9,21 @@ use std::{
 
 use cranny_format::{
     DeviceId, Signed, SpaceId, StoreId,
-    enrolment::Role,
+    chain::Commit,
     envelope::unwrap,
     epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
-    names::EpochKey,
     pickup::{WardenKey, read_quorum},
 };
+use cranny_protocol::proven::Proven;
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::{Cover, Found, Need, Reach},
-    state::{State, epochs::rotations, standing::Standing},
+    state::{State, authority::Branch},
     tasks::try_concurrently,
 };
 
@@ -54,12 +55,13 @@ impl Lead {
 /// What following every lead turned up.
 #[derive(Default)]
 pub(crate) struct Walk {
-    /// Committed epochs.
-    pub epochs: Vec<Epoch>,
+    /// The chains of the epochs that are committed, lowest first.
+    pub commits: Vec<Branch>,
     pub warden: Option<Secret>,
-    /// The rotations that have a grant and no commit, by issuer and number.
-    pub uncommitted: Vec<(DeviceId, u32, EpochKey)>,
 }
+
+/// A space, with a chain of it whose signatures need no checking.
+type Known<'a> = (SpaceId, Option<&'a Proven>);
 
 /// Permission to write in one epoch until a moment.
 #[derive(Clone)]
@@ -73,60 +75,51 @@ pub(crate) struct EpochLease {
 pub(crate) async fn walk(
     reach: &Reach,
     keys: &DeviceKeys,
-    (space, kit): (SpaceId, Identity),
+    (known, kit): (Known<'_>, Identity),
     leads: BTreeSet<Lead>,
 ) -> Result<Walk> {
     let (mut seen, mut next) = (leads.clone(), leads);
-    let (mut walk, mut commits, mut wardens) = (Walk::default(), Vec::new(), Vec::new());
+    let (mut commits, mut wardens) = (Vec::new(), Vec::new());
     while !next.is_empty() && seen.len() < LEADS_MAX {
         let looks =
-            std::mem::take(&mut next).into_iter().map(|lead| follow(reach, keys, space, lead));
+            std::mem::take(&mut next).into_iter().map(|lead| follow(reach, keys, known, lead));
         for (lead, offer, commit) in
             try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten()
         {
-            let number = lead.number.saturating_add(1);
-            next.insert(Lead { number, ..lead.clone() });
-            let Some(offer) = offer else { continue };
+            next.insert(Lead { number: lead.number.saturating_add(1), ..lead.clone() });
             let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
             let issuers = offer.admins.iter().chain([&lead.issuer, &kit]);
             next.extend(issuers.map(|issuer| Lead::after(*issuer, &offer.rotations, &homes)));
             wardens.extend(offer.warden);
             match commit {
                 Some(commit) => commits.push((commit, reach.now())),
-                None => {
-                    if lead.issuer != keys.identity() {
-                        reach.rare("a grant had no commit");
-                    }
-                    walk.uncommitted.push((lead.issuer.id(), lead.number, offer.key));
-                }
+                None => reach.rare("a grant had no commit"),
             }
         }
         next.retain(|lead| seen.insert(lead.clone()));
     }
-    let followed: BTreeSet<_> = commits
-        .iter()
-        .flat_map(|(found, _)| &found.values[0].ancestors)
-        .map(|stratum| stratum.id)
-        .collect();
-    for (mut found, read_at) in commits {
-        let Epoch { stratum, settings, .. } = &found.values[0];
+    let followed = commits.iter().flat_map(|((_, found), _)| &found.values[0].epoch.ancestors);
+    let followed: BTreeSet<_> = followed.map(|stratum| stratum.id).collect();
+    let mut walk = Walk::default();
+    for ((branch, found), read_at) in commits {
+        let Epoch { stratum, settings, .. } = &found.values[0].epoch;
         // A commit that something follows may be half deleted, and must not be put back.
         if !followed.contains(&stratum.id) {
             put_commit_back(reach, &found, read_at).await?;
         }
         let genuine = wardens.iter().find(|secret| WardenKey::of(secret) == settings.warden);
         walk.warden = genuine.cloned().or(walk.warden);
-        walk.epochs.push(found.values.swap_remove(0));
+        walk.commits.push(branch);
     }
     // An epoch adopted after its descendant would leave no record, and its admins no trace.
-    walk.epochs.sort_by_key(Epoch::id);
+    walk.commits.sort_by_key(|branch| branch.roster().epoch());
     Ok(walk)
 }
 
 /// Copies a commit that too few stores had to the rest. Nothing followed it by `read_at`, which keeps
 /// its epoch from being emptied for the shortest epoch lease, and no longer.
-async fn put_commit_back(reach: &Reach, found: &Found<Epoch>, read_at: Duration) -> Result<()> {
-    let stratum = &found.values[0].stratum;
+async fn put_commit_back(reach: &Reach, found: &Found<Commit>, read_at: Duration) -> Result<()> {
+    let stratum = &found.values[0].epoch.stratum;
     if found.holders.len() >= read_quorum(stratum.homes.len()) {
         return Ok(());
     }
@@ -141,108 +134,76 @@ async fn put_commit_back(reach: &Reach, found: &Found<Epoch>, read_at: Duration)
         .map(drop)
 }
 
-type Followed = (Lead, Option<Offer>, Option<Found<Epoch>>);
-
-/// Reads the grant at a lead, and the commit of the epoch that it offers.
+/// Reads the grants at a lead, and the commit of the epoch that each offers. An admin that had left
+/// a number unfinished puts a later epoch there, so the stores may hold two.
 async fn follow(
     reach: &Reach,
     keys: &DeviceKeys,
-    space: SpaceId,
+    known: Known<'_>,
     lead: Lead,
-) -> Result<Option<Followed>> {
-    let issuer = lead.issuer.id();
-    let name = reach.pair(keys, &lead.issuer).grant(space, issuer, lead.number);
-    let open_grant = |bytes: bytes::Bytes| {
+) -> Result<Vec<(Lead, Offer, Option<(Branch, Found<Commit>)>)>> {
+    let name = reach.pair(keys, &lead.issuer).grant(lead.issuer.id(), keys.id(), lead.number);
+    let open = |bytes: bytes::Bytes| {
         let grant =
-            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
-        (grant.to == keys.id() && grant.number == lead.number).then_some(grant)
+            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(known.0, &lead.issuer).ok()?;
+        (grant.to == keys.id() && grant.number == lead.number).then_some(grant.offer)
     };
     let need = reach.for_absence(Need::Quorum);
-    let grants = reach.find(&lead.homes, name, need, Traffic::Control, open_grant).await?;
-    let Some(grant) = grants.values.into_iter().max_by_key(|grant| grant.offer.is_some()) else {
-        return Ok(None);
-    };
-    let Some(offer) = grant.offer else { return Ok(Some((lead, None, None))) };
-    reach.introduce(&offer.homes);
-    let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
-    let place = offer.key.commit();
-    let open = |bytes| {
-        let epoch = open_commit(&place.open(bytes).ok()?, space, &lead.issuer)?;
-        (epoch.stratum.key == offer.key).then_some(epoch)
-    };
-    let commit = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
-    Ok(Some((lead, Some(offer), Some(commit).filter(|commit| !commit.values.is_empty()))))
+    let mut followed = Vec::new();
+    for offer in reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values {
+        let commit = read_commit(reach, known, &offer).await?;
+        followed.push((lead.clone(), offer, commit));
+    }
+    Ok(followed)
 }
 
-/// The epoch that a commit holds, if `issuer` signed it and it is sound.
-pub(super) fn open_commit(
-    signed: &Signed<Epoch>,
-    space: SpaceId,
-    issuer: &Identity,
-) -> Option<Epoch> {
-    signed.open(space, issuer).ok().filter(|epoch| {
-        epoch.is_valid()
-            && epoch.issuer == issuer.id()
-            && epoch.settings.space == space
-            && !epoch.stratum.emptied
-            && !epoch.stratum.excluded.contains(&epoch.issuer)
-    })
+/// The longest sound chain that the commit of an offered epoch holds.
+pub(crate) async fn read_commit(
+    reach: &Reach,
+    (space, known): Known<'_>,
+    offer: &Offer,
+) -> Result<Option<(Branch, Found<Commit>)>> {
+    reach.introduce(&offer.homes);
+    let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
+    let (place, longest) = (offer.key.commit(), Mutex::new(None::<Branch>));
+    let open = |bytes| {
+        let commit =
+            place.open::<Commit>(bytes).ok().filter(|it| it.epoch.stratum.key == offer.key)?;
+        let chain = Proven::new(space, commit.history.clone(), known).ok()?;
+        chain.vouches_for(&commit.epoch).then_some(())?;
+        let mut longest = longest.lock();
+        if longest.as_ref().is_none_or(|it| it.chain.len() < chain.len()) {
+            *longest =
+                Some(Branch { chain: chain.into(), epoch: Some(commit.epoch.clone().into()) });
+        }
+        Some(commit)
+    };
+    let need = reach.for_absence(Need::Quorum);
+    let found = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
+    Ok(longest.into_inner().map(|branch| (branch, found)))
 }
 
 impl State {
-    /// How many rotations each issuer has made. A contested epoch speaks only for its own issuer.
-    pub fn rotation_counts(&self) -> BTreeMap<DeviceId, u32> {
-        let Standing { trusted, tips, frozen, .. } = &self.standing;
-        let mut counts = rotations(if *frozen { tips } else { trusted });
-        // While all are contested, only what they all count is certain.
-        for tip in tips.iter().filter(|_| *frozen) {
-            for (issuer, count) in &mut counts {
-                *count = tip.rotations.get(issuer).copied().unwrap_or(0).min(*count);
-            }
-        }
-        for epoch in self.epochs.records.values() {
-            let count = counts.entry(epoch.issuer).or_insert(0);
-            *count = epoch.rotations.get(&epoch.issuer).copied().unwrap_or(0).max(*count);
-        }
-        counts
+    /// The same on the home stores of the other open epochs, where a rival would have put its grants.
+    fn former_leads(&self) -> BTreeSet<Lead> {
+        let open = self.standing.open.iter().map(|id| &self.epochs.strata[id].homes);
+        let (former, leads) = (
+            BTreeSet::from_iter(open.filter(|it| **it != self.standing.top.stratum.homes)),
+            self.leads(),
+        );
+        let moved = |homes: &'_ Vec<StoreId>| {
+            Vec::from_iter(leads.iter().map(|lead| Lead { homes: homes.clone(), ..lead.clone() }))
+        };
+        former.into_iter().flat_map(moved).collect()
     }
 
-    /// Whether `issuer` is known to have used a rotation's number, and not for this key.
-    pub fn is_twin(&self, issuer: DeviceId, number: u32, key: &EpochKey) -> bool {
-        self.rotation_counts().get(&issuer) == Some(&number)
-            && self.epochs.strata.values().all(|stratum| stratum.key != *key)
-    }
-
-    /// Where the next grant of each admin would be. A revoked admin is heard until the epochs that
-    /// it could have written in are closed, so that what others saved in its epoch is drained.
-    pub(super) fn leads(&self) -> BTreeSet<Lead> {
-        let counts = self.rotation_counts();
-        let open = self.open_records();
-        // Otherwise admins that were never enrolled could keep each other heard for ever.
-        let open = open.filter(|e| self.roster.knows_issuer(e) || !self.standing.top_is_vouched);
+    /// Where the next grant of each admin would be, and of each removed one that is still heard.
+    fn leads(&self) -> BTreeSet<Lead> {
+        let top = &self.standing.top;
+        let counts = self.offer(top).rotations;
         let issuers =
-            open.flat_map(|epoch| &epoch.admins).chain([&self.standing.top.settings.kit.0]);
-        let mut leads = BTreeSet::new();
-        for &issuer in issuers.filter(|issuer| !self.standing.silenced.contains(&issuer.id())) {
-            let count = counts.get(&issuer.id()).copied().unwrap_or(0);
-            // A clone of the issuer may have used the same number. Reading the grant again during the
-            // drain turns the other epoch up, so that the two are merged and not split.
-            let draining = self.standing.top.issuer == issuer.id() && self.standing.open.len() > 1;
-            let looks_again = self.standing.top.recipients.contains(&self.me)
-                && (self.role(self.me) == Role::Admin || self.chains.get(issuer.id()).forked > 0);
-            // One side of a feud may understate the count, to keep the decision from being heard.
-            let sides = self.standing.tips.iter().filter(|_| self.standing.frozen);
-            let claimed = sides.filter_map(|tip| tip.rotations.get(&issuer.id()).copied());
-            for number in claimed
-                .chain([count])
-                .map(|count| count.saturating_add(1))
-                .chain((draining && looks_again).then_some(count))
-            {
-                let homes = self.standing.tips.iter().map(|tip| tip.stratum.homes.clone());
-                leads.extend(homes.map(|homes| Lead { issuer, number, homes }));
-            }
-        }
-        leads
+            top.admins.iter().chain([&top.settings.kit.0]).chain(&self.authority.notes.heard_out);
+        issuers.map(|issuer| Lead::after(*issuer, &counts, &top.stratum.homes)).collect()
     }
 }
 
@@ -274,7 +235,7 @@ impl Space {
         let asked = self.now();
         // The look in progress may have been sent before this call.
         self.look_for_grants().await?;
-        while self.lookout.latest().sent < Some(asked) {
+        while self.lookout.looked_at() < Some(asked) {
             self.look_for_grants().await?;
         }
         self.hold_epoch().await
@@ -322,7 +283,7 @@ impl Space {
     /// The lease from the latest look, which may have run out.
     pub(crate) fn epoch_lease(&self) -> Option<EpochLease> {
         // Read in this order, the epoch is at least as new as the look.
-        let checked = self.lookout.latest().sent?;
+        let checked = self.lookout.looked_at()?;
         let (epoch, mut length) = (self.top(), self.epoch_lease_length());
         if self.had_slow_flag(epoch.id(), checked) {
             length = length.max(SLOW_EPOCH_LEASE);
@@ -344,66 +305,29 @@ impl Space {
 
     async fn walk_grants(&self) -> Result<()> {
         self.reach.hold_lease().await?;
-        let sent = self.now();
-        let space = (self.space, self.top().settings.kit.0);
-        let follow = |leads| walk(&self.reach, &self.keys, space, leads);
-        let known = self.with(State::leads);
+        let (sent, top) = (self.now(), self.top());
+        let (leads, former) = self.with(|state| (state.leads(), state.former_leads()));
         // The lease does not rest on former homes, which may be out. Only a closing waits for them.
-        let clock = self.clock();
-        let former = clock.timeout(self.epoch_lease_length() / 4, self.look_on_former_homes());
-        let (introduction, rivals) = (self.read_introduction(&known), self.read_rivals());
-        let top = self.top();
-        let life = self.has_sign_of_life(&top);
-        let (walk, widened, rivals, _, has_sign) =
-            tokio::join!(biased; follow(known.clone()), introduction, rivals, former, life);
-        let walk = match (widened?, rivals?) {
-            (None, false) => walk?,
-            (widened, _) => follow(&widened.unwrap_or(known) | &self.with(State::leads)).await?,
-        };
-        self.adopt_all(walk.epochs, walk.warden)?;
-        self.judge_life(&top, has_sign).await?;
-        let made = self.with(State::rotation_counts).get(&self.me).copied().unwrap_or(0);
-        // Whoever reads a twin's grant with no commit finds no epoch, until another follows.
-        let unfinished = walk.uncommitted.iter().any(|(issuer, number, key)| {
-            *issuer == self.me && *number > made
-                || self.with(|state| state.is_twin(*issuer, *number, key))
-        });
-        let own = walk.uncommitted.iter().filter(|(issuer, ..)| *issuer == self.me);
-        let mut look = self.lookout.latest.lock();
-        look.number_granted = own.fold(look.number_granted, |most, it| it.1.max(most));
-        look.sent = Some(sent);
-        if !std::mem::replace(&mut look.own_rotation_unfinished, unfinished) && unfinished {
-            self.reach.wake_duties();
-        }
-        Ok(())
-    }
-
-    /// Looks for grants on the home stores of the open epochs, where those are not the tips'. An
-    /// admin that rotated beside a change of homes put its grants only there.
-    pub(crate) async fn look_on_former_homes(&self) -> Result<()> {
-        let (leads, open) = self.with(|state| {
-            let homes = state.standing.open.iter().map(|id| state.epochs.strata[id].homes.clone());
-            (state.leads(), BTreeSet::from_iter(homes))
-        });
-        let former = open.iter().flat_map(|homes| {
-            leads.iter().map(|lead| Lead { homes: homes.clone(), ..lead.clone() })
-        });
-        let former = BTreeSet::from_iter(former.filter(|lead| !leads.contains(lead)));
-        if former.is_empty() {
-            return Ok(());
-        }
-        let space = (self.space, self.top().settings.kit.0);
-        let Walk { epochs, warden, .. } = walk(&self.reach, &self.keys, space, former).await?;
-        self.adopt_all(epochs, warden)
-    }
-
-    fn adopt_all(&self, epochs: Vec<Epoch>, warden: Option<Secret>) -> Result<()> {
+        let former = self.clock().timeout(self.epoch_lease_length() / 4, self.walk_from(former));
+        let (walk, former, has_sign) =
+            tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
+        let Walk { mut commits, warden } = walk?;
+        commits.extend(former.and_then(Result::ok).into_iter().flat_map(|it| it.commits));
         self.update(|state, update| {
-            epochs.into_iter().try_for_each(|epoch| state.adopt(update, epoch))?;
+            state.hear_commits(update, commits)?;
             if state.local.warden.is_none() && warden.is_some() {
                 state.edit_local(update, |local| local.warden = warden);
             }
             Ok(())
-        })
+        })?;
+        self.judge_life(&top, has_sign).await?;
+        *self.lookout.looked_at.lock() = Some(sent);
+        Ok(())
+    }
+
+    async fn walk_from(&self, leads: BTreeSet<Lead>) -> Result<Walk> {
+        let (known, kit) =
+            (self.with(|state| state.authority.own.chain.clone()), self.top().settings.kit.0);
+        walk(&self.reach, &self.keys, ((self.space, Some(&known)), kit), leads).await
     }
 }

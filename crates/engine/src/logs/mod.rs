@@ -4,20 +4,20 @@ pub(crate) mod abandoned;
 mod archive;
 mod forward;
 mod grants;
-mod introduction;
+
 mod mend;
 mod parts;
 mod publish;
 mod pull;
-mod rivals;
+mod report;
 mod rollback;
-mod skipped;
+
 mod slow;
 mod spare;
 mod strays;
 
 pub(crate) use self::{
-    grants::{EpochLease, Lead, walk},
+    grants::{EpochLease, Lead, read_commit, walk},
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,

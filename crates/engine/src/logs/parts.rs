@@ -90,36 +90,16 @@ impl Reader {
 #[derive(Default)]
 pub(crate) struct Lookout {
     pub(super) flight: SingleFlight,
-    pub(super) latest: Mutex<Look>,
+    /// When the latest look that succeeded was sent.
+    pub(super) looked_at: Mutex<Option<Duration>>,
     /// When the stores last showed something of the epoch to write in.
     pub(super) seen_alive: Mutex<Option<Duration>>,
-    /// When a look must next include the introduction.
-    pub(super) introduction_due: Mutex<Duration>,
     /// Since when this run's slow flag has been up in each epoch.
     pub(super) slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
-    /// When the admins of an epoch are next to be told of a rival one.
-    pub(super) rivals_due: Mutex<BTreeMap<(EpochId, EpochId), Duration>>,
-}
-
-/// What the looks for grants have found.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Look {
-    /// When the latest that succeeded was sent.
-    pub sent: Option<Duration>,
-    /// Whether it found a rotation that this device must finish or follow: its own with no commit,
-    /// or a clone's that hides a committed one.
-    pub own_rotation_unfinished: bool,
-    /// The highest of this device's numbers under which a grant was found, and no commit.
-    pub number_granted: u32,
 }
 
 impl Lookout {
-    pub fn latest(&self) -> Look {
-        *self.latest.lock()
-    }
-
-    /// Notes that this device has committed a rotation since the latest look.
-    pub fn note_own_rotation(&self) {
-        self.latest.lock().own_rotation_unfinished = false;
+    pub(super) fn looked_at(&self) -> Option<Duration> {
+        *self.looked_at.lock()
     }
 }

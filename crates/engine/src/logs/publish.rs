@@ -16,8 +16,9 @@ use super::{abandoned::ABANDONED, forward::Sent};
 use crate::{
     Error, Result, Space,
     reach::Need,
-    state::{State, Update, chains::Verified, standing::FROZEN},
+    state::{State, Update, chains::Verified, standing::FORKED},
     tables::{self, Table},
+    upkeep::litter::{Litter, When},
 };
 
 /// The largest manifest. The rest of a record is room to carry it into a later epoch.
@@ -151,10 +152,8 @@ impl Space {
         let _alone = self.writer.putting.lock().await;
         while self.with(|state| state.chains.saved) < goal {
             let lease = self.hold_epoch().await?;
-            // The side that stays may never hear of the other's epoch, and so never empty it. Only
-            // whoever decides between them writes there.
-            if self.with(|state| state.standing.frozen && !state.needs_rotation()) {
-                return Err(FROZEN);
+            if self.with(|state| state.authority.is_forked) {
+                return Err(FORKED);
             }
             // A vandal can empty the newest epoch too, and the request to revoke it must get out.
             if self.with(|state| state.is_abandoned() && !state.has_a_request_to_make()) {
@@ -177,7 +176,7 @@ impl Space {
                 }
                 continue;
             }
-            if self.fill_skipped(&lease).await? {
+            if !self.report_epoch(&lease).await? {
                 continue;
             }
             self.look_for_twin(&entry, &manifest).await?;
@@ -211,7 +210,10 @@ impl Space {
             let old = entry.manifest.unverified()?;
             if old.epoch != epoch {
                 update.rare.push("an unsaved manifest was carried into a new epoch");
-                state.skip(update, &entry, sequence)?;
+                let stratum = &state.epochs.strata[&old.epoch];
+                let (name, stores) =
+                    (stratum.key.log(self.me, old.position).name, stratum.homes.clone());
+                Litter { name, stores, when: When::Saved(sequence) }.record(update);
                 update.tx.remove(Table::Outbox.key(old.sequence));
                 draft.carried.extend(entry.carried.into_iter().chain([entry.manifest]));
             }

@@ -63,9 +63,6 @@ impl Space {
     /// Puts back the entries that are gone from the end of the first `length` of this device's log.
     /// The caller has waited out staleness since they were saved.
     pub(super) async fn mend_own_log(&self, (epoch, length): (EpochId, u64)) -> Result<()> {
-        if self.has_skipped(epoch)? {
-            return Ok(());
-        }
         let mut first_gone = length;
         while first_gone > 0
             && self.top().id() == epoch

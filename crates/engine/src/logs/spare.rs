@@ -17,7 +17,7 @@ impl State {
     pub fn lacks_history(&self) -> bool {
         !self.chains.waiting.is_empty()
             || !self.chains.covers(&self.local.floor)
-            || !self.knows_recipients(&self.standing.tips)
+            || !self.knows_everyone()
     }
 
     /// Whether `epoch` follows an open one, so that a closing in it would be news.

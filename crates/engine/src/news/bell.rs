@@ -154,7 +154,7 @@ impl Space {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
         let Heard { bells, rings, superseded } = self.read_bell(&self.stratum(epoch)).await?;
         let now = self.now();
-        self.news.with(|tidings| tidings.superseded = superseded.then_some(epoch));
+
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         // A device that a rotation missed keeps looking, since no later one rings this bell again.
         if superseded || changed && listener.watch_until.is_none() {

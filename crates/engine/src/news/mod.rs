@@ -55,11 +55,6 @@ impl News {
         self.with(|tidings| tidings.relaying)
     }
 
-    /// Whether an epoch's bell has just said that another follows it, or lies beside it.
-    pub fn is_superseded(&self, epoch: EpochId) -> bool {
-        self.with(|tidings| tidings.superseded) == Some(epoch)
-    }
-
     fn with<T>(&self, edit: impl FnOnce(&mut Tidings) -> T) -> T {
         edit(&mut self.tidings.lock())
     }
@@ -81,8 +76,6 @@ struct Tidings {
     recent_count: u64,
     /// When the latest entry that calls for a ring was accepted.
     loud_at: Option<Duration>,
-    /// The latest epoch whose bell has said that another follows it, or lies beside it.
-    superseded: Option<EpochId>,
     relaying: bool,
 }
 
@@ -133,7 +126,7 @@ impl State {
         let lanes = 0..if self.roster.devices.len() > SMALL_SPACE_DEVICES { LANES } else { 0 };
         let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
         let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
-        let single = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];
+        let single = [key.bell(), key.slow_flag(), key.spare_closing()];
         relayed.chain(single).map(|place| place.name).collect()
     }
 
@@ -146,9 +139,9 @@ impl State {
 
     /// Those ancestors, if their logs can no longer grow.
     fn drained_epochs(&self, below: Option<EpochId>) -> BTreeSet<EpochId> {
-        let is_only_line = self.standing.open.len() > 1 && self.standing.tips.len() == 1;
+        let is_only_line = self.standing.open.len() > 1 && !self.authority.is_forked;
         let below = below.and_then(|epoch| self.epochs.records.get(&epoch));
-        let below = below.filter(|epoch| is_only_line && !self.misses_a_device(epoch));
+        let below = below.filter(|_| is_only_line);
         below.map(|epoch| self.epochs.ancestors(epoch.id())).unwrap_or_default()
     }
 

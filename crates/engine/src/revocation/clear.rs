@@ -44,7 +44,7 @@ impl Space {
     pub(crate) async fn volunteer(&self) -> Result<Next> {
         let top = self.top();
         let wanted = self.with(|state| {
-            let odds = HELPERS_MAX as f64 / top.recipients.len() as f64;
+            let odds = HELPERS_MAX as f64 / state.active().count() as f64;
             top.stratum.receives_moves
                 && state.standing.open.len() > 1
                 && state.role(self.me) >= Role::Writer
@@ -258,8 +258,7 @@ impl Space {
         }
         if job.moves {
             let excluded = self.stratum(job.below).excluded.clone();
-            // A branch that is not merged by then would be shunned, and its objects never deleted.
-            let is_branched = self.with(|state| state.standing.tips.len() > 1);
+            let is_branched = self.with(|state| state.authority.is_forked);
             let owes_a_cut = || !self.with(State::cuts_owed).is_disjoint(&excluded);
             if is_branched || owes_a_cut() {
                 return Ok(Next::Idle);

@@ -39,7 +39,7 @@ impl State {
         let mut owed: BTreeSet<_> =
             self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect();
         if self.role(self.me) == Role::Admin && self.knows_roster() {
-            let issued = self.local.last_rotation.0 > 0;
+            let issued = self.authority.notes.granted > 0;
             let unfinished = |id: &&DeviceId| {
                 issued || !self.is_locked_out(**id) || self.local.cuts.contains_key(id)
             };
@@ -204,14 +204,15 @@ impl Space {
 
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
     async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
-        let (identity, count) = self
-            .with(|state| (state.identity(device), state.rotation_counts().get(&self.me).copied()));
+        let (identity, count) = self.with(|state| {
+            (state.identity(device), state.authority.roster().rotations().get(&self.me).copied())
+        });
         let (Some(identity), Some(count)) = (identity, count) else { return Ok(()) };
         let (pair, top) = (self.keys.pair(&identity), self.top());
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
-        let names = (1..=count + 1).map(|number| pair.grant(self.space, self.me, number));
-        let names = names.chain(self.introduction_name(device)?);
+        let names = (1..=count + 1).map(|number| pair.grant(self.me, device, number));
+
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)
     }

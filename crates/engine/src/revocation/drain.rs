@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, Signed,
+    DeviceId,
     epoch::{Epoch, EpochId},
     manifest::Chore,
 };
@@ -18,21 +18,17 @@ const TAKEOVER_STEP: Duration = Duration::from_secs(10);
 const GRANT_PATIENCE: Duration = Duration::from_secs(3);
 
 impl State {
-    /// The epochs with open ancestors that could be closed below, lowest first.
+    /// This admin's own epochs that have open ancestors, lowest first. Only their issuer knows that
+    /// every device has a grant which no thief can erase, so only it closes what lies below.
     pub fn undrained(&self) -> Vec<Arc<Epoch>> {
-        let standing = &self.standing;
-        if standing.frozen || standing.open.len() == 1 || !self.is_acting_admin() {
+        if self.authority.is_forked || !self.is_acting_admin() {
             return Vec::new();
         }
-        let mut lineage = self.epochs.ancestors(standing.top.id());
-        lineage.insert(standing.top.id());
+        let is_open = |parent: &EpochId| self.standing.open.contains(parent);
         let due = |epoch: &&Arc<Epoch>| {
-            lineage.contains(&epoch.id())
-                && epoch.stratum.parents.iter().any(|parent| standing.open.contains(parent))
-                // A device that got no grant keeps its lease on the old epoch for ever.
-                && !self.misses_a_device(epoch)
+            epoch.issuer == self.me && epoch.stratum.parents.iter().any(is_open)
         };
-        self.epochs.records.values().filter(due).cloned().collect()
+        self.open_records().filter(due).cloned().collect()
     }
 
     /// How long after a commit a write can still be saved under an older epoch, and become visible:
@@ -46,32 +42,25 @@ impl State {
 impl Space {
     /// Closes the epochs that have drained.
     pub(crate) async fn drain(&self) -> Result<Next> {
-        let epochs = self.with(State::undrained);
-        if epochs.is_empty() || !self.is_caught_up() {
+        if !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let step = 2 * self.staleness() + TAKEOVER_STEP;
-        let queueing = step * self.with(State::admin_rank);
         let drain_time = || {
             if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
         };
-        let (mut ready, mut soonest) = (None, None::<Duration>);
-        for epoch in epochs {
+        let (mut ready, mut soonest) = (None, self.take_over().await?);
+        for epoch in self.with(State::undrained) {
             let is_noticed = self.waits.has_begun(Wait::Drain, epoch.id());
-            // The issuer knows at once whom it gave no grant. Others allow for hearing of it late.
-            let is_early = epoch.issuer != self.me
-                && is_noticed
-                && self.waited(Wait::Drain, epoch.id()) < drain_time() + queueing;
-            let last_saves = self.last_saves_left(&epoch, !is_noticed || is_early);
+            let last_saves = self.last_saves_left(&epoch, !is_noticed);
             if !is_noticed && !self.spread(&epoch).await? {
                 continue;
             }
-            match self.wait_left(drain_time() + queueing, Wait::Drain, epoch.id()).or(last_saves) {
+            match self.wait_left(drain_time(), Wait::Drain, epoch.id()).or(last_saves) {
                 Some(wait) => soonest = Some(soonest.map_or(wait, |other| other.min(wait))),
                 None => ready = Some(epoch),
             }
         }
-        let Some(epoch) = ready else { return Ok(Next::After(soonest.unwrap_or(TAKEOVER_STEP))) };
+        let Some(epoch) = ready else { return Ok(soonest.map_or(Next::Idle, Next::After)) };
 
         self.settle().await?;
         let waited = self.waited(Wait::Drain, epoch.id());
@@ -80,24 +69,49 @@ impl Space {
         if let Some(left) = current.and(slow)? {
             return Ok(Next::After(left));
         }
-        let chore = Chore::Closing(epoch.id());
-        if !self.give_way(chore).await {
-            self.at_work(chore, self.close_below(epoch.id(), || waited >= drain_time())).await?;
+        let closing = self.close_below(epoch.id(), || waited >= drain_time());
+        self.at_work(Chore::Closing(epoch.id()), closing).await.map(|()| Next::Again)
+    }
+
+    /// Asks for a rotation of this admin's own if the newest epoch's issuer leaves those below it open.
+    /// Returns how long it is until this admin's turn for that.
+    async fn take_over(&self) -> Result<Option<Duration>> {
+        let top = self.top();
+        let turn = self.with(|state| {
+            let is_due =
+                state.standing.open.len() > 1 && top.issuer != self.me && state.standing.is_clean();
+            let is_present = state.acting_admins().any(|admin| admin == top.issuer);
+            // What holds the issuer up may hold each admin up in turn, so each waits twice as long.
+            let step = (2 * state.standing.staleness + TAKEOVER_STEP)
+                * (1 << (state.standing.open.len().max(2) - 2).min(8));
+            let turn = step * state.admin_rank() + state.drain_time() * u32::from(is_present);
+            (is_due && state.is_acting_admin() && !state.wants_rotation()).then_some(turn)
+        });
+        let Some(turn) = turn else { return Ok(None) };
+        if let Some(wait) = self.wait_left(turn, Wait::TakeOver, top.id()) {
+            return Ok(Some(wait));
         }
-        Ok(Next::Again)
+        // Nobody can close while a home store is out.
+        let (homes, commit) = (&top.stratum.homes, top.stratum.key.commit().name);
+        self.reach.find(homes, commit, Need::All, Traffic::Control, |_| Some(())).await?;
+        self.give_way(Chore::Closing(top.id())).await;
+        self.look_for_closings().await?;
+        if self.with(|state| state.standing.open.len() > 1) {
+            self.reach.rare("an admin took over a closing");
+            self.edit_local(|local| local.rotate_from = Some(top.id()))?;
+        }
+        Ok(None)
     }
 
     /// Reads the logs below an epoch on every home store, and closes them if they have drained.
     async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
-        self.read_rivals_below(epoch).await?;
-        self.look_on_former_homes().await?;
         self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch));
         let old_logs = |state: &State| {
             state.open_logs().into_iter().filter(|(id, _)| below.contains(id)).collect()
         };
-        self.scan_all(old_logs, Need::All).await?;
-        // The logs may have shown a missed device, or one with a longer lease.
+        tokio::try_join!(biased; self.scan_all(old_logs, Need::All), self.look_for_rivals())?;
+        // The looks may have shown a fork, or a device with a longer lease.
         if has_drained() && self.with(State::undrained).iter().any(|other| other.id() == epoch) {
             self.write_closing(epoch).await?;
         }
@@ -120,7 +134,7 @@ impl Space {
             // The drain waits out the leases of the remaining devices only.
             let follows = |id: &DeviceId| {
                 let lease = state.roster.devices.get(id).map(|device| 2 * device.lease);
-                epoch.recipients.contains(id)
+                !epoch.stratum.excluded.contains(id)
                     && lease.is_some_and(|it| it <= state.standing.epoch_lease)
             };
             let mut all = self.revoker.stragglers.lock();
@@ -136,50 +150,27 @@ impl Space {
         self.wait_left(self.staleness(), Wait::LastSaves, epoch.id())
     }
 
-    /// Makes sure that every home store has an epoch's commit, and its grants if they are this
-    /// admin's. Then no one store's loss can hide the epoch from a device that asks two.
+    /// Puts an epoch's grants, its commit and its decision on every home store, unless another follows
+    /// it: that one's issuer may be deleting this commit.
     async fn spread(&self, epoch: &Epoch) -> Result<bool> {
-        let place = epoch.stratum.key.commit();
-        let homes = &epoch.stratum.homes;
-        let bytes = if epoch.issuer == self.me {
-            let deadline = self.now() + GRANT_PATIENCE;
-            loop {
-                let changes = self.reach.changed.get();
-                let Some(left) = deadline.checked_sub(self.now()).filter(|left| !left.is_zero())
-                else {
-                    break;
-                };
-                if self.with(|state| state.local.grants_incomplete.is_empty()) {
-                    break;
-                }
-                self.clock()
-                    .timeout(left, self.reach.changed.wait_for(|now| *now != changes))
-                    .await;
-            }
-            place.seal(&Signed::new(epoch, self.space, &self.keys), &mut self.rng())
-        } else {
-            let issuer =
-                self.with(|state| state.identity(epoch.issuer)).unwrap_or(epoch.settings.kit.0);
-            let open =
-                |bytes| place.open::<Signed<Epoch>>(bytes).ok()?.verify(self.space, &issuer).ok();
-            let found =
-                self.reach.find(homes, place.name, Need::All, Traffic::Control, open).await?;
-            if found.values.is_empty() || found.lacking.is_empty() {
-                return Ok(!found.values.is_empty());
-            }
-            found.bytes
+        self.settle().await?;
+        let deadline = self.now() + GRANT_PATIENCE;
+        let is_granted = |state: &State| {
+            state.authority.roster().rotations().get(&self.me)
+                <= Some(&state.authority.notes.granted)
         };
-        // Once a later epoch exists, another admin may be deleting this one's commit.
-        let lease = self.hold_epoch().await?;
-        if lease.epoch.id() != epoch.id() {
+        while let Some(left) = deadline.checked_sub(self.now()).filter(|left| !left.is_zero()) {
+            let changes = self.reach.changed.get();
+            if self.with(is_granted) {
+                break;
+            }
+            self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
+        }
+        let own = self.with(|state| state.authority.own.clone());
+        if own.roster().epoch() != epoch.id() {
             return Ok(false);
         }
-        let put =
-            self.reach.put_until(&self.cover(&lease), homes, place.name, bytes, homes.len()).await;
-        self.sweep_if_late(&lease, place.name, homes.clone()).await.and(put)?;
-        if epoch.issuer == self.me && self.with(|state| !state.local.grants_incomplete.is_empty()) {
-            self.complete_grants().await?;
-        }
-        Ok(true)
+        let (commit, grants) = (self.put_commit(&own, true), self.complete_grants(false));
+        tokio::try_join!(biased; commit, grants, self.spread_decisions()).map(|_| true)
     }
 }

@@ -3,7 +3,7 @@
 mod clear;
 mod cut_off;
 mod drain;
-mod gaps;
+
 mod hearsay;
 mod leeway;
 mod pieces;
@@ -11,7 +11,7 @@ mod powers;
 mod read_back;
 mod request;
 mod restored;
-mod rotate;
+
 mod share;
 mod turns;
 
@@ -20,10 +20,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{
-    DeviceId,
-    epoch::{Epoch, EpochId},
-};
+use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
 pub(crate) use self::{restored::Search, turns::Signs};
@@ -34,8 +31,6 @@ use crate::Error;
 pub(crate) struct Revoker {
     /// Devices whose cut-off is under way, with why it last failed.
     cutting: Mutex<BTreeMap<DeviceId, Option<Error>>>,
-    /// The rotation that this run began.
-    draft: Mutex<Option<Epoch>>,
     /// For each draining epoch, the revoked devices that may have got no grant of it.
     stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
     /// When this device last reported on a job.
@@ -43,10 +38,6 @@ pub(crate) struct Revoker {
 }
 
 impl Revoker {
-    pub fn is_rotating(&self) -> bool {
-        self.draft.lock().is_some()
-    }
-
     /// Why each cut-off that is held up last failed.
     pub fn cut_off_troubles(&self) -> BTreeMap<DeviceId, Error> {
         let cutting = self.cutting.lock();

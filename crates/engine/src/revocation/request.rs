@@ -138,7 +138,14 @@ impl Space {
                 intents.iter().map(|(id, intent)| (*id, state.spared(*id, intent))).collect();
             // Another device's request is void once that device is revoked, so it is no substitute.
             let (top, is_admin) = (&state.standing.top, state.role(self.me) == Role::Admin);
-            let mut settled = top.revocations.clone();
+            let mut settled = state.standing.revocations.clone();
+            settled.retain(|id, _| top.stratum.excluded.contains(id));
+            let is_in_chain = |(id, spared): (&DeviceId, &mut BTreeSet<DeviceId>)| {
+                let terms =
+                    state.authority.roster().devices().get(id).and_then(|it| it.revoked.as_ref());
+                terms.inspect(|it| spared.clone_from(&it.spared));
+            };
+            settled.iter_mut().for_each(is_in_chain);
             for asked in state.roster.asked(&state.epochs, &top.stratum) {
                 if asked.author == self.me && asked.as_admin == is_admin {
                     accumulate(&mut settled, asked.revocations);

@@ -54,24 +54,28 @@ impl State {
         queue.filter(|admin| place(*admin) < place(self.me)).count() as u32
     }
 
-    /// How many admins go before this one with a rotation. Whoever asked for it goes first.
-    ///
-    /// A request that some trusted tip has met calls only for a merge. That is for the queue, since
-    /// every admin that rotated at that moment would otherwise merge at the same moment too.
-    pub(super) fn rotation_turn(&self) -> u32 {
-        let standing = &self.standing;
-        let is_unmet = |target: &DeviceId| {
-            standing.trusted.iter().all(|tip| !tip.stratum.excluded.contains(target))
-        };
-        let mut own = self.local.intents.keys().filter(|id| standing.revoked.contains(id));
-        if standing.frozen || self.wants_rotation() || own.any(is_unmet) {
+    /// How many admins go before this one with the next record. Whoever asked for it goes first.
+    pub(crate) fn turn_to_decide(&self) -> u32 {
+        let chain = self.authority.roster();
+        let is_unmet =
+            |target: &DeviceId| chain.is_in(*target) && self.standing.revoked.contains(target);
+        let requests = self.roster.requests.targets().filter(|(_, target)| is_unmet(target));
+        let sponsors = self.admissions_due().into_iter().flat_map(|admission| admission.sponsors);
+        let publisher = self.authority.own.chain.chain().records().next_back().map(|it| it.signer);
+        let publisher = publisher.filter(|_| {
+            self.authority.notes.published < self.authority.own.chain.len()
+                || self.close_due().is_some()
+        });
+        let mut askers = BTreeSet::from_iter(
+            requests.map(|(author, _)| author).chain(sponsors).chain(publisher),
+        );
+        if self.wants_rotation()
+            || askers.contains(&self.me)
+            || self.local.intents.keys().any(is_unmet)
+        {
             return 0;
         }
-        let has_asked = |admin: &DeviceId| {
-            let mut asked = self.roster.requests.targets();
-            *admin != self.me && asked.any(|(author, target)| author == *admin && is_unmet(&target))
-        };
-        let askers = BTreeSet::from_iter(self.acting_admins().filter(has_asked));
+        askers.retain(|id| self.acting_admins().any(|admin| admin == *id));
         u32::from(!askers.is_empty()) + self.admin_rank_without(&askers)
     }
 
@@ -83,8 +87,10 @@ impl State {
     /// The other admins that have lately been at an unfinished chore like this one.
     fn admins_at(&self, like: Chore, now: Duration) -> BTreeSet<DeviceId> {
         let is_unfinished = |admin: DeviceId, chore: Chore| match chore {
-            Chore::Rotation(number) => self.rotation_counts().get(&admin) < Some(&number),
-            Chore::Closing(below) => self.undrained().iter().any(|epoch| epoch.id() == below),
+            Chore::Rotation(number) => {
+                self.offer(&self.standing.top).rotations.get(&admin) < Some(&number)
+            }
+            Chore::Closing(below) => !self.epochs.ancestors(below).is_disjoint(&self.standing.open),
         };
         let signs = self.jobs.signs.0.iter().filter(|&(&(admin, chore), &[first, last])| {
             // Where the work is slow, so are its signs.
@@ -101,7 +107,7 @@ impl State {
 
 impl Space {
     /// Does a chore, and in a large space keeps telling the other admins so.
-    pub(super) async fn at_work<T>(&self, chore: Chore, work: impl Future<Output = T>) -> T {
+    pub(crate) async fn at_work<T>(&self, chore: Chore, work: impl Future<Output = T>) -> T {
         let signs = async {
             while self.with(|state| state.is_large() && state.is_acting_admin()) {
                 // A sign that fails costs no more than a race.
@@ -121,7 +127,7 @@ impl Space {
     ///
     /// When the signs stop, that admin may have begun its next. So this waits for a first sign to
     /// show: of that one, and then of each admin that is ahead in the queue.
-    pub(super) async fn give_way(&self, like: Chore) -> bool {
+    pub(crate) async fn give_way(&self, like: Chore) -> bool {
         let others =
             |state: &State| state.logs_of(state.acting_admins().filter(|id| *id != self.me));
         let mut turn = None;

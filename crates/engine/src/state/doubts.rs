@@ -96,18 +96,4 @@ impl State {
             store.state == StoreState::Destroyed && !self.doubts.written_off.contains(&store.id)
         })
     }
-
-    /// Whether every open epoch comes from the kit or from a device that was enrolled.
-    pub fn knows_issuers(&self) -> bool {
-        self.open_records().all(|epoch| self.roster.knows_issuer(epoch))
-    }
-
-    /// Takes the epochs of issuers that were never enrolled to shut nobody out. A stolen admin can
-    /// make such an issuer up, and have it claim that the thief lacks its key.
-    pub fn doubt_unknown_issuers(&mut self, update: &mut Update) {
-        let unknown = self.open_records().filter(|epoch| !self.roster.knows_issuer(epoch));
-        for epoch in Vec::from_iter(unknown.map(|epoch| epoch.id())) {
-            self.epochs.forget_exclusions(&mut update.tx, epoch);
-        }
-    }
 }

@@ -1,4 +1,4 @@
-//! The graph of epochs. Admins rotate without compare-and-swap, so it can branch.
+//! The keys of the epochs. They form a line, except where a reset has taken in a rival's.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,12 +6,14 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, StoreId,
+    StoreId,
     epoch::{Epoch, EpochId, StoreSpec, Stratum},
     layout::COPIES,
 };
 
-use super::standing::Standing;
+use cranny_protocol::roster::Roster;
+
+use super::{standing::Standing, succession::excluded_from};
 use crate::{
     Db, Result,
     tables::{self, Table, Tx},
@@ -56,18 +58,16 @@ impl Epochs {
         true
     }
 
-    /// Has an epoch count as one whose key every revoked device holds.
-    pub fn forget_exclusions(&mut self, tx: &mut Tx, epoch: EpochId) {
-        if let Some(stratum) = self.strata.get_mut(&epoch) {
-            Arc::make_mut(stratum).excluded.clear();
-            tx.put(Table::Stratum.key(epoch), stratum);
+    /// Takes the chain's word for who never had each epoch's key. A reset can take that back.
+    pub fn restate_exclusions(&mut self, tx: &mut Tx, roster: &Roster) {
+        for id in roster.epochs() {
+            let Some(stratum) = self.strata.get_mut(&id).filter(|it| !it.emptied) else { continue };
+            let excluded = excluded_from(id, roster);
+            if !stratum.excluded.is_subset(&excluded) {
+                Arc::make_mut(stratum).excluded.retain(|device| excluded.contains(device));
+                tx.put(Table::Stratum.key(id), stratum);
+            }
         }
-    }
-
-    /// The epochs that nothing follows, lowest first.
-    pub fn tips(&self) -> Vec<Arc<Epoch>> {
-        let parents: BTreeSet<_> = self.strata.values().flat_map(|s| &s.parents).collect();
-        self.records.values().filter(|record| !parents.contains(&record.id())).cloned().collect()
     }
 
     /// Every epoch that `epoch` follows, directly or not.
@@ -89,37 +89,12 @@ impl Epochs {
         earlier.depth < later.depth && (is_alone || self.ancestors(later).contains(&earlier))
     }
 
-    /// Drops the records of closed epochs, and with them the duty to poll their admins. A shunned
-    /// branch goes once its issuer is silenced, or it would contest every admin appointed since.
+    /// Drops the records of the epochs that are closed or given up.
     pub fn forget_records(&mut self, tx: &mut Tx, standing: &Standing) {
-        self.records.retain(|id, record| {
-            let keep = standing.open.contains(id)
-                || standing.shunned.contains(id) && !standing.silenced.contains(&record.issuer);
-            if !keep {
-                tx.remove(Table::Epoch.key(*id));
-            }
-            keep
-        });
+        for (id, _) in self.records.extract_if(.., |id, _| !standing.open.contains(id)) {
+            tx.remove(Table::Epoch.key(id));
+        }
     }
-}
-
-/// How many rotations each issuer has made, as far as any of these epochs knows.
-pub(crate) fn rotations(epochs: &[Arc<Epoch>]) -> BTreeMap<DeviceId, u32> {
-    let mut counts = BTreeMap::new();
-    for (issuer, count) in epochs.iter().flat_map(|epoch| &epoch.rotations) {
-        let known = counts.entry(*issuer).or_insert(0);
-        *known = (*count).max(*known);
-    }
-    counts
-}
-
-/// The stores of all these epochs. Later epochs' descriptions win, but states only advance.
-pub(crate) fn stores(epochs: &[Arc<Epoch>]) -> BTreeMap<StoreId, StoreSpec> {
-    let mut stores = BTreeMap::new();
-    for spec in epochs.iter().flat_map(|epoch| &epoch.stores) {
-        restate(&mut stores, spec);
-    }
-    stores
 }
 
 /// Replaces a store's description, without bringing a retired store back.

@@ -77,12 +77,13 @@ impl State {
             | Fact::Copied { .. }
             | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
             Fact::Enrol(enrolment) => {
-                self.roster.enrol(&mut update.tx, enrolment, Some(author), origin.seen_at)?;
+                self.note_papers(update, enrolment, Some(author), origin.seen_at)?;
             }
             Fact::Pickup { ticket, lease } => {
                 self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;
             }
             Fact::Revoke(_) => {}
+            Fact::Decided(records) => self.hear_records(update, records)?,
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);
                 return Ok(());

@@ -238,8 +238,12 @@ impl State {
     pub fn is_spread(&self, row: &ManifestRow) -> bool {
         let is_known = |carrier: DeviceId| {
             carrier == self.me
-                || self.standing.top.recipients.contains(&carrier)
                 || self.forebears(carrier).iter().skip(1).all(|it| self.chains.get(*it).forked == 0)
+                || !self.standing.top.id().eq(&self
+                    .roster
+                    .devices
+                    .get(&carrier)
+                    .map_or(self.standing.top.id(), |it| it.epoch))
         };
         self.sound_carrier(row).is_some_and(|(carrier, _)| is_known(carrier))
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{
     DeviceId, DocId, StoreId,
     enrolment::Role,
-    epoch::{EpochId, StoreSpec, Stratum},
+    epoch::{EpochId, StoreSpec},
     keys::{MemberKey, Secret},
     manifest::Vector,
 };
@@ -38,12 +38,6 @@ pub struct Local {
     pub(crate) trim: bool,
     /// The documents whose links the user has asked to end, until that is in this device's chain.
     pub(crate) unshares: BTreeSet<DocId>,
-    /// The number and recipients of this device's latest rotation.
-    pub(crate) last_rotation: (u32, BTreeSet<DeviceId>),
-    /// The numbers of its rotations of which some home store may lack a grant.
-    pub(crate) grants_incomplete: BTreeSet<u32>,
-    /// The epochs whose commits this device has sent since its last rotation that succeeded.
-    pub(crate) commits_sent: BTreeMap<EpochId, Stratum>,
     /// Emptied epochs whose objects came back on a store.
     pub(crate) resurfaced: BTreeSet<(EpochId, StoreId)>,
     /// The revoked devices that could not have learned the present pickup's names.
@@ -88,9 +82,6 @@ impl Local {
             rotate_from: None,
             trim: false,
             unshares: BTreeSet::new(),
-            last_rotation: (0, BTreeSet::new()),
-            grants_incomplete: BTreeSet::new(),
-            commits_sent: BTreeMap::new(),
             resurfaced: BTreeSet::new(),
             pickup_postdates: BTreeSet::new(),
             viewed_at: wall,

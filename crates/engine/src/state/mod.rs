@@ -4,6 +4,7 @@
 //! the database, so memory does not grow with their number.
 
 pub(crate) mod archive;
+pub(crate) mod authority;
 pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;
@@ -31,8 +32,9 @@ use std::{
 use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
-    archive::Archive, calendar::Calendar, chains::Chains, doubts::Doubts, epochs::Epochs,
-    jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing, uploads::Totals,
+    archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
+    epochs::Epochs, jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing,
+    uploads::Totals,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -44,6 +46,7 @@ pub(crate) struct State {
     pub space: SpaceId,
     pub me: DeviceId,
     pub local: Local,
+    pub authority: Authority,
     pub epochs: Epochs,
     pub roster: Roster,
     pub chains: Chains,
@@ -80,6 +83,7 @@ impl State {
     /// Reads the state back from the database.
     pub fn load(db: &Arc<dyn Db>, space: SpaceId, me: DeviceId) -> Result<Self> {
         let local = tables::get(&**db, &Table::Local.key(()))?;
+        let authority = Authority::load(&**db, space)?;
         let epochs = Epochs::load(db)?;
         let roster = Roster::load(db)?;
         let archive = Archive::load(db)?;
@@ -88,12 +92,13 @@ impl State {
             space,
             me,
             local: local.ok_or_else(|| DiskError("the local database is empty".into()))?,
-            standing: Standing::of(&epochs, &roster, &archive, &jobs),
+            standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs),
             chains: Chains::load(db)?,
             links: Links::load(db)?,
             doubts: Doubts::load(&**db)?,
             calendar: Calendar::load(&**db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
+            authority,
             epochs,
             roster,
             archive,
@@ -103,11 +108,12 @@ impl State {
 
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
-        let standing = Standing::of(&self.epochs, &self.roster, &self.archive, &self.jobs);
+        let standing =
+            Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);
-        self.discard_own_branches(update, &standing);
+
         self.standing = standing;
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);

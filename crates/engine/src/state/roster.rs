@@ -1,6 +1,6 @@
 //! Who is in a space, and who has been asked to leave it.
 
-mod pairing_keys;
+mod applicants;
 mod requests;
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 use cranny_format::{
     DeviceId, MemberId,
     enrolment::{Enrolment, Profile, Role},
-    epoch::{Epoch, EpochId, Revocations, Stratum},
+    epoch::{EpochId, Revocations, Stratum},
     keys::Identity,
     limits::LEASE_MAX,
     pickup::SealedTicket,
@@ -30,8 +30,7 @@ use crate::{
 pub(crate) struct Roster {
     pub devices: BTreeMap<DeviceId, Device>,
     pub requests: Requests,
-    /// The devices that are enrolled with each pairing key.
-    by_pairing_key: BTreeMap<[u8; 32], Vec<DeviceId>>,
+    applicants: applicants::Applicants,
 }
 
 /// The part of an enrolment that is kept in memory.
@@ -60,25 +59,32 @@ pub(crate) struct Papers {
 
 impl Roster {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
-        let mut roster = Self { requests: Requests::load(db)?, ..Self::default() };
+        let mut roster = Self {
+            requests: Requests::load(db)?,
+            applicants: applicants::load(db)?,
+            ..Self::default()
+        };
         for row in tables::values(db, Table::Device.key(())) {
             let (id, device) = row?;
-            roster.insert(id, device);
+            roster.devices.insert(id, device);
         }
         Ok(roster)
     }
 
-    fn insert(&mut self, id: DeviceId, device: Device) {
-        self.by_pairing_key.entry(device.identity.pairing).or_default().push(id);
-        self.devices.insert(id, device);
+    /// Records who vouched for a device, once that sponsor's own word has been read.
+    fn note_sponsor(&mut self, tx: &mut Tx, id: DeviceId, sponsor: Option<DeviceId>) {
+        if let Some(device) = self.devices.get_mut(&id).filter(|_| sponsor.is_some()) {
+            device.sponsor = sponsor;
+            tx.put(Table::Device.key(id), &(id, &*device));
+        }
     }
 
-    /// Adds a device. Only one sponsor can have its consent, so the first enrolment is the same
-    /// for every reader.
+    /// Adds a device that the chain has admitted.
     pub fn enrol(
         &mut self,
         tx: &mut Tx,
         enrolment: &Enrolment,
+        admitted: &cranny_protocol::roster::Device,
         sponsor: Option<DeviceId>,
         seen_at: u64,
     ) -> Result<()> {
@@ -92,8 +98,8 @@ impl Roster {
         let device = Device {
             identity: enrolment.identity,
             profile: enrolment.profile.clone(),
-            member: enrolment.member,
-            first_role: enrolment.role,
+            member: admitted.member,
+            first_role: admitted.first_role,
             sponsor,
             epoch: enrolment.epoch,
             lease: enrolment.lease.min(LEASE_MAX),
@@ -103,7 +109,7 @@ impl Roster {
         tx.put(Table::Device.key(id), &(id, &device));
         let papers = Papers { enrolment: enrolment.clone(), later_tickets: Vec::new() };
         tx.put(Table::Enrolment.key(id), &papers);
-        self.insert(id, device);
+        self.devices.insert(id, device);
         early.iter().try_for_each(|(ticket, lease)| self.add_pickup(tx, id, ticket, *lease))
     }
 
@@ -131,14 +137,6 @@ impl Roster {
         Ok(())
     }
 
-    /// Whether an epoch comes from the kit or from a device that is known to have been enrolled.
-    ///
-    /// A stolen admin can list any keys as an admin's. No revocation would name them, so nothing is
-    /// written in their epochs.
-    pub fn knows_issuer(&self, epoch: &Epoch) -> bool {
-        self.devices.contains_key(&epoch.issuer) || epoch.issuer == epoch.settings.kit.0.id()
-    }
-
     /// A device's role in an epoch.
     pub fn role(&self, device: DeviceId, epoch: &Stratum) -> Option<Role> {
         let first = || self.devices.get(&device).map(|device| device.first_role);
@@ -155,26 +153,22 @@ impl Roster {
         self.devices.get(&device).map(|device| device.member)
     }
 
-    /// The devices that these revocations put out: those named, and those with no line of sponsors
-    /// back to a root in which each named one has spared the next. More revocations never put out fewer.
+    /// The devices that these revocations put out: those named, those that they enrolled and do not
+    /// spare, and all that those enrolled. More revocations never put out fewer.
     pub fn revoked_by(&self, revocations: &Revocations) -> BTreeSet<DeviceId> {
-        let mut children: BTreeMap<Option<DeviceId>, Vec<DeviceId>> = BTreeMap::new();
-        for (id, device) in &self.devices {
-            children.entry(device.sponsor).or_default().push(*id);
+        let mut children: BTreeMap<DeviceId, Vec<DeviceId>> = BTreeMap::new();
+        for (id, sponsor) in self.devices.iter().filter_map(|(id, it)| Some((*id, it.sponsor?))) {
+            children.entry(sponsor).or_default().push(id);
         }
         let mut revoked: BTreeSet<_> = revocations.keys().copied().collect();
-        let mut sponsors = vec![None];
-        while let Some(sponsor) = sponsors.pop() {
-            let spared = sponsor.and_then(|sponsor| revocations.get(&sponsor));
-            for child in children.remove(&sponsor).unwrap_or_default() {
-                if spared.is_none_or(|spared| spared.contains(&child)) {
-                    sponsors.push(Some(child));
-                } else {
-                    revoked.insert(child);
-                }
-            }
+        let mut next = Vec::from_iter(revoked.iter().copied());
+        while let Some(sponsor) = next.pop() {
+            let is_spared =
+                |child: &DeviceId| revocations.get(&sponsor).is_some_and(|it| it.contains(child));
+            let unspared =
+                children.remove(&sponsor).into_iter().flatten().filter(|it| !is_spared(it));
+            next.extend(unspared.filter(|child| revoked.insert(*child)));
         }
-        revoked.extend(children.into_values().flatten());
         revoked
     }
 

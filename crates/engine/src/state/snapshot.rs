@@ -68,6 +68,10 @@ impl State {
         let me = self.me;
         let seen: Vector = tables::get(&**db, &Table::DropSeen.key(()))?.unwrap_or_default();
         let mut small = vec![by(me, 0, vec![Fact::Drop { versions: Vec::new(), seen }])];
+        let records = self.authority.own.chain.history().records.iter().rev();
+        let since_rotation =
+            records.take_while(|it| it.unverified().is_ok_and(|it| it.change.rotation().is_none()));
+        small.push(by(me, 0, vec![Fact::Decided(Vec::from_iter(since_rotation.cloned()))]));
         for device in self.roster.devices.keys() {
             if let Some(ViewRow { sequence, base, beyond }) =
                 tables::get(&**db, &Table::View.key(*device))?

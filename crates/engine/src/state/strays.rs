@@ -13,7 +13,7 @@ use cranny_format::{
     manifest::{Fact, Manifest, Vector},
 };
 
-use super::{State, Update, facts::raise, standing::Standing, uploads::UploadRow};
+use super::{State, Update, facts::raise, uploads::UploadRow};
 use crate::{Result, tables::Table};
 
 /// The most entries of one epoch that a closing can have deleted in this way. Logs are archived long
@@ -70,34 +70,6 @@ impl State {
         for epoch in shunned.into_iter().filter(|it| self.epochs.strata[it].receives_moves) {
             update.tx.put(Table::Shunned.key(epoch), &epoch);
             self.archive.shunned.insert(epoch);
-        }
-    }
-
-    /// Has an issuer that is still in delete its epochs that nobody will merge: those newly shunned,
-    /// and those whose commit it sent in vain before it was demoted. No job knows of them, and devices
-    /// that are revoked later hold their keys.
-    pub(super) fn discard_own_branches(&mut self, update: &mut Update, next: &Standing) {
-        if next.revoked.contains(&self.me) {
-            return;
-        }
-        let records = &self.epochs.records;
-        let shunned =
-            next.shunned.difference(&self.standing.shunned).filter_map(|id| records.get(id));
-        let own = shunned.filter(|epoch| epoch.issuer == self.me);
-        let mut dead = Vec::from_iter(own.map(|epoch| epoch.stratum.clone()));
-        let is_heard = || {
-            let mut admins =
-                next.open.iter().filter_map(|id| records.get(id)).flat_map(|it| &it.admins);
-            self.me == next.top.settings.kit.0.id() || admins.any(|admin| admin.id() == self.me)
-        };
-        if !self.local.commits_sent.is_empty() && !is_heard() {
-            let sent = self.edit_local(update, |local| std::mem::take(&mut local.commits_sent));
-            dead.extend(sent.into_values().filter(|it| !self.epochs.strata.contains_key(&it.id)));
-        }
-        for Stratum { key, homes, stores, .. } in dead {
-            let on_homes = [key.commit(), key.bell()].map(|place| (place.name, homes.clone()));
-            let marker = (key.marker().name, stores);
-            self.discard_once_saved(update, on_homes.into_iter().chain([marker]).collect());
         }
     }
 

@@ -1,39 +1,35 @@
-//! When an epoch must be followed by another, and what that one says.
+//! What an admin would put to the others next.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Signed, StoreId,
-    enrolment::Role,
-    epoch::{Appointment, Epoch, EpochId, Revocations, StoreSpec, StoreState, Stratum},
+    DeviceId, Hash, StoreId,
+    chain::{Admission, Change, Record, Rotation},
+    enrolment::{Enrolment, Role},
+    epoch::{Epoch, EpochId, Revocations, StoreSpec, StoreState, Stratum},
     keys::{Identity, Secret},
     limits::HOMES_MAX,
     names::EpochKey,
 };
+use cranny_protocol::{chain::Chain, proven::changed_roles, roster::Roster};
 use rand::CryptoRng;
 
 use super::{
-    State, Update,
+    State,
+    authority::Branch,
     epochs::{must_move, restate},
-    roster::accumulate,
-    standing::Standing,
+    standing::FORKED,
 };
-use crate::{Error, Result, credentials::carry};
+use crate::{Db, Error, Result, credentials::carry};
+
+/// A record that is not signed yet, with what it names by hash.
+pub(crate) struct Motion {
+    pub record: Record,
+    pub epoch: Option<Epoch>,
+    pub papers: Vec<Enrolment>,
+}
 
 impl State {
-    /// Takes in a committed epoch.
-    pub fn adopt(&mut self, update: &mut Update, epoch: Epoch) -> Result<()> {
-        // The kit has endorsed these, whoever issued the epoch.
-        for root in &epoch.roots {
-            self.roster.enrol(&mut update.tx, root, None, update.wall)?;
-        }
-        self.release_withheld(update, &epoch)?;
-        if self.epochs.adopt(&mut update.tx, epoch) {
-            self.reconsider(update);
-        }
-        Ok(())
-    }
-
     /// Whether this device has a reason of its own to rotate, which no other admin knows of.
     pub fn wants_rotation(&self) -> bool {
         let local = &self.local;
@@ -44,69 +40,171 @@ impl State {
 
     /// Whether an admin should rotate.
     pub fn needs_rotation(&self) -> bool {
-        let (standing, top) = (&self.standing, &self.standing.top);
-        if standing.frozen {
-            return standing.tips.iter().any(|tip| self.local.intents.contains_key(&tip.issuer));
+        if self.authority.is_forked {
+            return self.may_reset();
         }
-        let admins: BTreeSet<_> = top.admins.iter().map(Identity::id).collect();
-        standing.tips.len() > 1
-            || !standing.is_clean()
-            || !self.brought_back().is_empty()
+        !self.standing.is_clean()
             || self.wants_rotation()
             || self.has_unshared_cancellations()
-            || self.misses_a_device(top)
-            || !self.active().filter(|device| self.role(*device) == Role::Admin).eq(admins)
+            || self.admissions_due().iter().any(|admission| admission.role == Role::Admin)
     }
 
-    /// The epoch that this device would issue now. Its key is fresh, never derived from the last.
-    pub fn successor(&self, rng: &mut impl CryptoRng) -> Result<Epoch> {
-        let (standing, top) = (&self.standing, &self.standing.top);
-        let revocations = self.revocations_to_issue();
-        let excluded = self.roster.revoked_by(&revocations);
-        let recipients: BTreeSet<_> =
-            self.roster.devices.keys().filter(|id| !excluded.contains(id)).copied().collect();
-
-        let mut stores = standing.stores.clone();
-        self.local.store_changes.values().for_each(|spec| restate(&mut stores, spec));
-        let vouched = |id: &StoreId| {
-            let mut tips = standing.trusted.iter().chain([top]);
-            self.local.store_changes.contains_key(id)
-                || tips.any(|tip| tip.stratum.stores.contains(id))
+    /// Whether this admin ends a fork. Where each side revokes a signer of the other, it waits for its
+    /// user: a reset keeps both sides' revocations, and one side may be a thief's from long after.
+    fn may_reset(&self) -> bool {
+        let sides = self.authority.sides();
+        let accused = |by: &Branch, side: &Branch| {
+            let own = side
+                .chain
+                .chain()
+                .records()
+                .filter(|it| by.chain.chain().length_at(it.hash()).is_none());
+            let revoked = BTreeSet::from_iter(by.roster().revoked());
+            Vec::from_iter(own.map(|record| record.signer).filter(|it| revoked.contains(it)))
         };
-        let active: Vec<_> =
-            stores.values().filter(|s| s.state == StoreState::Active && vouched(&s.id)).collect();
+        let charges =
+            sides.iter().map(|side| Vec::from_iter(sides.iter().flat_map(|by| accused(by, side))));
+        let charges = Vec::from_iter(charges);
+        let is_feud = charges.iter().all(|signers| !signers.is_empty());
+        let is_asked =
+            self.is_kit() || charges.iter().flatten().any(|it| self.local.intents.contains_key(it));
+        (!is_feud || is_asked) && self.side_to_reset(&sides, &Rotation::default()).is_some()
+    }
+
+    /// The next record. With `entrant`, the kit lets that device in as an admin.
+    pub fn motion(
+        &self,
+        db: &dyn Db,
+        (rotates, entrant): (bool, Option<&Enrolment>),
+        rng: &mut impl CryptoRng,
+    ) -> Result<Option<Motion>> {
+        let mut admit = self.admissions_due();
+        let mut papers = Vec::new();
+        for admission in &admit {
+            papers.extend(Self::papers(db, admission.device, admission.papers)?);
+        }
+        if let Some(entrant) = entrant.filter(|it| !self.authority.roster().is_in(it.identity.id()))
+        {
+            admit.push(root_admission(entrant));
+            papers.push(entrant.clone());
+        }
+        if rotates {
+            return self.rotation(admit, papers, rng).map(Some);
+        }
+        let change = match self.close_due() {
+            _ if !admit.is_empty() => Change::Admit(admit),
+            Some(epochs) => Change::Close(epochs),
+            None => return Ok(None),
+        };
+        let record = Record { previous: self.authority.own.head(), signer: self.me, change };
+        Ok(Some(Motion { record, epoch: None, papers }))
+    }
+
+    /// The epochs that this admin has closed and the chain should say so of. That is needed only after
+    /// an admin's removal, to tell sleepers that whatever it forks is void.
+    pub fn close_due(&self) -> Option<BTreeSet<EpochId>> {
+        let (top, chain) = (&self.standing.top, self.authority.own.chain.chain());
+        if top.issuer != self.me || !self.standing.is_settled() {
+            return None;
+        }
+        let last_close =
+            chain.records().rev().take_while(|it| !matches!(it.change, Change::Close(_)));
+        let mut rotations = last_close.filter_map(|record| record.change.rotation());
+        let removes_admin = rotations.any(|rotation| {
+            let mut named = rotation.revoke.keys().chain(rotation.roles.keys());
+            named.any(|id| self.ever_was(*id, Role::Admin) && !chain.roster().may_sign(*id))
+        });
+        removes_admin.then(|| &chain.roster().open_epochs() - &[top.id()].into())
+    }
+
+    /// A rotation, or the reset of a fork. Its key is fresh, never derived from the last.
+    fn rotation(
+        &self,
+        admit: Vec<Admission>,
+        papers: Vec<Enrolment>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Motion> {
+        let (sides, key) = (self.authority.sides(), EpochKey(Secret::random(rng)));
+        let parents = BTreeSet::from_iter(sides.iter().map(|side| side.roster().epoch()));
+        let parents = Vec::from_iter(parents);
+        let mut wish =
+            Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
+        (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.local.role_changes.clone());
+        let next = match self.authority.is_forked {
+            true => self.side_to_reset(&sides, &wish).ok_or(FORKED)?,
+            false => sides[0].chain.chain().with(self.me, Change::Rotate(wish)).map_err(|why| {
+                Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
+            })?,
+        };
+        let earlier = sides.iter().map(|side| side.epoch.as_deref()).collect::<Option<Vec<_>>>();
+        let epoch = self.terms(next.roster(), &earlier.ok_or(FORKED)?, (key, parents), &papers)?;
+        let mut record = next.records().next_back().expect("it was just added").clone();
+        if let Change::Rotate(rotation) | Change::Reset(_, rotation) = &mut record.change {
+            rotation.terms = epoch.hash();
+        }
+        Ok(Motion { record, epoch: Some(epoch), papers })
+    }
+
+    /// A side of the fork, with this admin's reset at its end.
+    fn side_to_reset(&self, sides: &[Branch], wish: &Rotation) -> Option<Chain> {
+        let chains = Vec::from_iter(sides.iter().map(|side| side.chain.chain()));
+        let reset = |on: &&Chain| {
+            let mut wish = wish.clone();
+            // A draft that only asks whether a reset can be made has no key yet.
+            wish.epoch.depth = wish.epoch.depth.max(1);
+            wish.admit.retain(|it| !on.roster().devices().contains_key(&it.device));
+            on.reset(self.me, &chains, wish)
+        };
+        chains.iter().find_map(reset)
+    }
+
+    /// The terms of the newest epoch of `roster`, which follows the `earlier` ones.
+    fn terms(
+        &self,
+        roster: &Roster,
+        earlier: &[&Epoch],
+        (key, parents): (EpochKey, Vec<EpochId>),
+        papers: &[Enrolment],
+    ) -> Result<Epoch> {
+        let mut stores = BTreeMap::new();
+        earlier.iter().rev().flat_map(|it| &it.stores).for_each(|spec| restate(&mut stores, spec));
+        let before = Vec::from_iter(stores.values().cloned());
+        self.local.store_changes.values().for_each(|spec| restate(&mut stores, spec));
+        let active = Vec::from_iter(stores.values().filter(|it| it.state == StoreState::Active));
         if active.is_empty() {
             return Err(Error::Invalid(
                 "a space needs at least one store; add another first".into(),
             ));
         }
-
-        let key = EpochKey(Secret::random(rng));
-        let doubtful = self.doubtful_epochs();
-        let tips = standing.tips.iter().map(|tip| &tip.stratum);
-        let parents: Vec<_> = tips.chain(&doubtful).map(|parent| parent.id).collect();
         let mut stratum = Stratum {
-            id: EpochId::new(&key, &parents),
+            id: roster.epoch(),
             key,
             parents,
-            homes: homes(&top.stratum.homes, &active),
+            homes: homes(&earlier[0].stratum.homes, &active),
             stores: active.iter().map(|store| store.id).collect(),
-            roles: self.roles_to_issue(),
-            excluded,
+            roles: changed_roles(roster),
+            excluded: roster.revoked().collect(),
             staleness: active.iter().map(|store| store.staleness).max().unwrap_or_default(),
             receives_moves: false,
             emptied: false,
         };
-        let live = self.live_epochs().map(|id| &*self.epochs.strata[&id]);
-        stratum.receives_moves = live.chain(&doubtful).any(|old| must_move(old, &stratum));
-        let mut rotations = self.rotation_counts();
-        *rotations.entry(self.me).or_insert(0) += 1;
-        let is_admin = |id: &&DeviceId| self.roster.role(**id, &stratum) == Some(Role::Admin);
-        let roots = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.roots);
-        let endorsements = standing.trusted.iter().chain([top]).flat_map(|tip| &tip.endorsements);
-        let endorsements: BTreeMap<_, _> = endorsements.map(|it| (it.hash(), it.clone())).collect();
-        let [before, stores] =
-            [&standing.stores, &stores].map(|all| Vec::from_iter(all.values().cloned()));
+        let ancestors = self.ancestors(earlier, roster);
+        stratum.receives_moves =
+            ancestors.iter().any(|old| !old.emptied && must_move(old, &stratum));
+
+        let settings = earlier[0].settings.clone();
+        let named =
+            earlier.iter().flat_map(|it| &it.admins).chain(papers.iter().map(|it| &it.identity));
+        let named = BTreeMap::from_iter(named.map(|identity| (identity.id(), *identity)));
+        let admins = roster.signers().filter(|id| *id != settings.kit.0.id());
+        let admins = admins.map(|id| named.get(&id).copied().or_else(|| self.identity(id)));
+        let admins: Option<Vec<Identity>> = admins.collect();
+        let is_root = |it: &&Enrolment| {
+            roster.devices()[&it.identity.id()].sponsors.contains(&settings.kit.0.id())
+        };
+        let roots = earlier.iter().flat_map(|it| &it.roots).chain(papers).filter(is_root);
+        let roots = BTreeMap::from_iter(roots.map(|root| (root.identity, root.clone())));
+        let stores = Vec::from_iter(stores.into_values());
         Ok(Epoch {
             strong_credentials: carry(
                 self.strong_credentials(),
@@ -114,136 +212,68 @@ impl State {
                 &stores,
                 &stratum.excluded,
             ),
-            ancestors: [self.lineage(), doubtful].concat(),
+            ancestors,
             issuer: self.me,
-            rotations,
-            admins: recipients
-                .iter()
-                .filter(is_admin)
-                .map(|id| self.roster.devices[id].identity)
-                .collect(),
-            recipients,
-            revocations,
-            roots: roots
-                .map(|root| (root.identity, root.clone()))
-                .collect::<BTreeMap<_, _>>()
-                .into_values()
-                .collect(),
+            admins: admins.ok_or(Error::Waiting("the new admin's keys are not visible yet"))?,
+            roots: roots.into_values().collect(),
             stores,
-            settings: top.settings.clone(),
-            endorsements: endorsements.into_values().collect(),
-            appointments: self.open_appointments(),
+            settings,
             stratum,
         })
     }
 
-    /// The next epoch's roles. Where concurrent admins disagree about one, the lesser stands.
-    fn roles_to_issue(&self) -> BTreeMap<DeviceId, Role> {
-        let Standing { uncontested, trusted, top, .. } = &self.standing;
-        let mut roles: BTreeMap<DeviceId, Role> = BTreeMap::new();
-        for (device, role) in trusted.iter().chain([top]).flat_map(|tip| &tip.stratum.roles) {
-            roles.entry(*device).and_modify(|other| *other = (*role).min(*other)).or_insert(*role);
-        }
-        // An issuer that this admin has not heard of yet can take rights away, and give none.
-        for (device, role) in uncontested.iter().flat_map(|tip| &tip.stratum.roles) {
-            let first = || self.roster.devices.get(device).map_or(Role::Admin, |it| it.first_role);
-            if *role < roles.get(device).copied().unwrap_or_else(first) {
-                roles.insert(*device, *role);
-            }
-        }
-        roles.extend(&self.local.role_changes);
-        roles
+    /// Every epoch so far, with what is no longer needed of the emptied ones left out.
+    fn ancestors(&self, earlier: &[&Epoch], roster: &Roster) -> Vec<Stratum> {
+        let strata = BTreeMap::from_iter(
+            earlier.iter().rev().flat_map(|it| it.strata()).map(|it| (it.id, it)),
+        );
+        let describe = |stratum: &Stratum| {
+            let known = self.epochs.strata.get(&stratum.id).map_or(stratum, |it| it);
+            let emptied = self.standing.emptied.contains(&stratum.id);
+            let excluded =
+                if emptied { BTreeSet::new() } else { excluded_from(stratum.id, roster) };
+            Stratum { emptied, excluded, ..known.clone() }
+        };
+        strata.into_values().map(describe).collect()
     }
 
-    /// The epochs whose commits this device sent in vain. Such a put may have landed, or may yet, so
-    /// the next epoch follows them, and they are drained and emptied like any other.
-    fn doubtful_epochs(&self) -> Vec<Stratum> {
-        let mut doubtful: Vec<Stratum> = Vec::new();
-        for stratum in self.local.commits_sent.values() {
-            let is_followed = |id: &EpochId| {
-                self.epochs.strata.contains_key(id) && !self.standing.shunned.contains(id)
-                    || doubtful.iter().any(|earlier| earlier.id == *id)
-            };
-            if !self.epochs.strata.contains_key(&stratum.id)
-                && stratum.parents.iter().all(is_followed)
-            {
-                doubtful.push(stratum.clone());
-            }
-        }
-        doubtful
-    }
-
-    /// What the next epoch revokes. It hands out every earlier key, so where it decides a feud it also
-    /// shuts out whomever the side that stays has, which may have reported that `done`. If neither
-    /// stays, nobody knows which was the thief, and both count.
+    /// The devices that are to go, each with those of its own that stay.
     fn revocations_to_issue(&self) -> Revocations {
-        let standing = &self.standing;
-        let mut revocations = standing.revocations.clone();
-        for device in &self.brought_back() | &self.key_copiers() {
-            revocations.insert(device, self.children_of(device));
-        }
-        if !standing.frozen {
-            return revocations;
-        }
-        let is_kit = self.me == standing.top.settings.kit.0.id();
-        let (losers, winners): (Vec<_>, Vec<_>) = (standing.tips.iter())
-            .partition(|tip| is_kit || self.local.intents.contains_key(&tip.issuer));
-        for tip in if winners.is_empty() { &losers } else { &winners } {
-            accumulate(&mut revocations, &tip.revocations);
-        }
-        if is_kit {
-            let issuers = losers.iter().map(|tip| (tip.issuer, self.children_of(tip.issuer)));
-            accumulate(&mut revocations, &BTreeMap::from_iter(issuers));
+        let (standing, chain) = (&self.standing, self.authority.roster());
+        let is_new = |id: &&DeviceId| standing.revoked.contains(id) && chain.is_in(**id);
+        let mut revocations = Revocations::new();
+        for lost in standing.revoked.iter().filter(is_new) {
+            let stays = |id: &DeviceId| {
+                self.roster.devices.contains_key(id) && !standing.revoked.contains(id)
+            };
+            let children = chain.devices().iter().filter(|(_, it)| it.sponsors.contains(lost));
+            let spared = BTreeSet::from_iter(children.map(|(id, _)| *id).filter(stays));
+            let sponsor = self.roster.devices.get(lost).and_then(|device| device.sponsor.as_ref());
+            let goes_along =
+                sponsor.filter(is_new).is_some() && !standing.revocations.contains_key(lost);
+            if !goes_along || !spared.is_empty() {
+                revocations.insert(*lost, spared);
+            }
         }
         revocations
     }
+}
 
-    /// The devices that were cut off here or reported `done`, and that no epoch lists as revoked any
-    /// more. Their pickups are gone, so only a thief could use their grants.
-    fn brought_back(&self) -> BTreeSet<DeviceId> {
-        let moved = self.jobs.cleared(true).filter(|below| !self.standing.shunned.contains(below));
-        let done = moved.filter_map(|id| self.epochs.strata.get(&id)).flat_map(|it| &it.excluded);
-        let is_in = |id: &&DeviceId| {
-            !self.standing.revoked.contains(id)
-                && **id != self.me
-                && self.roster.devices.contains_key(id)
-        };
-        self.local.cuts.keys().chain(done).filter(is_in).copied().collect()
+/// The admission of a founder, or of a device that the kit lets in.
+pub(crate) fn root_admission(papers: &Enrolment) -> Admission {
+    let (device, hash): (_, Hash) = (papers.identity.id(), papers.hash());
+    Admission {
+        device,
+        member: papers.member,
+        role: Role::Admin,
+        sponsors: BTreeSet::new(),
+        papers: hash,
     }
+}
 
-    /// The devices that were enrolled after `draft` was made, and that it does not shut out. The
-    /// rotation that lists them may never come, and they must still see what is saved in this one.
-    pub fn joined_since(&self, draft: &Epoch) -> Vec<DeviceId> {
-        let shut_out = self.roster.revoked_by(&draft.revocations);
-        let is_new =
-            |id: &DeviceId| !self.holds(*id, draft) && !draft.stratum.excluded.contains(id);
-        let is_owed = |id: &DeviceId| !shut_out.contains(id) && !self.shares_grant_names(*id);
-        self.active().filter(|id| is_new(id) && is_owed(id)).collect()
-    }
-
-    /// The appointments of the open epochs, lowest first. A device that one of them missed is
-    /// still in an open epoch, so it needs no others.
-    fn open_appointments(&self) -> Vec<Signed<Appointment>> {
-        let all = self.open_records().flat_map(|epoch| &epoch.appointments);
-        let by_epoch: BTreeMap<_, _> =
-            all.filter_map(|it| Some(((it.unverified().ok()?.epoch, it.hash()), it))).collect();
-        let open = by_epoch.into_iter().filter(|((id, _), _)| self.standing.open.contains(id));
-        open.map(|(_, signed)| signed.clone()).collect()
-    }
-
-    fn children_of(&self, sponsor: DeviceId) -> BTreeSet<DeviceId> {
-        self.roster.children(sponsor).map(|(id, _)| id).collect()
-    }
-
-    /// Every epoch so far, with what is no longer needed of the emptied ones left out.
-    fn lineage(&self) -> Vec<Stratum> {
-        let strata = self.epochs.strata.values().filter(|s| !self.standing.shunned.contains(&s.id));
-        let describe = |stratum: &Stratum| match self.standing.emptied.contains(&stratum.id) {
-            true => Stratum { emptied: true, excluded: BTreeSet::new(), ..stratum.clone() },
-            false => stratum.clone(),
-        };
-        strata.map(|stratum| describe(stratum)).collect()
-    }
+/// The revoked devices that never had an epoch's key.
+pub(super) fn excluded_from(epoch: EpochId, roster: &Roster) -> BTreeSet<DeviceId> {
+    roster.revoked().filter(|id| roster.epochs_held_by(*id).all(|held| held != epoch)).collect()
 }
 
 /// Keeps the home stores that are still in use, and fills up with the plainest of the others.
@@ -254,4 +284,24 @@ fn homes(old: &[StoreId], active: &[&StoreSpec]) -> Vec<StoreId> {
         (seniority, store.can_undelete, store.can_list, store.staleness)
     });
     stores.iter().take(HOMES_MAX).map(|store| store.id).collect()
+}
+
+impl State {
+    /// Drops the changes to stores and roles that this admin's epoch has made.
+    pub fn forget_met_wishes(&mut self, update: &mut super::Update, epoch: &Epoch) {
+        let chain = self.authority.own.chain.clone();
+        self.edit_local(update, |local| {
+            let is_met = |wish: &StoreSpec| {
+                epoch
+                    .stores
+                    .iter()
+                    .any(|it| it.id == wish.id && (it == wish || it.state > wish.state))
+            };
+            local.store_changes.retain(|_, wish| !is_met(wish));
+            let devices = chain.roster().devices();
+            local
+                .role_changes
+                .retain(|id, role| devices.get(id).is_some_and(|it| it.role != *role));
+        });
+    }
 }

@@ -1,7 +1,10 @@
 //! Objects that this device put and that nobody else knows to delete.
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, epoch::EpochId};
+use cranny_format::{
+    Name, StoreId,
+    epoch::{EpochId, Stratum},
+};
 use serde::{Deserialize, Serialize};
 
 use super::Next;
@@ -87,6 +90,20 @@ impl Space {
         })
     }
 
+    /// Remembers to delete an epoch's commit, unless the chain is seen to end with that epoch still.
+    pub(crate) async fn sweep_if_followed(&self, epoch: &Stratum, name: Name) -> Result<()> {
+        if self.hold_epoch().await.is_ok()
+            && self.with(|state| state.authority.roster().epoch() == epoch.id)
+        {
+            return Ok(());
+        }
+        self.update(|_, update| {
+            Litter { name, stores: epoch.homes.clone(), when: When::Emptied(epoch.id) }
+                .record(update);
+            Ok(())
+        })
+    }
+
     /// Puts an object of the leased epoch on its home stores, and returns once a quorum has it.
     pub(crate) async fn put_leased(
         &self,
@@ -128,7 +145,6 @@ impl Space {
 
     /// Deletes what is due. A store that is out keeps its objects on the list.
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
-        self.discard_skipped()?;
         let rows = tables::values::<Row>(&self.db, Table::Litter.key(()));
         let mut due = rows.collect::<Result<Vec<_>>>()?;
         let mut waits_for_save = false;

@@ -28,13 +28,13 @@ pub(crate) enum Duty {
     StateRevocations,
     CutOff,
     Credentials,
-    Rotate,
+    Govern,
     Drain,
     Archive,
     Volunteer,
     Clear,
     Forward,
-    Rivals,
+    Report,
     Audit,
     Trail,
     Litter,
@@ -87,13 +87,13 @@ impl Duty {
         Self::StateRevocations,
         Self::CutOff,
         Self::Credentials,
-        Self::Rotate,
+        Self::Govern,
         Self::Drain,
         Self::Archive,
         Self::Volunteer,
         Self::Clear,
         Self::Forward,
-        Self::Rivals,
+        Self::Report,
         Self::Audit,
         Self::Trail,
         Self::Litter,
@@ -108,10 +108,10 @@ impl Duty {
     fn urgency(self) -> Urgency {
         match self {
             Self::StateRevocations | Self::CutOff => Urgency::CutOff,
-            Self::Outbox | Self::Admit | Self::Rotate | Self::Forward | Self::Links => {
+            Self::Outbox | Self::Admit | Self::Govern | Self::Forward | Self::Links => {
                 Urgency::Save
             }
-            Self::News | Self::Rivals => Urgency::News,
+            Self::News | Self::Report => Urgency::News,
             Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
                 Urgency::Move
             }
@@ -133,13 +133,15 @@ impl Duty {
             Self::StateRevocations => Box::pin(space.state_revocations()),
             Self::CutOff => Box::pin(async { Ok(space.start_cut_offs()) }),
             Self::Credentials => Box::pin(space.test_credentials()),
-            Self::Rotate => Box::pin(space.rotate()),
+            Self::Govern => Box::pin(space.govern()),
             Self::Drain => Box::pin(space.drain()),
             Self::Archive => Box::pin(space.check_concurrent_closings()),
             Self::Volunteer => Box::pin(space.volunteer()),
             Self::Clear => Box::pin(space.clear()),
             Self::Forward => Box::pin(space.forward()),
-            Self::Rivals => Box::pin(space.tell_of_rivals()),
+            Self::Report => {
+                Box::pin(async { space.part_from_removed_admins().await.map(|()| Next::Idle) })
+            }
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Trail => Box::pin(space.guard_revocation_trail()),
             Self::Litter => Box::pin(space.sweep_litter()),
@@ -185,8 +187,8 @@ impl Space {
             }
             let is_failure = |error: &Error| !matches!(error, Error::Waiting(_));
             // A rotation may be what ends the other duties' trouble, by writing off a dead store.
-            let failure = if self.owes_rotation() {
-                self.duties.troubles().remove(&Duty::Rotate).filter(is_failure)
+            let failure = if self.owes_decision() {
+                self.duties.troubles().remove(&Duty::Govern).filter(is_failure)
             } else {
                 let cut_offs = self.revoker.cut_off_troubles().into_values();
                 let mut troubles = self.duties.troubles();
@@ -214,7 +216,7 @@ impl Space {
                 || state.has_long_logs()
                 || state.standing.open.len() > OPEN_EPOCHS_MAX;
             state.is_acting_admin()
-                && !state.standing.frozen
+                && !state.authority.is_forked
                 && (urgent && state.standing.open.len() > 1
                     || state.active_job().is_some()
                     || job_due())
@@ -223,7 +225,7 @@ impl Space {
             !state.cuts_owed().is_empty()
                 || state.local.intents.values().any(|intent| !intent.stated)
         };
-        Ok(self.owes_rotation()
+        Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.owes_archive_check()
             // The old pickup serves until every new home store is up.

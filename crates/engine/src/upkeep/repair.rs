@@ -3,12 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, Name, Signed, StoreId,
+    DeviceId, Name, StoreId,
+    chain::Commit,
     document::Chunk,
     epoch::{Epoch, EpochId, Stratum},
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
 };
+use cranny_protocol::proven::Proven;
 use futures::{StreamExt, stream};
 
 use super::Next;
@@ -116,7 +118,7 @@ impl Space {
         }
         self.reach.rare("a wiped store was refilled");
         if top.stratum.homes.contains(&store) {
-            self.complete_grants().await?;
+            self.complete_grants(true).await?;
         }
         let check = self.check_on(Some(store), true).await?;
         let lease = self.hold_epoch().await?;
@@ -197,9 +199,9 @@ impl Space {
             Some(_) => place
                 .open::<LogEntry>(bytes.clone())
                 .is_ok_and(|e| Verified::new(e, self.space, &signer).is_some()),
-            None => place
-                .open::<Signed<Epoch>>(bytes.clone())
-                .is_ok_and(|e| e.verify(self.space, &signer).is_ok()),
+            None => place.open::<Commit>(bytes.clone()).is_ok_and(|it| {
+                it.epoch == *epoch && Proven::new(self.space, it.history, None).is_ok()
+            }),
         };
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());

@@ -32,8 +32,8 @@ impl Space {
         let is_current =
             self.with(|state| state.is_all_seen_in(&published) && !state.owes_word_as_reader());
         // It could only be queued.
-        let is_frozen = self.with(|state| state.standing.frozen);
-        if is_frozen || is_current && !self.has_unstated_holdings()? || held_back() {
+        let is_forked = self.with(|state| state.authority.is_forked);
+        if is_forked || is_current && !self.has_unstated_holdings()? || held_back() {
             return Ok(());
         }
         let draft = |state: &State| {

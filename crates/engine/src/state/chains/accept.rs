@@ -29,13 +29,6 @@ impl State {
             return Ok(false);
         }
         let known = self.roster.devices.contains_key(&author);
-        // A stolen admin can issue epochs for ever, and a device that slept will find them.
-        if self.standing.contested.contains(&epoch)
-            && (!known || self.standing.silenced.contains(&author))
-        {
-            update.rare.push("refused a manifest in a revoked admin's epoch");
-            return Ok(false);
-        }
         if known && !self.is_allowed(manifest, epoch) {
             update.rare.push("refused a manifest beyond its author's role");
             return Ok(false);
@@ -184,7 +177,7 @@ impl State {
         self.chains.raise(update, author, head, row.seen_at);
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
         let withheld = match trust {
-            Trust::Carried(_) => self.withhold(update, (row, origin), manifest)?,
+            Trust::Carried(_) => self.withhold(update, row, manifest)?,
             Trust::Mine | Trust::Verified => Vec::new(),
         };
         if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {

@@ -7,7 +7,7 @@
 use cranny_format::{
     Hash,
     enrolment::Role,
-    epoch::{Epoch, EpochId},
+    epoch::EpochId,
     manifest::{Fact, Manifest},
 };
 use serde::{Deserialize, Serialize};
@@ -15,15 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::ManifestRow;
 use crate::{
     Db, Result, VersionRef,
-    state::{State, Update, archive::keep_proof, catalogue::VersionRow, facts::Origin},
+    state::{State, Update, catalogue::VersionRow},
     tables::{self, Table},
 };
 
 /// The facts of one manifest that were not applied.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Withheld {
-    row: ManifestRow,
-    origin: Origin,
     facts: Vec<Fact>,
 }
 
@@ -96,17 +94,17 @@ impl State {
     pub(super) fn withhold(
         &self,
         update: &mut Update,
-        (row, origin): (&ManifestRow, Origin),
+        row: &ManifestRow,
         manifest: &Manifest,
     ) -> Result<Vec<Fact>> {
-        let Some(role) = self.reduced_role(manifest, row.epoch) else { return Ok(Vec::new()) };
+        if self.reduced_role(manifest, row.epoch).is_none() {
+            return Ok(Vec::new());
+        }
         let mut facts = Vec::new();
         for fact in &manifest.facts {
             let counts = match fact {
-                Fact::Enrol(joiner) => {
-                    self.standing.top.recipients.contains(&joiner.identity.id())
-                        || self.may_enrol((manifest.author, role), joiner)
-                }
+                // Records prove themselves.
+                Fact::Decided(_) => true,
                 Fact::Drop { versions, .. } => {
                     let versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
                     let garbage = versions.map(|version| self.is_garbage(update, version));
@@ -118,30 +116,10 @@ impl State {
         }
         if !facts.is_empty() {
             update.rare.push("withheld what a demoted device had dated back");
-            let withheld = Withheld { row: row.clone(), origin, facts: facts.clone() };
+            let withheld = Withheld { facts: facts.clone() };
             update.tx.put(Table::Withheld.key(row.signed.hash()), &withheld);
         }
         Ok(facts)
-    }
-
-    /// Applies the withheld enrolments that an epoch grants to. Its issuer read them in time.
-    pub(in crate::state) fn release_withheld(
-        &mut self,
-        update: &mut Update,
-        epoch: &Epoch,
-    ) -> Result<()> {
-        for withheld in tables::values(&update.tx.db, Table::Withheld.key(())) {
-            let Withheld { row, origin, mut facts } = withheld?;
-            let is_granted = |fact: &mut Fact| matches!(fact, Fact::Enrol(it) if epoch.recipients.contains(&it.identity.id()));
-            let granted = Vec::from_iter(facts.extract_if(.., is_granted));
-            if granted.is_empty() || facts.iter().any(Fact::is_membership) {
-                continue;
-            }
-            granted.iter().try_for_each(|fact| self.apply(update, origin, fact))?;
-            keep_proof(update, origin, self.roster.devices[&origin.author].identity, &row.signed);
-            update.tx.put(Table::Withheld.key(row.signed.hash()), &Withheld { row, origin, facts });
-        }
-        Ok(())
     }
 
     /// Whether any admin's next compaction could drop this version.

@@ -2,21 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cranny_format::{
-    DeviceId, Hash, MemberId, StoreId, encode,
-    enrolment::Role,
-    epoch::{EpochId, Revocations, StoreState},
-};
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, Hash, MemberId, Signable, Signed, encode,
+    enrolment::Role,
+    epoch::{Epoch, EpochId, Revocations},
+    keys::Identity,
+};
 
 /// What a chain starts from. The recovery kit signs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
     /// The kit, which is an admin that nothing removes.
     pub kit: DeviceId,
-    /// The first devices.
-    pub devices: Vec<Admission>,
-    /// The first epoch, with its admins and stores.
+    /// The hash of the settings, which nothing changes.
+    pub settings: Hash,
+    /// The first epoch, with its devices.
     pub rotation: Rotation,
 }
 
@@ -36,17 +38,11 @@ pub struct Record {
 pub enum Change {
     /// Lets devices in. Every later rotation then includes them.
     Admit(Vec<Admission>),
-    /// These devices have new pickups, whose sealed tickets have these hashes.
-    Ticket(BTreeMap<DeviceId, Hash>),
+
     /// Begins an epoch.
     Rotate(Rotation),
     /// The signer has drained these epochs, and found no rival chain.
-    Close {
-        /// Any but the newest.
-        epochs: BTreeSet<EpochId>,
-        /// The archive that stands in for their logs.
-        archive: Hash,
-    },
+    Close(BTreeSet<EpochId>),
     /// The signer has seen these closed epochs' objects gone.
     Emptied(BTreeSet<EpochId>),
     /// Ends a fork, and begins an epoch.
@@ -77,8 +73,10 @@ pub struct Rotation {
     pub revoke: Revocations,
     /// New roles.
     pub roles: BTreeMap<DeviceId, Role>,
-    /// New stores, and those that are retired or destroyed.
-    pub stores: BTreeMap<StoreId, StoreState>,
+    /// The devices that are let in. They may be admins.
+    pub admit: Vec<Admission>,
+    /// The hash of the [`Epoch`], which holds keys and credentials.
+    pub terms: Hash,
 }
 
 /// What is kept of rival chains.
@@ -88,10 +86,8 @@ pub struct Reset {
     pub supersedes: BTreeSet<Hash>,
     /// Their epochs, to be drained and emptied like this chain's own.
     pub epochs: BTreeSet<EpochId>,
-    /// The devices that only they admitted.
-    pub devices: Vec<Admission>,
-    /// The tickets that only they recorded.
-    pub tickets: BTreeSet<(DeviceId, Hash)>,
+    /// How many rotations each admin signed there. Those numbers have named grants.
+    pub rotations: BTreeMap<DeviceId, u32>,
 }
 
 impl Founding {
@@ -116,4 +112,32 @@ impl Change {
             _ => None,
         }
     }
+}
+
+/// A chain as it is stored. It proves itself, so nobody signs it as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Its start.
+    pub founding: Signed<Founding>,
+    /// Its records, oldest first.
+    pub records: Vec<Signed<Record>>,
+    /// The public keys of the kit and of all who signed.
+    pub signers: BTreeSet<Identity>,
+}
+
+/// What tells devices that every one of them has a grant of an epoch, and that they may use it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// A chain whose last rotation began it.
+    pub history: History,
+}
+
+impl Signable for Founding {
+    const KIND: &'static str = "founding";
+}
+
+impl Signable for Record {
+    const KIND: &'static str = "record";
 }

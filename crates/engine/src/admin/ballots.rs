@@ -1,0 +1,117 @@
+//! Deciding one record: the waits and readings around [`cranny_protocol::agreement`].
+
+use cranny_format::{Hash, Signed, enrolment::Enrolment};
+use cranny_protocol::{
+    agreement::{Ballot, Outcome},
+    letter::Records,
+};
+
+use super::mail::Outboxes;
+use crate::{
+    Error, Result, Safeguard, Space,
+    reach::Need,
+    state::{State, succession::Motion},
+};
+
+const BEING_REVOKED: Error = Error::Waiting("another admin has begun to revoke this device");
+
+impl Space {
+    /// Runs ballots until the chain has moved on, by whoever's record, or nothing is left to propose.
+    pub(super) async fn decide(
+        &self,
+        outboxes: &mut Outboxes,
+        entrant: Option<&Enrolment>,
+    ) -> Result<()> {
+        let (place, head) =
+            self.with(|state| (state.authority.place(), state.authority.own.head()));
+        let leads = self.admin.leads_after.lock().take() == Some(head)
+            && !self.with(|it| it.authority.is_forked);
+        let mut ballot = match self.proposal(entrant)? {
+            Some(wish) if leads => Ballot::lead(self.me, wish),
+            Some(_) => Ballot::open(self.me, &self.read_votes(place).await?),
+            None => return Ok(()),
+        };
+        while self.is_undecided(place) {
+            self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
+            if self.keeps(Safeguard::BallotWait) {
+                self.clock().sleep_until(self.now() + self.staleness()).await;
+            }
+            let seen = self.read_votes(place).await?;
+            // The wish is drawn afresh, so that it takes in whatever has been asked for meanwhile.
+            let accepted = ballot.vote().value.clone();
+            let wish = accepted.map_or_else(|| self.proposal(entrant), |it| Ok(Some(it)))?;
+            let Some(wish) = wish.filter(|_| self.is_undecided(place)) else { break };
+            ballot = match ballot.conclude(&seen, wish) {
+                Outcome::Decided(records) => return self.take_decision(&records),
+                Outcome::Next(next)
+                    if next.vote().value.as_ref().is_some_and(|it| self.removes_me(it)) =>
+                {
+                    return Err(BEING_REVOKED);
+                }
+                Outcome::Next(next) => next,
+                Outcome::Outbid => {
+                    self.reach.rare("a ballot was outbid");
+                    // The rival needs two steps, and a moment to say that it has finished.
+                    let step = self.staleness() + self.reach.lease_length() / 2;
+                    self.clock().sleep(3 * step + self.clock().jitter(2 * step)).await;
+                    Ballot::open(self.me, &self.read_votes(place).await?)
+                }
+            };
+        }
+        Ok(())
+    }
+
+    fn is_undecided(&self, place: Hash) -> bool {
+        self.with(|state| state.authority.place() == place)
+    }
+
+    /// Reads the mailboxes, and the grants too, since a thief can erase a letter that it has sent.
+    async fn read_votes(&self, place: Hash) -> Result<cranny_protocol::agreement::Tally<Records>> {
+        let peers = self.with(State::peers);
+        let (mail, lease) =
+            tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.recheck_epoch());
+        lease.and(mail)?;
+        self.tally(&peers, place)
+    }
+
+    /// What this admin would have the next record be.
+    fn proposal(&self, entrant: Option<&Enrolment>) -> Result<Option<Records>> {
+        let motion = self.with(|state| {
+            let is_outside =
+                entrant.is_some_and(|it| !state.authority.roster().is_in(it.identity.id()));
+            let rotates = is_outside || state.needs_rotation();
+            match (state.is_acting_admin() || state.is_kit())
+                && (rotates || state.standing.is_clean())
+            {
+                true => state.motion(&*self.db, (rotates, entrant), &mut self.rng()),
+                false => Ok(None),
+            }
+        })?;
+        Ok(motion.map(|Motion { record, epoch, papers }| Records {
+            after: record.previous,
+            records: vec![Signed::new(&record, self.space, &self.keys)],
+            signers: [self.keys.identity()].into(),
+            epoch,
+            papers,
+        }))
+    }
+
+    fn removes_me(&self, records: &Records) -> bool {
+        let branch = self.with(|state| state.branch_with(records, None));
+        branch.is_none_or(|branch| !branch.roster().is_in(self.me))
+    }
+
+    fn take_decision(&self, records: &Records) -> Result<()> {
+        let is_mine = records.signers.contains(&self.keys.identity());
+        let head = self.update(|state, update| {
+            let Some(branch) = state.branch_with(records, None) else { return Ok(None) };
+            state.hear_with_papers(update, branch.clone(), &records.papers)?;
+            Ok(Some(branch.head()))
+        })?;
+        if !is_mine {
+            self.reach.rare("an admin finished another's record");
+        }
+        *self.admin.leads_after.lock() = head.filter(|_| is_mine);
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! The look for rival chains that precedes a closing.
+//!
+//! The closer has put its grants and letters on every home store, and waited out the drain. A rival
+//! admin or a device on a rival chain has therefore either seen them, or left a trace by now.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    DeviceId, StoreId,
+    enrolment::Role,
+    envelope::unwrap,
+    epoch::{EpochId, Offer, Report},
+};
+
+use super::mail::Peer;
+use crate::{
+    Error, Result, Space, Traffic, logs::read_commit, reach::Need, state::State, tables::Table,
+    tasks::try_concurrently,
+};
+
+const REPORTS_AT_ONCE: usize = 256;
+
+const UNKNOWN_KEYS: Error = Error::Waiting(
+    "a device saves under keys that this admin was never given; bring it online, or revoke it too",
+);
+
+impl State {
+    /// The admins of the open epochs, less those that were removed and have been read for the last time.
+    fn open_peers(&self) -> BTreeSet<Peer> {
+        let mut peers = self.peers();
+        for epoch in self.open_records() {
+            let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]);
+            let heard = admins.filter(|it| !self.authority.notes.last_read.contains(&it.id()));
+            peers
+                .extend(heard.map(|it| Peer { identity: *it, homes: epoch.stratum.homes.clone() }));
+        }
+        peers
+    }
+
+    /// Whether one that could have signed an epoch of its own has gone since the last closing.
+    fn has_lost_an_admin(&self) -> bool {
+        let is_leaving = |id: &DeviceId| !self.is_gone(*id) && self.ever_was(*id, Role::Admin);
+        self.authority.roster().revoked().any(|id| is_leaving(&id))
+    }
+}
+
+impl Space {
+    /// Puts this admin's decisions on every home store. A drain starts only after that.
+    pub(crate) async fn spread_decisions(&self) -> Result<()> {
+        let _alone = self.admin.outboxes.lock().await;
+        self.spread_mail(&self.with(State::open_peers)).await
+    }
+
+    /// Hears of every chain that an admin may have decided, or that a device has saved under.
+    pub(crate) async fn look_for_rivals(&self) -> Result<()> {
+        let is_kit = self.with(State::is_kit);
+        let need = if is_kit { Need::Wary } else { Need::All };
+        let reports = async {
+            match is_kit || self.with(State::has_lost_an_admin) {
+                true => self.read_reports(need).await,
+                false => Ok(()),
+            }
+        };
+        tokio::try_join!(biased; self.read_last_words(need), reports).map(drop)
+    }
+
+    async fn read_last_words(&self, need: Need) -> Result<()> {
+        let _alone = self.admin.outboxes.lock().await;
+        let (peers, silent) = self.with(|state| {
+            let is_cut_off = |id: &DeviceId| state.cut_reaches(*id, |cut| cut.quorum);
+            (
+                state.open_peers(),
+                BTreeSet::from_iter(state.authority.roster().revoked().filter(is_cut_off)),
+            )
+        });
+        self.read_mail(&peers, need).await?;
+        for peer in &peers {
+            let mut inbox = self.inbox(peer)?;
+            self.update(|state, update| {
+                // A ballot on the chain's end may be under way, and is no rival.
+                let head = state.authority.own.head();
+                for records in inbox.votes.doubtful().filter(|it| it.after != head) {
+                    if let Some(branch) = state.branch_with(records, None) {
+                        state.hear_with_papers(update, branch, &records.papers)?;
+                    }
+                }
+                if !state.authority.is_forked && inbox.votes.doubtful().next().is_some() {
+                    inbox.votes.forget(|records| records.after != head);
+                    update.tx.put(self.row(Table::Inbox, peer), &inbox);
+                }
+                Ok(())
+            })?;
+        }
+        // A thief could fork again after each reset. What it shows to devices, they report.
+        let gone = peers.iter().map(|peer| peer.identity.id()).filter(|id| silent.contains(id));
+        self.update(|state, update| {
+            state.authority.note(update, |notes| notes.last_read.extend(gone));
+            Ok(())
+        })
+    }
+
+    async fn read_reports(&self, need: Need) -> Result<()> {
+        let (devices, homes) = self.with(|state| {
+            let devices =
+                state.roster.devices.keys().filter(|id| **id != self.me && !state.is_gone(**id));
+            let homes = state.standing.open.iter().map(|id| state.epochs.strata[id].homes.clone());
+            let heard = devices.filter(|id| !state.authority.notes.last_read.contains(id));
+            (Vec::from_iter(heard.copied()), BTreeSet::from_iter(homes))
+        });
+        let places =
+            devices.iter().flat_map(|device| homes.iter().map(move |homes| (*device, homes)));
+        let reads = places.map(|(device, homes)| self.read_report(device, homes, need));
+        try_concurrently(REPORTS_AT_ONCE, reads).await.map(drop)
+    }
+
+    async fn read_report(&self, device: DeviceId, homes: &[StoreId], need: Need) -> Result<()> {
+        let Some(identity) = self.with(|state| state.identity(device)) else { return Ok(()) };
+        let place = self.keys.pair(&identity).report(device, self.me);
+        let open = |bytes| place.open::<Report>(bytes).ok();
+        let is_known = |epoch: EpochId| {
+            self.with(|state| {
+                state.authority.sides().iter().any(|it| it.roster().epochs().any(|id| id == epoch))
+            })
+        };
+        for report in self.reach.find(homes, place.name, need, Traffic::Control, open).await?.values
+        {
+            if is_known(report.epoch) {
+                continue;
+            }
+            let offer =
+                report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
+            let known = self.with(|state| state.authority.own.chain.clone());
+            let commit = match offer {
+                Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), &offer).await?,
+                None => None,
+            };
+            match commit {
+                Some((branch, _)) => {
+                    self.reach.rare("a report showed an epoch that had been hidden");
+                    self.update(|state, update| state.hear_of(update, branch))?;
+                }
+                None if self.with(|state| state.standing.revoked.contains(&device)) => {}
+                None => return Err(UNKNOWN_KEYS),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,356 @@
+//! The mailboxes between admins, the kit and this admin itself among them.
+//!
+//! A letter is wrapped to its reader, and then sealed under the pair's secret. So its sender can tell
+//! it from a corrupt copy, and send it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use cranny_format::{
+    DeviceId, Hash, StoreId,
+    chain::{Change, History},
+    encode,
+    enrolment::Enrolment,
+    envelope::{Place, unwrap, wrap},
+    epoch::Epoch,
+    keys::Identity,
+};
+use cranny_protocol::{
+    agreement::{Tally, Vote},
+    letter::{Message, Records, Votes},
+    mailbox::{Letter, Sender},
+    proven::Proven,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Result, Space, Traffic,
+    reach::{Cover, Found, Need},
+    state::{State, Update, authority::Branch},
+    tables::{self, Key, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+const PEERS_AT_ONCE: usize = 32;
+/// The most positions of one mailbox that are asked for together.
+const READ_AHEAD_MAX: u64 = 16;
+/// The most letters of one mailbox in one reading. A thief must not keep an admin reading.
+const LETTERS_MAX: u64 = 100_000;
+
+/// Another admin, and the stores that the two write to each other on.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Peer {
+    pub identity: Identity,
+    pub homes: Vec<StoreId>,
+}
+
+/// The mailboxes that this run has sent to.
+pub(super) type Outboxes = BTreeMap<Peer, Outbox>;
+
+pub(super) struct Outbox {
+    sender: Sender<Bytes>,
+    /// The chain that the peer has been told in this run.
+    told: Option<Hash>,
+    /// Whether the last letter had a vote.
+    has_voted: bool,
+}
+
+/// What has been read of one mailbox.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Inbox {
+    length: u64,
+    /// The sender's chain, while this admin's own does not contain it.
+    rival: Option<(History, Option<Epoch>)>,
+    pub votes: Votes,
+}
+
+impl State {
+    /// The admins of every side of the chain, on each side's home stores.
+    pub(super) fn peers(&self) -> BTreeSet<Peer> {
+        let sides = self.authority.sides();
+        let homes =
+            BTreeSet::from_iter(sides.iter().flat_map(|it| &it.epoch).map(|it| &it.stratum.homes));
+        let on = |identity| homes.iter().map(move |homes| Peer { identity, homes: homes.to_vec() });
+        sides.iter().flat_map(Branch::signers).flat_map(on).collect()
+    }
+
+    /// The chain that some records lead to, if they are sound and this admin can act on it.
+    pub(super) fn branch_with(
+        &self,
+        records: &Records,
+        senders: Option<&Branch>,
+    ) -> Option<Branch> {
+        let sides = self.authority.sides();
+        let mut known = senders.into_iter().chain(&sides);
+        let (base, from) = known.find_map(|it| Some((it.chain.up_to(records.after)?, it)))?;
+        let mut history = base.history().clone();
+        history.records.extend(records.records.iter().cloned());
+        history.signers.extend(&records.signers);
+        let chain = Proven::new(self.space, history, Some(&from.chain)).ok()?;
+        let newest = chain.roster().epoch();
+        let terms = records.epoch.clone().map(Into::into).into_iter();
+        let mut terms = terms.chain(from.epoch.clone()).chain(self.terms_of(newest));
+        let epoch = terms.find(|it| chain.vouches_for(it));
+        (epoch.is_some() || !chain.roster().is_in(self.me))
+            .then(|| Branch { chain: chain.into(), epoch })
+    }
+
+    pub(super) fn hear_with_papers(
+        &mut self,
+        update: &mut Update,
+        branch: Branch,
+        papers: &[Enrolment],
+    ) -> Result<()> {
+        for papers in papers {
+            let admitted = branch.roster().devices().get(&papers.identity.id());
+            if admitted.is_some_and(|it| it.papers == papers.hash()) {
+                self.note_papers(update, papers, None, update.wall)?;
+            }
+        }
+        self.hear_of(update, branch)
+    }
+}
+
+impl Space {
+    /// Tells every peer the chain, with a vote on what follows it, and returns once a quorum has each
+    /// letter. Those that a record has just removed are told too, and so are the homes that it left.
+    pub(super) async fn send(
+        &self,
+        outboxes: &mut Outboxes,
+        vote: Option<(Hash, Vote<Records>)>,
+    ) -> Result<()> {
+        let mut peers = self.with(State::peers);
+        match vote {
+            None => peers = outboxes.keys().cloned().collect(),
+            Some(_) => outboxes.retain(|peer, _| peers.contains(peer)),
+        }
+        let sends = peers.into_iter().map(|peer| {
+            let (outbox, vote) = (outboxes.remove(&peer), &vote);
+            async move {
+                let mut outbox = match outbox {
+                    Some(outbox) => outbox,
+                    None => self.resume_outbox(&peer).await?,
+                };
+                // After a failure the mailbox is read again, as after a crash.
+                self.send_to(&peer, &mut outbox, vote).await.map(|()| (peer, outbox))
+            }
+        });
+        let sent = concurrently(PEERS_AT_ONCE, Vec::from_iter(sends)).await;
+        let failure = sent.iter().find_map(|result| result.as_ref().err().cloned());
+        outboxes.extend(sent.into_iter().flatten());
+        failure.map_or(Ok(()), Err)
+    }
+
+    async fn send_to(
+        &self,
+        peer: &Peer,
+        outbox: &mut Outbox,
+        vote: &Option<(Hash, Vote<Records>)>,
+    ) -> Result<()> {
+        let (own, to) = (self.with(|state| state.authority.own.clone()), peer.identity.id());
+        if vote.is_none() && !outbox.has_voted && outbox.told == Some(own.head()) {
+            return Ok(());
+        }
+        let Some(key) = self.wrap_key_of(to)? else { return Ok(()) };
+        let decided = self.records_after(&own, outbox.told)?.shown_to(to);
+        let vote = vote.as_ref().map(|(place, Vote { round, value })| {
+            (*place, Vote { round: *round, value: value.as_ref().map(|it| it.shown_to(to)) })
+        });
+        (outbox.told, outbox.has_voted) = (Some(own.head()), vote.is_some());
+        // An admin whose key does not work has only itself to blame, and must not stop the rest.
+        let name = self.letter(peer, true, 0).name;
+        let Ok(wrapped) = wrap(&key, name, &Message { decided, vote }, &mut self.rng()) else {
+            return Ok(());
+        };
+        outbox.sender.send(wrapped);
+        while let Some((position, letter)) = outbox.sender.poll_put() {
+            let place = self.letter(peer, true, position);
+            let sealed = place.seal(letter, &mut self.rng());
+            let _sending = Sending(self);
+            self.reach.put_quorum(&Cover::READ_LEASE, &peer.homes, place.name, sealed).await?;
+            outbox.sender.handle_ack();
+        }
+        Ok(())
+    }
+
+    /// The records of a chain after the one that a peer knows, or all of them.
+    fn records_after(&self, own: &Branch, told: Option<Hash>) -> Result<Records> {
+        let (chain, history) = (own.chain.chain(), own.chain.history());
+        let known = told.and_then(|head| Some((head, chain.length_at(head)?)));
+        let (after, length) = known.unwrap_or((chain.founding().hash(), 0));
+        let (mut papers, mut rotates) = (Vec::new(), false);
+        for record in chain.records().skip(length) {
+            let admitted = match &record.change {
+                Change::Admit(admitted) => &admitted[..],
+                other => other.rotation().map_or(&[][..], |rotation| &rotation.admit),
+            };
+            rotates |= record.change.rotation().is_some();
+            // The papers of earlier records went with the letter that first told of them.
+            for admission in admitted.iter().filter(|_| known.is_some()) {
+                papers.extend(State::papers(&*self.db, admission.device, admission.papers)?);
+            }
+        }
+        let epoch = own.epoch.as_deref().filter(|_| rotates).cloned();
+        let (records, signers) = (history.records[length..].to_vec(), history.signers.clone());
+        Ok(Records { after, records, signers, epoch, papers })
+    }
+
+    /// Finds the end of this admin's mailbox to a peer, once all that it has put there must show.
+    async fn resume_outbox(&self, peer: &Peer) -> Result<Outbox> {
+        let sent_at = *self.admin.sent_at.lock();
+        let visible = sent_at.map(|at| at + self.staleness());
+        self.clock().sleep_until(self.writer.quiet_at().max(visible.unwrap_or_default())).await;
+        let from = self.spread_length(peer)?.saturating_sub(1);
+        let mut letters = self.letters((peer, true), from, Need::Wary).await?;
+        let length = from + letters.len() as u64;
+        let last = letters.pop().and_then(|mut found| found.values.pop());
+        // The stores may have lost more than the last letter, and a gap would hide all later ones.
+        let sender = if last.is_none() && from > 0 {
+            Sender::at(from)
+        } else {
+            Sender::resume(length, last)
+        };
+        Ok(Outbox { sender, told: None, has_voted: false })
+    }
+
+    /// Puts on every home store the letters of this admin's that only some have.
+    pub(super) async fn spread_mail(&self, peers: &BTreeSet<Peer>) -> Result<()> {
+        let spreads = peers.iter().map(|peer| async move {
+            let from = self.spread_length(peer)?;
+            let letters = self.letters((peer, true), from, Need::All).await?;
+            for (position, found) in (from..).zip(&letters).filter(|(_, it)| !it.lacking.is_empty())
+            {
+                let (name, stores) = (self.letter(peer, true, position).name, &found.lacking);
+                self.reach
+                    .put_until(&Cover::READ_LEASE, stores, name, found.bytes.clone(), stores.len())
+                    .await?;
+            }
+            self.update(|_, update| {
+                update.tx.put(self.row(Table::Sent, peer), &(from + letters.len() as u64));
+                Ok(())
+            })
+        });
+        try_concurrently(PEERS_AT_ONCE, spreads).await.map(drop)
+    }
+
+    /// Reads the peers' mailboxes to their ends, and takes in the chains that they tell of.
+    pub(super) async fn read_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
+        let reads = peers.iter().map(|peer| async move {
+            let mut inbox = self.inbox(peer)?;
+            let letters = self.letters((peer, false), inbox.length, need).await?;
+            let name = self.letter(peer, false, 0).name;
+            self.update(|state, update| {
+                let mut theirs = inbox.rival.take().and_then(|(history, epoch)| {
+                    let chain =
+                        Proven::new(self.space, history, Some(&state.authority.own.chain)).ok()?;
+                    Some(Branch { chain: chain.into(), epoch: epoch.map(Into::into) })
+                });
+                let mut papers = Vec::new();
+                for found in &letters {
+                    // Where a blank and a late letter share a position, neither was relied on.
+                    let wrapped = found.values.iter().flatten().next();
+                    let message =
+                        wrapped.and_then(|it| unwrap::<Message>(&self.keys, name, it).ok());
+                    inbox.votes.read(message.as_ref());
+                    let Some(Message { decided, .. }) = message else { continue };
+                    theirs = state.branch_with(&decided, theirs.as_ref()).or(theirs);
+                    papers.extend(decided.papers);
+                }
+                if let Some(theirs) = theirs {
+                    state.hear_with_papers(update, theirs.clone(), &papers)?;
+                    let is_rival =
+                        state.authority.own.chain.chain().length_at(theirs.head()).is_none();
+                    inbox.rival = is_rival.then(|| {
+                        (theirs.chain.history().clone(), theirs.epoch.as_deref().cloned())
+                    });
+                }
+                if !letters.is_empty() {
+                    inbox.length += letters.len() as u64;
+                    update.tx.put(self.row(Table::Inbox, peer), &inbox);
+                }
+                Ok(())
+            })
+        });
+        try_concurrently(PEERS_AT_ONCE, reads).await.map(drop)
+    }
+
+    /// The votes on one place. Those of an admin that is to be revoked do not count, or a thief could
+    /// outbid every ballot. Nor do those for a record that nobody could act on.
+    pub(super) fn tally(&self, peers: &BTreeSet<Peer>, place: Hash) -> Result<Tally<Records>> {
+        let mut tally = Tally::default();
+        for peer in peers {
+            let (sender, inbox) = (peer.identity.id(), self.inbox(peer)?);
+            self.with(|state| {
+                let is_sound = |vote: &&Vote<Records>| {
+                    vote.value.iter().all(|it| it.records.len() == 1 && state.follows_a_side(it))
+                };
+                if !state.standing.revoked.contains(&sender) {
+                    tally.add(sender, inbox.votes.on(place).iter().filter(is_sound).cloned());
+                }
+            });
+        }
+        Ok(tally)
+    }
+
+    pub(super) fn inbox(&self, peer: &Peer) -> Result<Inbox> {
+        Ok(tables::get(&*self.db, &self.row(Table::Inbox, peer))?.unwrap_or_default())
+    }
+
+    /// The letters of one mailbox from a position to the first gap.
+    async fn letters(
+        &self,
+        (peer, is_own): (&Peer, bool),
+        from: u64,
+        need: Need,
+    ) -> Result<Vec<Found<Letter<Bytes>>>> {
+        let mut letters = Vec::new();
+        while (letters.len() as u64) < LETTERS_MAX && !self.reach.existing(&peer.homes).is_empty() {
+            let next = from + letters.len() as u64;
+            let window = next..next + (2 * letters.len() as u64).clamp(2, READ_AHEAD_MAX);
+            let reads = window.map(|position| async move {
+                let place = self.letter(peer, is_own, position);
+                let open = |bytes| place.open(bytes).ok();
+                self.reach.find(&peer.homes, place.name, need, Traffic::Control, open).await
+            });
+            for found in futures::future::try_join_all(reads).await? {
+                if found.values.is_empty() {
+                    return Ok(letters);
+                }
+                letters.push(found);
+            }
+        }
+        Ok(letters)
+    }
+
+    fn letter(&self, peer: &Peer, is_own: bool, position: u64) -> Place {
+        let other = peer.identity.id();
+        let (from, to): (DeviceId, _) = if is_own { (self.me, other) } else { (other, self.me) };
+        self.reach.pair(&self.keys, &peer.identity).letter(from, to, &peer.homes, position)
+    }
+
+    /// How many of this admin's letters to a peer every home store has had.
+    fn spread_length(&self, peer: &Peer) -> Result<u64> {
+        Ok(tables::get(&*self.db, &self.row(Table::Sent, peer))?.unwrap_or(0))
+    }
+
+    /// The kit and the device that it lets in share a database.
+    pub(super) fn row(&self, table: Table, peer: &Peer) -> Key {
+        table.key(Hash::of(&encode(&(self.me, peer.identity, &peer.homes))))
+    }
+}
+
+impl State {
+    fn follows_a_side(&self, records: &Records) -> bool {
+        self.authority.sides().iter().any(|side| side.head() == records.after)
+            && self.branch_with(records, None).is_some()
+    }
+}
+
+/// Notes when a letter's put ended, however it did.
+struct Sending<'a>(&'a Space);
+
+impl Drop for Sending<'_> {
+    fn drop(&mut self) {
+        *self.0.admin.sent_at.lock() = Some(self.0.now());
+    }
+}

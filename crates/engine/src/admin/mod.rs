@@ -1,0 +1,143 @@
+//! An admin's work on the chain: deciding each record with the others, and then publishing it.
+
+mod ballots;
+mod last_look;
+mod mail;
+mod publish;
+
+use std::time::Duration;
+
+use cranny_format::{
+    Hash,
+    chain::Change,
+    enrolment::Enrolment,
+    manifest::{Chore, Fact},
+};
+use parking_lot::Mutex;
+
+use self::mail::Outboxes;
+use crate::{
+    Result, Space,
+    state::{State, authority::Branch},
+    upkeep::Next,
+    waits::Wait,
+};
+
+/// How long, beyond 3S, each admin leaves a decision to the one before it in the queue.
+const TAKEOVER_STEP: Duration = Duration::from_secs(4);
+
+/// What one run keeps as an admin.
+#[derive(Default)]
+pub(crate) struct Admin {
+    /// Held for a whole decision, since an admin has one ballot at a time.
+    outboxes: tokio::sync::Mutex<Outboxes>,
+    /// The record that this run has just signed and decided, after which it may lead once.
+    leads_after: Mutex<Option<Hash>>,
+    is_rotating: Mutex<bool>,
+    /// When a letter last failed or was acknowledged.
+    sent_at: Mutex<Option<Duration>>,
+}
+
+impl Admin {
+    pub fn is_rotating(&self) -> bool {
+        *self.is_rotating.lock()
+    }
+
+    /// Lets a founder decide its first record in one step.
+    pub fn lead_after(&self, head: Hash) {
+        *self.leads_after.lock() = Some(head);
+    }
+}
+
+impl State {
+    /// The records that only admins know of so far, and that need no commit.
+    fn unpublished(&self) -> Option<Fact> {
+        let records =
+            self.authority.own.chain.history().records.get(self.authority.notes.published..)?;
+        (self.is_committed() && !records.is_empty()).then(|| Fact::Decided(records.to_vec()))
+    }
+
+    /// The chain, if its last record is this admin's word that it has closed, and is not published.
+    fn ends_with_own_close(&self) -> Option<Branch> {
+        let last = self.authority.own.chain.chain().records().next_back()?;
+        let is_close = last.signer == self.me && matches!(last.change, Change::Close(_));
+        self.unpublished().filter(|_| is_close).map(|_| self.authority.own.clone())
+    }
+
+    /// Whether the chain's newest epoch is this admin's own, and has no commit.
+    fn owes_commit(&self) -> bool {
+        let epoch = self.authority.own.epoch.as_ref();
+        !self.is_committed()
+            && !self.authority.is_forked
+            && epoch.is_some_and(|it| it.issuer == self.me)
+    }
+}
+
+impl Space {
+    /// Takes the chain one step on, if it needs that and it is this admin's turn.
+    pub(crate) async fn govern(&self) -> Result<Next> {
+        if !self.owes_decision() {
+            self.waits.reset_all(Wait::Decide);
+            return Ok(Next::Idle);
+        }
+        let (epoch, turn) =
+            self.with(|state| (state.authority.roster().epoch(), state.turn_to_decide()));
+        let step = 3 * self.staleness() + TAKEOVER_STEP;
+        if let Some(wait) = self.wait_left(step * turn, Wait::Decide, epoch) {
+            return Ok(Next::After(wait));
+        }
+        if turn > 0 && self.give_way(Chore::Rotation(0)).await {
+            return Ok(Next::Again);
+        }
+        self.advance_chain(None).await?;
+        self.waits.reset_all(Wait::Decide);
+        Ok(Next::Again)
+    }
+
+    /// Whether the chain needs something that this admin can do.
+    pub(crate) fn owes_decision(&self) -> bool {
+        let is_due = |state: &State| {
+            let is_idle = state.admissions_due().is_empty()
+                && state.close_due().is_none()
+                && state.unpublished().is_none();
+            state.owes_commit()
+                || state.is_acting_admin()
+                    && (state.needs_rotation() || state.standing.is_clean() && !is_idle)
+        };
+        self.is_caught_up()
+            && self.with(|state| state.knows_roster() && !state.local.cloned && is_due(state))
+    }
+
+    /// Decides one record if any is needed, and publishes what is decided. The kit passes the device
+    /// that it is letting in.
+    pub(crate) async fn advance_chain(&self, entrant: Option<&Enrolment>) -> Result<()> {
+        self.settle().await?;
+        let mut outboxes = self.admin.outboxes.lock().await;
+        if !self.with(|state| {
+            state.owes_commit() || state.unpublished().is_some() && !state.needs_rotation()
+        }) {
+            if self.with(|state| state.needs_rotation() && !state.knows_everyone()) {
+                self.catch_up().await?;
+            }
+            self.decide(&mut outboxes, entrant).await?;
+        }
+        // Others learn of a decision from the ballots too, so publishing need not wait for this.
+        let announced = self.send(&mut outboxes, None);
+        let published = async {
+            if self.with(State::owes_commit) {
+                return self.publish_epoch().await;
+            }
+            // A sleeper that a thief shows a fork reads nothing but the commit.
+            if let Some(own) = self.with(State::ends_with_own_close) {
+                self.put_commit(&own, false).await?;
+            }
+            match self.with(|state| state.unpublished().filter(|_| state.check_writable().is_ok()))
+            {
+                Some(records) if !self.with(State::is_kit) => self.publish(vec![records]).await,
+                _ => Ok(()),
+            }
+        };
+        let (announced, published) = tokio::join!(biased; announced, published);
+        published.and(announced)
+    }
+}

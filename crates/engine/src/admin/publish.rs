@@ -1,0 +1,241 @@
+//! Publishing a rotation that is decided: a grant for each device, and then one commit.
+//!
+//! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
+
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Signed, StoreId,
+    chain::Commit,
+    envelope::wrap,
+    epoch::{Epoch, Grant, Offer},
+    keys::WrapKey,
+    manifest::Chore,
+    pickup::write_quorum,
+};
+
+use crate::{
+    Error, Result, Space,
+    content::offload,
+    reach::{Cover, Rest},
+    state::{State, authority::Branch, roster::Papers},
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+const GRANTS_AT_ONCE: usize = 256;
+
+const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
+
+impl State {
+    /// The latest epoch that this admin has committed and that is still open, with its chain.
+    fn last_own_epoch(&self) -> Option<(Arc<Epoch>, u32)> {
+        let epoch = self.open_records().filter(|it| it.issuer == self.me).last()?;
+        let number = self.authority.roster().rotations().get(&self.me)?;
+        Some((epoch.clone(), *number)).filter(|_| !self.owes_commit())
+    }
+
+    /// What a grant of one of the chain's epochs holds. The counts are as of that epoch.
+    pub(crate) fn offer(&self, epoch: &Epoch) -> Offer {
+        let mut rotations = self.authority.roster().rotations().clone();
+        let later = self.authority.own.chain.chain().records().rev();
+        let later = later.filter_map(|it| Some((it.signer, it.change.rotation()?.epoch)));
+        for (signer, _) in later.take_while(|(_, id)| *id != epoch.id()) {
+            rotations.entry(signer).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        let homes = epoch.stores.iter().filter(|store| epoch.stratum.homes.contains(&store.id));
+        let (key, admins) = (epoch.stratum.key.clone(), epoch.admins.clone());
+        Offer { key, admins, rotations, homes: homes.cloned().collect(), warden: None }
+    }
+}
+
+impl Space {
+    /// Puts the grants and then the commit of the chain's newest epoch, which is this admin's.
+    pub(super) async fn publish_epoch(&self) -> Result<()> {
+        let own = self.with(|state| state.authority.own.clone());
+        let Some(epoch) = own.epoch.clone() else { return Ok(()) };
+        self.reach.introduce(&epoch.stores);
+        self.reach.describe(self.with(|state| state.local.store_changes.clone()).values());
+        let number = own.roster().rotations()[&self.me];
+        *self.admin.is_rotating.lock() = true;
+        let _rotating = Rotating(self);
+        let grants = self.put_grants(&epoch, number..=number, false);
+        let rests = self.at_work(Chore::Rotation(number), grants).await?;
+        self.put_commit(&own, false).await?;
+        let earlier = self.update(|state, update| {
+            state.adopt(update, own.clone())?;
+            state.forget_met_wishes(update, &epoch);
+            Ok(state.authority.notes.granted + 1..=number - 1)
+        })?;
+        // A device that lacks one of this admin's grants never reaches the next. Only now may this
+        // epoch take their place, since they may lead to one that is in use.
+        let is_whole = earlier.is_empty() && self.with(State::knows_everyone);
+        self.finish_in_background(epoch.clone(), is_whole.then_some((number, rests)));
+        self.put_grants(&epoch, earlier, false).await.map(drop)
+    }
+
+    /// Hands a new space's first epoch to the kit.
+    pub(crate) async fn publish_first_epoch(&self) -> Result<()> {
+        self.admin.lead_after(self.with(|state| state.authority.own.head()));
+        self.publish_epoch().await
+    }
+
+    /// Puts on every home store all that a device needs to leave the epochs below this admin's latest.
+    /// Then no one store's loss can hide it from a device that asks two.
+    pub(crate) async fn complete_grants(&self, again: bool) -> Result<()> {
+        let Some((epoch, number)) = self.with(State::last_own_epoch) else { return Ok(()) };
+        let granted = self.with(|state| state.authority.notes.granted);
+        if granted >= number && !again {
+            return Ok(());
+        }
+        let is_whole = self.with(State::knows_everyone);
+        self.put_grants(&epoch, (granted + 1).min(number)..=number, true).await?;
+        match is_whole {
+            true => self.note_granted(number),
+            false => Err(Error::Waiting(
+                "an admin has let in a device whose keys are in no store; revoke that admin if it is lost",
+            )),
+        }
+    }
+
+    /// Puts the commit of a chain's newest epoch, for as long as nothing follows that.
+    pub(crate) async fn put_commit(&self, own: &Branch, everywhere: bool) -> Result<()> {
+        let Some(epoch) = own.epoch.as_deref().cloned() else { return Ok(()) };
+        let (id, stratum) = (epoch.id(), epoch.stratum.clone());
+        let cover = self.cover_while(move |state| state.authority.roster().epoch() == id).await?;
+        let place = stratum.key.commit();
+        let commit =
+            place.seal(&Commit { epoch, history: own.chain.history().clone() }, &mut self.rng());
+        let needed =
+            if everywhere { stratum.homes.len() } else { write_quorum(stratum.homes.len()) };
+        let put = self.reach.put_until(&cover, &stratum.homes, place.name, commit, needed).await;
+        self.sweep_if_followed(&stratum, place.name).await.and(put.map(drop))
+    }
+
+    /// The key to which a device's or the kit's grants and letters are wrapped.
+    pub(crate) fn wrap_key_of(&self, device: DeviceId) -> Result<Option<WrapKey>> {
+        let (kit, key) = self.top().settings.kit.clone();
+        let papers: Option<Papers> = tables::get(&*self.db, &Table::Enrolment.key(device))?;
+        let own = (device == self.me).then(|| self.keys.wrap_key());
+        Ok(papers.map(|it| it.enrolment.wrap_key).or((device == kit.id()).then_some(key)).or(own))
+    }
+
+    fn finish_in_background(&self, epoch: Arc<Epoch>, last_copies: Option<(u32, Vec<Rest>)>) {
+        let space = self.clone();
+        self.reach.trail(1, async move {
+            let complete = async {
+                let Some((number, rests)) = last_copies else { return };
+                let landed = concurrently(rests.len().max(1), rests.into_iter().map(Rest::landed));
+                if !landed.await.contains(&false) {
+                    // If this fails, the grants are only put once more.
+                    let _ = space.note_granted(number);
+                }
+            };
+            // A store that misses its marker is taken for wiped, and is repaired later.
+            let markers =
+                epoch.stratum.stores.iter().map(|store| space.put_marker(&epoch.stratum, *store));
+            // Whoever first writes in the epoch sees to the bells if this fails.
+            let bells = async {
+                let lease = space.hold_epoch().await?;
+                tokio::try_join!(biased; space.herald(&lease), space.ring(&lease))
+            };
+            let _ = tokio::join!(biased; complete, bells, concurrently(GRANTS_AT_ONCE, markers));
+        });
+    }
+
+    fn note_granted(&self, number: u32) -> Result<()> {
+        self.update(|state, update| {
+            state.authority.note(update, |notes| notes.granted = number.max(notes.granted));
+            Ok(())
+        })
+    }
+
+    /// Grants an epoch to the kit and every device that is in, under each of these numbers.
+    async fn put_grants(
+        &self,
+        epoch: &Epoch,
+        numbers: RangeInclusive<u32>,
+        everywhere: bool,
+    ) -> Result<Vec<Rest>> {
+        // A device looks on the home stores of the epoch that it is in.
+        let (mut places, devices, offer) = self.with(|state| {
+            let open =
+                epoch.strata().filter(|it| !it.emptied && !state.standing.closed.contains(&it.id));
+            let chain = state.authority.roster();
+            let devices =
+                Vec::from_iter(chain.devices().keys().copied().filter(|id| chain.is_in(*id)));
+            (BTreeSet::from_iter(open.map(|it| it.homes.clone())), devices, state.offer(epoch))
+        });
+        places.retain(|homes| !self.reach.existing(homes).is_empty());
+        let devices = [epoch.settings.kit.0.id()].into_iter().chain(devices);
+        let (offer, places) = (&offer, &places);
+        let grants =
+            Vec::from_iter(devices.flat_map(|to| numbers.clone().map(move |number| (to, number))));
+        let puts = grants.into_iter().map(|(to, number)| async move {
+            self.put_grant(Grant { to, number, offer: offer.clone() }, places, everywhere).await
+        });
+        Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
+    }
+
+    async fn put_grant(
+        &self,
+        mut grant: Grant,
+        places: &BTreeSet<Vec<StoreId>>,
+        everywhere: bool,
+    ) -> Result<Vec<Rest>> {
+        let to = grant.to;
+        let (identity, warden) = self.with(|state| {
+            (
+                state.identity(to),
+                state.local.warden.clone().filter(|_| state.authority.roster().may_sign(to)),
+            )
+        });
+        let (Some(identity), Some(key)) = (identity, self.wrap_key_of(to)?) else {
+            return Ok(Vec::new());
+        };
+        grant.offer.warden = warden;
+        let (space, runtime, mut rng) = (self.clone(), self.runtime(), self.rng());
+        let wrapped = offload(&runtime, move || {
+            let name = space.keys.pair(&identity).grant(space.me, to, grant.number);
+            Some((
+                name,
+                wrap(&key, name, &Signed::new(&grant, space.space, &space.keys), &mut rng).ok()?,
+            ))
+        });
+        // A device whose key does not work has only itself to blame, and must not stop the rest.
+        let Some((name, bytes)) = wrapped.await else { return Ok(Vec::new()) };
+        // Nobody deletes a grant that is put after its device's revocation.
+        let cover = self.cover_while(move |state| state.authority.roster().is_in(to)).await?;
+        let mut rests = Vec::new();
+        for homes in places {
+            let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
+            rests.push(self.reach.put_until(&cover, homes, name, bytes.clone(), needed).await?);
+        }
+        Ok(rests)
+    }
+
+    /// Covers a put for as long as each look for grants leaves a condition true.
+    async fn cover_while(
+        &self,
+        holds: impl Fn(&State) -> bool + Copy + Send + Sync + 'static,
+    ) -> Result<Cover> {
+        let space = self.clone();
+        let renew = move || {
+            let space = space.clone();
+            async move {
+                let lease = space.hold_epoch().await?;
+                if space.with(holds) { Ok(lease.until) } else { Err(OVERTAKEN) }
+            }
+        };
+        Ok(Cover::renewed(renew().await?, renew))
+    }
+}
+
+/// Shows in the status for as long as it lives.
+struct Rotating<'a>(&'a Space);
+
+impl Drop for Rotating<'_> {
+    fn drop(&mut self) {
+        *self.0.admin.is_rotating.lock() = false;
+    }
+}

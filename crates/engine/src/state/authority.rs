@@ -1,0 +1,283 @@
+//! The chain that this device follows, and the others that it has heard of.
+//!
+//! A rotation reaches a device in a commit, or an admin in a letter. Other records come in the logs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{
+    DeviceId, Hash, Signed, SpaceId,
+    chain::{History, Record},
+    encode,
+    epoch::{Epoch, EpochId},
+    keys::Identity,
+};
+use cranny_protocol::{chain::Choice, proven::Proven, roster::Roster};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{
+    Db, DiskError, Result,
+    tables::{self, Table, Tx},
+};
+
+/// A chain, and the terms of its newest epoch unless those were kept from this device.
+#[derive(Clone)]
+pub(crate) struct Branch {
+    pub chain: Arc<Proven>,
+    pub epoch: Option<Arc<Epoch>>,
+}
+
+/// Who is in, by all that this device has heard.
+pub(crate) struct Authority {
+    pub own: Branch,
+    /// The chains that grants led to at the latest look.
+    granted: Vec<Branch>,
+    /// Those that letters, reports and logs have shown this admin, until its own covers them.
+    told: Vec<Branch>,
+    /// Whether no chain stands in for all the others.
+    pub is_forked: bool,
+    pub notes: Notes,
+}
+
+/// What is stored beside the chain.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// How many of its records every device can find, in a commit or a log.
+    pub published: usize,
+    /// Records from the logs that wait for the one before, by the hash of that.
+    early: BTreeMap<Hash, Signed<Record>>,
+    /// The latest epoch that this device has reported to the admins.
+    pub reported: Option<EpochId>,
+    /// The admins that have been removed since. Their grants are still looked for.
+    pub heard_out: BTreeSet<Identity>,
+    /// The removed admins whose mailboxes this one has read for the last time.
+    pub last_read: BTreeSet<DeviceId>,
+    /// Up to which of this admin's numbers every home store has a grant for every device.
+    pub granted: u32,
+}
+
+impl Branch {
+    pub fn head(&self) -> Hash {
+        self.chain.chain().head()
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.chain.roster()
+    }
+
+    /// The admins and the kit, as far as their keys are known.
+    pub fn signers(&self) -> impl Iterator<Item = Identity> {
+        let named = self.epoch.iter().flat_map(|it| it.admins.iter().chain([&it.settings.kit.0]));
+        named.copied()
+    }
+}
+
+impl Authority {
+    pub fn new(own: Branch, notes: Notes) -> Self {
+        Self { own, granted: Vec::new(), told: Vec::new(), is_forked: false, notes }
+    }
+
+    pub fn load(db: &dyn Db, space: SpaceId) -> Result<Self> {
+        let damaged = || DiskError("the local database has no sound chain of admins".into());
+        let row: Option<(History, _)> = tables::get(db, &Table::Authority.key(()))?;
+        let (history, epoch) = row.ok_or_else(damaged)?;
+        let chain = Proven::new(space, history, None).map_err(|_| damaged())?.into();
+        let notes = tables::get(db, &Table::Authority.key(true))?.unwrap_or_default();
+        Ok(Self::new(Branch { chain, epoch }, notes))
+    }
+
+    pub fn store(&self, tx: &mut Tx) {
+        tx.put(Table::Authority.key(()), &(self.own.chain.history(), &self.own.epoch));
+        tx.put(Table::Authority.key(true), &self.notes);
+    }
+
+    pub fn note<T>(&mut self, update: &mut Update, edit: impl FnOnce(&mut Notes) -> T) -> T {
+        let result = edit(&mut self.notes);
+        update.tx.put(Table::Authority.key(true), &self.notes);
+        update.standing_changed = true;
+        result
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.own.roster()
+    }
+
+    /// This chain and its rivals, less those that another of them covers. Every admin that has heard
+    /// of the same gets the same.
+    pub fn sides(&self) -> Vec<Branch> {
+        let mut sides: Vec<Branch> = Vec::new();
+        let heard = self.granted.iter().chain(&self.told).filter(|_| self.is_forked);
+        for branch in [&self.own].into_iter().chain(heard) {
+            let extends = |long: &Branch, short: &Branch| {
+                long.chain.chain().length_at(short.head()).is_some()
+            };
+            if !sides.iter().any(|side| extends(side, branch)) {
+                sides.retain(|side| !extends(branch, side));
+                sides.push(branch.clone());
+            }
+        }
+        sides
+    }
+
+    /// Names the place in the chain that the next ballot is about.
+    pub fn place(&self) -> Hash {
+        Hash::of(&encode(&BTreeSet::from_iter(self.sides().iter().map(Branch::head))))
+    }
+}
+
+impl State {
+    /// Takes in the commits that a look for grants has found.
+    pub fn hear_commits(&mut self, update: &mut Update, commits: Vec<Branch>) -> Result<()> {
+        if commits.is_empty() && self.authority.granted.is_empty() {
+            return Ok(());
+        }
+        self.authority.granted = commits.clone();
+        self.weigh(update)?;
+        commits.into_iter().try_for_each(|commit| self.adopt(update, commit))
+    }
+
+    /// Takes in a chain that this admin was told of.
+    pub fn hear_of(&mut self, update: &mut Update, branch: Branch) -> Result<()> {
+        let Authority { own, told, .. } = &mut self.authority;
+        let is_known = told.iter().any(|known| known.head() == branch.head());
+        if is_known || own.chain.chain().covers(branch.chain.chain()) {
+            return Ok(());
+        }
+        told.push(branch);
+        self.weigh(update)
+    }
+
+    /// Takes in records from a log. They can lengthen this device's chain, and begin no epoch.
+    pub(super) fn hear_records(
+        &mut self,
+        update: &mut Update,
+        records: &[Signed<Record>],
+    ) -> Result<()> {
+        for signed in records {
+            let Some(record) = signed.unverified().ok().filter(|it| it.change.rotation().is_none())
+            else {
+                continue;
+            };
+            self.authority.notes.early.insert(record.previous, signed.clone());
+            self.take_early_records(update)?;
+        }
+        self.authority.note(update, |_| ());
+        Ok(())
+    }
+
+    /// Follows a chain, which the caller has chosen or decided.
+    pub fn follow(&mut self, update: &mut Update, branch: Branch) -> Result<()> {
+        let Authority { own, notes, .. } = &mut self.authority;
+        notes.heard_out.extend(own.signers());
+        notes.heard_out.retain(|admin| !branch.roster().may_sign(admin.id()));
+        if branch.chain.chain().length_at(own.head()).is_none() {
+            notes.published = 0;
+        }
+        *own = branch;
+        self.authority.store(&mut update.tx);
+        self.seat_admitted(update)?;
+        self.reconsider(update);
+        Ok(())
+    }
+
+    /// Chooses among all the chains that are known.
+    pub fn weigh(&mut self, update: &mut Update) -> Result<()> {
+        let Authority { own, granted, told, .. } = &self.authority;
+        let heard = Vec::from_iter(granted.iter().chain(told));
+        let choice =
+            own.chain.chain().choose(&Vec::from_iter(heard.iter().map(|it| it.chain.chain())));
+        if let Choice::Follow(index) = choice {
+            self.follow(update, heard[index].clone())?;
+        }
+        let Authority { own, told, is_forked, .. } = &mut self.authority;
+        told.retain(|other| !own.chain.chain().covers(other.chain.chain()));
+        if std::mem::replace(is_forked, choice == Choice::Fork) != *is_forked {
+            update.rare.extend(is_forked.then_some("the chain of admins forked"));
+            self.reconsider(update);
+            // Nothing else of this update may need writing, and the duties must hear of it.
+            self.authority.note(update, |_| ());
+        }
+        Ok(())
+    }
+
+    /// Starts using a committed epoch, if the chain that this device follows has it.
+    pub fn adopt(&mut self, update: &mut Update, commit: Branch) -> Result<()> {
+        let own = &self.authority.own;
+        let Some(epoch) = commit.epoch.clone().filter(|it| own.chain.began(it)) else {
+            return Ok(());
+        };
+        if let Some(length) = own.chain.chain().length_at(commit.head()) {
+            self.note_published(update, length);
+        }
+        for root in &epoch.roots {
+            self.note_papers(update, root, None, update.wall)?;
+        }
+        if self.epochs.adopt(&mut update.tx, (*epoch).clone()) {
+            self.epochs.restate_exclusions(&mut update.tx, self.authority.roster());
+            self.reconsider(update);
+            self.take_early_records(update)?;
+        }
+        Ok(())
+    }
+
+    fn note_published(&mut self, update: &mut Update, length: usize) {
+        if length > self.authority.notes.published {
+            self.authority.note(update, |notes| notes.published = length);
+        }
+    }
+
+    fn take_early_records(&mut self, update: &mut Update) -> Result<()> {
+        loop {
+            let Authority { own, notes, .. } = &mut self.authority;
+            let is_placed = |after: &Hash, _: &mut _| own.chain.chain().length_at(*after).is_some();
+            let Some((after, signed)) = notes.early.extract_if(.., is_placed).next() else {
+                return Ok(());
+            };
+            if let Some(length) = own.chain.chain().length_at(signed.hash()) {
+                self.note_published(update, length);
+                continue;
+            }
+            let (own, signers) = (own.clone(), Vec::from_iter(own.signers()));
+            let base = own.chain.up_to(after).expect("it is placed");
+            let Ok(chain) = base.extend(&signed, &signers) else { continue };
+            let epoch = self.terms_of(chain.roster().epoch());
+            let branch = Branch { chain: chain.into(), epoch };
+            if after == own.head() {
+                let length = branch.chain.len();
+                self.follow(update, branch)?;
+                self.note_published(update, length);
+            } else if self.is_acting_admin()
+                && self.hears_rivals_by(&signed)
+                && branch.epoch.is_some()
+            {
+                // Some devices may have taken it, and would wait for a reset.
+                self.hear_of(update, branch)?;
+            }
+        }
+    }
+
+    /// A revoked admin could otherwise fork again after each reset.
+    fn hears_rivals_by(&self, signed: &Signed<Record>) -> bool {
+        signed.unverified().is_ok_and(|it| !self.authority.notes.last_read.contains(&it.signer))
+    }
+
+    /// The terms of an epoch, whether or not it is committed.
+    pub fn terms_of(&self, epoch: EpochId) -> Option<Arc<Epoch>> {
+        let own = self.authority.own.epoch.as_ref().filter(|it| it.id() == epoch);
+        own.or(self.epochs.records.get(&epoch)).cloned()
+    }
+
+    /// Whether the newest epoch of the chain is the one that is in use.
+    pub fn is_committed(&self) -> bool {
+        self.authority.roster().epoch() == self.standing.top.id()
+    }
+
+    /// Whether the papers of every device that is in have been read.
+    pub fn knows_everyone(&self) -> bool {
+        let chain = self.authority.roster();
+        chain.devices().keys().all(|id| self.roster.devices.contains_key(id) || !chain.is_in(*id))
+    }
+}

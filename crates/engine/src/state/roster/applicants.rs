@@ -1,0 +1,103 @@
+//! Papers that wait for the chain to admit their device.
+//!
+//! A sponsor puts them in its log, which asks the admins for entry. The chain names them by hash.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Hash, MemberId,
+    chain::Admission,
+    enrolment::{Enrolment, Role},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Db, Result,
+    state::{State, Update},
+    tables::{self, Table},
+};
+
+/// By the hash of their papers.
+pub(crate) type Applicants = BTreeMap<Hash, Applicant>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Applicant {
+    device: DeviceId,
+    member: MemberId,
+    role: Role,
+    /// The device whose signed manifest held the papers, if one has been read.
+    sponsor: Option<DeviceId>,
+    seen_at: u64,
+}
+
+pub(super) fn load(db: &Arc<dyn Db>) -> Result<Applicants> {
+    tables::values(db, Table::Applicant.key(())).collect()
+}
+
+impl State {
+    /// Takes in a device's papers, before or after the record that admits it.
+    pub fn note_papers(
+        &mut self,
+        update: &mut Update,
+        papers: &Enrolment,
+        sponsor: Option<DeviceId>,
+        seen_at: u64,
+    ) -> Result<()> {
+        let (hash, member, role) = (papers.hash(), papers.member, papers.role);
+        let applicant = Applicant { device: papers.identity.id(), member, role, sponsor, seen_at };
+        if sponsor.is_some() || !self.roster.applicants.contains_key(&hash) {
+            update.tx.put(Table::Applicant.key(hash), &(hash, applicant));
+            update.tx.put(Table::Application.key(hash), papers);
+            self.roster.applicants.insert(hash, applicant);
+        }
+        self.seat(update, hash)
+    }
+
+    /// Moves those that the chain has admitted into the roster.
+    pub fn seat_admitted(&mut self, update: &mut Update) -> Result<()> {
+        let waiting = Vec::from_iter(self.roster.applicants.keys().copied());
+        waiting.into_iter().try_for_each(|hash| self.seat(update, hash))
+    }
+
+    /// The devices that wait for an admin, each with no more rights than its sponsor has now.
+    pub fn admissions_due(&self) -> Vec<Admission> {
+        let admissible = |(papers, applicant): (&Hash, &Applicant)| {
+            let Applicant { device, member, role, .. } = *applicant;
+            let sponsor = applicant.sponsor.filter(|it| !self.standing.revoked.contains(it))?;
+            let by = self.authority.roster().devices().get(&sponsor)?;
+            let (role, sponsors) = (role.min(by.role), [sponsor].into());
+            let admission = Admission { device, member, role, sponsors, papers: *papers };
+            (by.role == Role::Admin || by.member == member).then_some((device, admission))
+        };
+        let due = BTreeMap::from_iter(self.roster.applicants.iter().filter_map(admissible));
+        due.into_values().collect()
+    }
+
+    /// The papers that the chain, or an admission that is due, names by this hash.
+    pub fn papers(db: &dyn Db, device: DeviceId, hash: Hash) -> Result<Option<Enrolment>> {
+        let seated = tables::get::<super::Papers>(db, &Table::Enrolment.key(device))?;
+        match seated.map(|papers| papers.enrolment).filter(|it| it.hash() == hash) {
+            None => tables::get(db, &Table::Application.key(hash)),
+            seated => Ok(seated),
+        }
+    }
+
+    fn seat(&mut self, update: &mut Update, hash: Hash) -> Result<()> {
+        let Applicant { device, sponsor, seen_at, .. } = self.roster.applicants[&hash];
+        let Some(admitted) = self.authority.roster().devices().get(&device) else { return Ok(()) };
+        let papers: Option<Enrolment> = update.tx.get(&Table::Application.key(hash))?;
+        if let Some(papers) = papers.filter(|_| admitted.papers == hash) {
+            // An admin can name any sponsor. Until that one's own word is read, the admin answers.
+            let vouched = sponsor.filter(|it| admitted.sponsors.contains(it));
+            let kit = self.authority.own.chain.chain().founding().kit;
+            let signer = Some(admitted.signer).filter(|_| !admitted.sponsors.contains(&kit));
+            self.roster.enrol(&mut update.tx, &papers, admitted, signer, seen_at)?;
+            self.roster.note_sponsor(&mut update.tx, device, vouched);
+        }
+        self.roster.applicants.remove(&hash);
+        update.tx.remove(Table::Applicant.key(hash));
+        update.tx.remove(Table::Application.key(hash));
+        update.standing_changed = true;
+        Ok(())
+    }
+}
