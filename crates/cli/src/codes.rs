@@ -45,6 +45,12 @@ pub fn qr(code: &str, columns: usize) -> Option<String> {
     Some(picture.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m\n")).collect())
 }
 
+/// A code to keep: for a camera and a pen in a terminal of this width, and otherwise on one line.
+pub fn as_shown(code: &str, columns: Option<usize>) -> String {
+    let Some(columns) = columns else { return code.to_owned() };
+    qr(code, columns).map(|picture| picture + "\n").unwrap_or_default() + &for_paper(code)
+}
+
 /// The code in short groups and lines, for copying by hand. Parsing ignores the gaps.
 pub fn for_paper(code: &str) -> String {
     let (kind, body) = code.split_at(code.rfind('-').map_or(0, |dash| dash + 1));

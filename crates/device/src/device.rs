@@ -235,7 +235,9 @@ impl Device {
         let session = Session::new(slot, space, folder, disk);
         // A database that cannot be read fails the session's first use, with a better message.
         session.space.limit_moves(session.move_limit().unwrap_or_default());
+        // These record how things stood before any news is read.
         let _ = session.note_roster(&session.space.devices());
+        let _ = session.signpost_owed();
         if let Some(on_open) = &self.options().on_open {
             on_open(&session);
         }

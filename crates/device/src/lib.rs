@@ -19,6 +19,7 @@ mod revoke;
 mod run;
 mod runtime;
 mod session;
+mod signposts;
 mod slot_disk;
 mod target;
 

@@ -43,7 +43,8 @@ impl Request {
         let roster = session.space.devices();
         let mut targets = self.target.select(&roster, me)?;
         targets.retain(|device| !already.contains(&device.id));
-        if !self.last_admin && leaves_no_admin(&roster, &targets) {
+        let leaving = [&targets[..], &session.revoked_along(&targets, self.since)].concat();
+        if !self.last_admin && leaves_no_admin(&roster, &leaving) {
             let why = "that would leave the space with no admin (see --last-admin)";
             return Err(Error::Invalid(why.to_owned()));
         }
@@ -52,6 +53,19 @@ impl Request {
             session.space.revoke(&ids, self.since)?;
         }
         Ok(ids)
+    }
+}
+
+impl Session {
+    /// The other devices that go, or went, with these if they are revoked with this `since`.
+    pub fn revoked_along(&self, lost: &[DeviceInfo], since: Option<u64>) -> Vec<DeviceInfo> {
+        let along = lost.iter().flat_map(|device| self.space.revoked_along(device.id, since));
+        let mut along: BTreeSet<_> = along.collect();
+        lost.iter().for_each(|device| _ = along.remove(&device.id));
+        if along.is_empty() {
+            return Vec::new();
+        }
+        self.space.devices().into_iter().filter(|device| along.contains(&device.id)).collect()
     }
 }
 

@@ -30,6 +30,8 @@ pub(crate) enum Note {
     Gifts = 0xF3,
     /// The devices that the user needs no notice of.
     Checked = 0xF4,
+    /// What the recovery kit depended on when the user was last handed a way to it.
+    Signposted = 0xF5,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
 }
@@ -138,6 +140,8 @@ impl Session {
             self.space.tend().await?;
         }
         self.space.publish_view().await?;
+        // This needs every home store, which the sync does not. `status` says while it is owed.
+        let _ = self.retire_old_copies().await;
         self.remember_files(status.files)?;
         self.folder.note_finished_revocations()?;
         self.recount_held_garbage(Duration::ZERO)?;

@@ -285,6 +285,8 @@ pub struct Revocation {
     pub stage: Stage,
     /// What the next stage waits for, in words for people.
     pub waiting_for: Option<String>,
+    /// The failure that keeps it from advancing, if a step's latest attempt failed.
+    pub hindrance: Option<String>,
     /// Devices that it enrolled recently. `done` waits until the user says since when it is lost.
     pub undecided: Vec<DeviceId>,
 }

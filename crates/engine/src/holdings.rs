@@ -1,12 +1,12 @@
 //! What each device says that it keeps on its disk, so that its loss can be assessed.
 //!
-//! The statements only accumulate, so a thief cannot take one back. Each travels with the device's
-//! next manifest, and costs no request of its own.
+//! The statements only accumulate, so a thief cannot take one back. Each is saved before the
+//! first byte that it covers is fetched, so a device that is lost a moment later has left its word.
 
 use cranny_format::{DeviceId, DocPath, encode, manifest::Fact};
 
 use crate::{
-    Batch, Result, Space,
+    Batch, Error, Fetch, Result, Space,
     state::Update,
     tables::{self, Key, Table},
 };
@@ -14,22 +14,81 @@ use crate::{
 /// The most paths stated in one manifest, which keeps an ordinary save small.
 pub(crate) const STATED_PATHS_MAX: usize = 1000;
 
+const STATED_MEANWHILE: Error = Error::Waiting("another manifest has stated it");
+
 impl Space {
     /// Notes that this device keeps copies of these files or folders. `None` is the whole space.
     pub fn note_holding(&self, paths: impl IntoIterator<Item = Option<DocPath>>) -> Result<()> {
         let mut batch = Batch::new();
         for path in paths {
-            let above = std::iter::successors(path.clone(), DocPath::parent).map(Some);
-            let mut known = false;
-            for path in above.chain([None]) {
-                known |= self.db.get(&stated(self.me, &path).0)?.is_some()
-                    || self.db.get(&unstated(&path).0)?.is_some();
-            }
+            let known =
+                self.covers(&path, |it| stated(self.me, it))? || self.covers(&path, unstated)?;
             if !known {
                 batch.insert(unstated(&path).0, Some(encode(&path)));
             }
         }
         if batch.is_empty() { Ok(()) } else { Ok(self.db.write(batch, false)?) }
+    }
+
+    /// [`Self::fetch`] for files that are to stay on this device's disk. The space is told first.
+    pub async fn fetch_to_keep(&self, fetches: Vec<Fetch>) -> Vec<Result<()>> {
+        match self.declare(&fetches).await {
+            Ok(()) => self.fetch(fetches).await,
+            Err(error) => vec![Err(error); fetches.len()],
+        }
+    }
+
+    /// Returns once saved statements cover these files. That usually takes no request.
+    async fn declare(&self, fetches: &[Fetch]) -> Result<()> {
+        self.reach.check_running()?;
+        let is_declared = |path: &Option<DocPath>| {
+            let is_saved = |it: &Option<DocPath>| {
+                Ok::<_, Error>(self.has(stated(self.me, it))? && !self.has(unconfirmed(it))?)
+            };
+            lineage(path).try_fold(false, |found, it| Ok::<_, Error>(found || is_saved(&it)?))
+        };
+        if is_declared(&None)? {
+            return Ok(());
+        }
+        let mut undeclared = Vec::new();
+        for fetch in fetches {
+            let path = self.revision(fetch.version)?.and_then(|revision| revision.path);
+            if path.is_some() && !is_declared(&path)? {
+                undeclared.push(path);
+            }
+        }
+        if undeclared.is_empty() {
+            return Ok(());
+        }
+        self.note_holding(undeclared)?;
+        while self.has_unstated_holdings()? {
+            // Every manifest with a fact takes the noted paths along, so another may have by now.
+            let draft = |_: &_| match self.has_unstated_holdings()? {
+                true => Ok(vec![Fact::Holds(Vec::new())].into()),
+                false => Err(STATED_MEANWHILE),
+            };
+            match self.publish_with(draft, |_, _| Ok(())).await {
+                Err(error) if error != STATED_MEANWHILE => return Err(error),
+                _ => {}
+            }
+        }
+        let rows = tables::rows(&self.db, Table::UnconfirmedHolding.key(()));
+        let confirmed = rows.map(|row| Ok((row?.0, None))).collect::<Result<Batch>>()?;
+        self.flush().await?;
+        Ok(self.db.write(confirmed, false)?)
+    }
+
+    /// Whether a path, or a folder above it, has a row.
+    fn covers(
+        &self,
+        path: &Option<DocPath>,
+        key: impl Fn(&Option<DocPath>) -> Key,
+    ) -> Result<bool> {
+        lineage(path).try_fold(false, |found, it| Ok(found || self.has(key(&it))?))
+    }
+
+    fn has(&self, key: Key) -> Result<bool> {
+        Ok(self.db.get(&key.0)?.is_some())
     }
 
     /// Every file or folder that a device has said it keeps or once kept. `None` is the whole space.
@@ -51,7 +110,10 @@ impl Space {
     pub(crate) fn state_holdings(&self, update: &mut Update) -> Result<Option<Fact>> {
         let noted = tables::values(&self.db, Table::UnstatedHolding.key(()));
         let paths: Vec<_> = noted.take(STATED_PATHS_MAX).collect::<Result<_>>()?;
-        paths.iter().for_each(|path| update.tx.remove(unstated(path)));
+        for path in &paths {
+            update.tx.remove(unstated(path));
+            update.tx.put(unconfirmed(path), &());
+        }
         Ok((!paths.is_empty()).then_some(Fact::Holds(paths)))
     }
 }
@@ -67,4 +129,13 @@ fn stated(device: DeviceId, path: &Option<DocPath>) -> Key {
 
 fn unstated(path: &Option<DocPath>) -> Key {
     Table::UnstatedHolding.key(path.as_ref().map_or("", DocPath::as_str))
+}
+
+fn unconfirmed(path: &Option<DocPath>) -> Key {
+    Table::UnconfirmedHolding.key(path.as_ref().map_or("", DocPath::as_str))
+}
+
+/// The whole space, a path, and each folder above it.
+fn lineage(path: &Option<DocPath>) -> impl Iterator<Item = Option<DocPath>> {
+    [None].into_iter().chain(std::iter::successors(path.clone(), DocPath::parent).map(Some))
 }

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
+use cranny_format::{
+    DeviceId,
+    enrolment::{Profile, Role},
+    epoch::StoreState,
+    manifest::JOB_PIECES,
+};
 
 use crate::{
-    DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
+    DeviceInfo, Error, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
     state::{
         State,
         archive::GivenUp,
@@ -149,7 +154,7 @@ impl Space {
             bytes_left: state.totals.bytes / u64::from(JOB_PIECES) * u64::from(left),
             time_left: (self.now() - since)
                 .checked_div(watched)
-                .filter(|_| !since.is_zero())
+                .filter(|_| !since.is_zero() && !self.duties.troubles().contains_key(&Duty::Clear))
                 .map(|each| each * left),
             helpers: job.helpers.len(),
         })
@@ -170,7 +175,10 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
     let intent = state.local.intents.get(&device);
     // A device that took no part relies on the admin, which clears the pickups before it says done.
     let owed = state.cuts_owed();
-    let answers_for = |id: &&DeviceId| owed.contains(id) || !state.is_locked_out(**id);
+    // The admin also waits for its own cut-off before it closes the epochs that the device held.
+    let is_bystander = intent.is_none() && state.role(state.me) < Role::Admin;
+    let is_vouched = |id| state.is_locked_out(id) || is_bystander && state.is_gone(id);
+    let answers_for = |id: &&DeviceId| owed.contains(id) || !is_vouched(**id);
     let cut_off =
         devices.iter().filter(answers_for).all(|id| state.cut_reaches(*id, |cut| cut.quorum));
     let knows_a_link = devices.iter().any(|id| state.knows_a_link(*id));
@@ -198,7 +206,9 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
     let steps = [Duty::StateRevocations, Duty::Rotate, Duty::Drain, Duty::Clear, Duty::Links];
     let trouble =
         cut_trouble.or_else(|| steps.iter().find_map(|duty| duties.get(duty)).filter(|_| cut_off));
-    let step = if !cut_off {
+    let step = if !cut_off && is_bystander {
+        "an admin's device to confirm the cut-off, which may hold already"
+    } else if !cut_off {
         "the device's keys to be gone from the home stores"
     } else if state.standing.frozen {
         "a third admin or the recovery kit, because two admins have revoked each other"
@@ -224,5 +234,7 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
         Some(credential) if done || cut_off && !allows(Stage::CutOff) => Some(credential.step()),
         _ => (!done).then_some(waiting_for),
     };
-    Revocation { device, stage, waiting_for, undecided }
+    let is_failure = |trouble: &&Error| !done && !matches!(trouble, Error::Waiting(_));
+    let hindrance = trouble.filter(is_failure).map(ToString::to_string);
+    Revocation { device, stage, waiting_for, hindrance, undecided }
 }

@@ -122,6 +122,8 @@ pub enum Table {
     Doubts,
     /// Manifest hash: the facts of it that its author, since demoted, may state no longer.
     Withheld,
+    /// Path: one that this device has said it keeps, in a manifest that may not be saved yet.
+    UnconfirmedHolding,
 }
 
 /// A database key.

@@ -89,7 +89,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
     }
-    let results = if fetches.is_empty() { Vec::new() } else { shared.space.fetch(fetches).await };
+    let results =
+        if fetches.is_empty() { Vec::new() } else { shared.space.fetch_to_keep(fetches).await };
 
     let shared = shared.clone();
     offload(&*shared.runtime.clone(), move || {

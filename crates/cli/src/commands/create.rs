@@ -89,13 +89,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 async fn show(kit: &Kit, cx: &Context) -> Result<()> {
     let code = kit.to_string();
     cx.explain("This is its recovery kit:\n");
-    match cx.columns() {
-        Some(columns) => {
-            codes::qr(&code, columns).into_iter().for_each(|picture| cx.explain(picture));
-            cx.say(json!({"recovery_kit": code}), codes::for_paper(&code));
-        }
-        None => cx.say(json!({"recovery_kit": code}), &code),
-    }
+    cx.say(json!({"recovery_kit": code}), codes::as_shown(&code, cx.columns()));
     cx.let_output_drain().await
 }
 

@@ -14,8 +14,11 @@ use crate::{
     words,
 };
 
-/// How many followed places are named without --list.
-const PLACES_NAMED_MAX: usize = 10;
+/// How many followed places, and how many deletions, are named without --list.
+const NAMED_MAX: usize = 10;
+
+const LIMITS: &str = "A device states what it fetches before it does. Whoever used it before its \
+    revocation was done could have fetched more. Files whose history has been freed are not counted.";
 
 /// Report what a lost device could have held, and what it changed
 #[derive(clap::Args)]
@@ -25,7 +28,7 @@ pub struct Args {
     /// When it went missing: 3h (ago), yesterday, 14:30 or 2027-01-31
     #[arg(long, value_name = "WHEN", value_parser = when::moment)]
     since: Option<When>,
-    /// Name every file that it could have held
+    /// Name every file that it could have held or has deleted
     #[arg(long)]
     list: bool,
 }
@@ -48,10 +51,16 @@ impl Lost {
     /// others: they are named, and the worst of their failures comes second.
     pub async fn find(&self, cx: &Context) -> Result<(Vec<(Session, DeviceInfo)>, Result<()>)> {
         let slots = cx.chosen_slots(&self.spaces)?;
-        let opened = join_all(slots.iter().map(|slot| cx.current(slot))).await;
+        // Statements of what a device holds ring no bell, so even `cranny run` may not have read them.
+        let opened = join_all(slots.iter().map(|slot| async {
+            let session = cx.open(slot).await?;
+            cx.showing(|| "Catching up".to_owned(), cx.retry(|| session.catch_up())).await?;
+            Ok(session)
+        }));
+        let opened: Vec<Result<_, Failure>> = opened.await;
         let (mut sessions, mut failures) = (Vec::new(), Vec::new());
         for (slot, opened) in slots.iter().zip(opened) {
-            match opened.map_err(Failure::from) {
+            match opened {
                 Ok(session) => sessions.push(session),
                 Err(failure) => {
                     cx.warn(format!("NOT COVERED: {}.", words::path(slot.folder())));
@@ -97,6 +106,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "device": words::device(&device),
             "followed": Vec::from_iter(exposure.followed.iter().map(|path| path.as_ref().map_or("", |path| path.as_str()))),
             "could_hold": Vec::from_iter(exposure.could_hold.iter().map(|(path, _)| path)),
+            "within_reach": exposure.within_reach,
+            "limits": LIMITS,
             "enrolled": enrolled,
             "changed": Vec::from_iter(changes),
         });
@@ -107,21 +118,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
         );
         match args.since {
-            Some(since) => lines.push(format!(
-                "  It changed {} since {}.",
-                words::count(exposure.changed.len(), "file"),
-                words::moment(since.seconds())
-            )),
+            Some(since) => lines.extend(changed(&exposure.changed, since, args.list)),
             None => lines
                 .push("  Add --since WHEN to see what it changed after it went missing.".into()),
         }
-        lines.extend(exposure.changed.iter().map(|one| format!("    {}", change(one))));
         cx.say(json, lines.join("\n"));
     }
-    cx.explain(
-        "This is what the device had told the space. It may have fetched more since, and whoever \
-         used it before its revocation was done could have fetched any file.",
-    );
+    cx.explain(LIMITS);
     coverage
 }
 
@@ -137,8 +140,25 @@ pub fn change(one: &Tampered) -> String {
     format!("{}  {} ({})", words::moment(one.claimed_at), words::safe(what), fate_words(one.fate).1)
 }
 
+/// Every edit, and then the deletions in brief.
+fn changed(all: &[Tampered], since: When, list: bool) -> Vec<String> {
+    let (kept, deleted): (Vec<_>, Vec<_>) = all.iter().partition(|one| one.after.is_some());
+    let shown = deleted.len().min(if list { usize::MAX } else { NAMED_MAX });
+    let mut lines = vec![format!(
+        "  It changed {} since {}: {} edited, added or moved, and {} deleted.",
+        words::count(all.len(), "file"),
+        words::moment(since.seconds()),
+        kept.len(),
+        deleted.len()
+    )];
+    lines.extend(kept.iter().chain(&deleted[..shown]).map(|one| format!("    {}", change(one))));
+    let more = deleted.len() - shown;
+    lines.extend((more > 0).then(|| format!("    ...and {more} more deleted. --list names them.")));
+    lines
+}
+
 fn held(exposure: &Exposure, list: bool) -> Vec<String> {
-    let shown = if list { usize::MAX } else { PLACES_NAMED_MAX };
+    let shown = if list { usize::MAX } else { NAMED_MAX };
     let mut places: Vec<_> = exposure
         .followed
         .iter()
@@ -161,6 +181,10 @@ fn held(exposure: &Exposure, list: bool) -> Vec<String> {
     ];
     let named = exposure.could_hold.iter().filter(|_| list);
     lines.extend(named.map(|(path, _)| format!("    {}", words::safe(path))));
+    lines.push(format!(
+        "  It had the names of {}, and its keys opened them all.",
+        words::count(exposure.within_reach, "file")
+    ));
     lines
 }
 

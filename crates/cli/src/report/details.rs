@@ -1,7 +1,7 @@
 //! What lies behind the verdict on an open space.
 
 use cranny_device::Session;
-use cranny_engine::{DeviceInfo, LinkStage, Space, Stage, Status};
+use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status};
 use cranny_folder::{FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath};
 use serde_json::{Value, json};
@@ -22,8 +22,8 @@ pub(super) struct Details {
     space: Status,
     roster: Vec<DeviceInfo>,
     held: Option<Vec<(DeviceId, u64)>>,
-    /// The files that a link may open, and whether that link is being ended.
-    links: Vec<(DocPath, bool)>,
+    /// The files that a link may open, each with that link.
+    links: Vec<(DocPath, LinkInfo)>,
 }
 
 impl Details {
@@ -76,7 +76,7 @@ impl Details {
             "notices": notices.json(),
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
-            "links": Vec::from_iter(links.iter().map(|(path, ending)| json!({"path": path, "ending": ending}))),
+            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind}))),
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
@@ -134,8 +134,12 @@ impl Details {
         lines.extend(few(space.stores.iter().filter_map(|store| {
             Some(safe(format!("Store {}: {}.", store.url, store.trouble.as_ref()?)))
         })));
-        lines.extend(few(links.iter().map(|(path, ending)| {
-            let remark = if *ending { " (being ended; it may still open)" } else { "" };
+        lines.extend(few(links.iter().map(|(path, link)| {
+            let remark = match link.stage {
+                LinkStage::Ending => " (being ended; it may still open)",
+                _ if link.is_left_behind => " (as it was before it moved to this folder)",
+                _ => "",
+            };
             format!("Shared by link: {}{remark}", safe(path))
         })));
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
@@ -148,11 +152,11 @@ impl Details {
     }
 }
 
-fn links(space: &Space) -> Vec<(DocPath, bool)> {
+fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {
     let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
     live.filter_map(|link| {
         let path = space.history(link.doc).ok()?.into_iter().find_map(|version| version.path)?;
-        Some((path, link.stage == LinkStage::Ending))
+        Some((path, link))
     })
     .collect()
 }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use self::details::{DELETIONS_HINT, Details};
 pub use self::{
     details::held_garbage,
-    notices::{Notices, cause_name, notice_in_words},
+    notices::{Notices, SIGNPOST_OWED, cause_name, notice_in_words},
     requests::{request_in_words, warn_of_requests},
 };
 use crate::{

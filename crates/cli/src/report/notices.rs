@@ -1,4 +1,4 @@
-//! Devices that the user should look at.
+//! What could let a thief in or keep the owner out, though all work is saved.
 
 use cranny_device::{Cause, Notice, Session};
 use cranny_engine::DeviceInfo;
@@ -10,16 +10,28 @@ use crate::words;
 const NEXT_STEP: &str = "Revoke any that should not be in, with `cranny revoke DEVICE --since WHEN`. \
                          If all belong, run `cranny devices --checked`.";
 
+/// What an admin is told while the kit lacks a signpost.
+pub const SIGNPOST_OWED: &str = "The RECOVERY KIT may no longer work. Run `cranny signpost FOLDER`, and \
+                                 keep what it prints with the kit.";
+
+const OLD_COPIES: &str = "What is read back from this disk can still open this space without the \
+                          passphrase. A sync with every home store up ends that.";
+
 /// A space's notices, with the roster that names their devices.
 pub struct Notices {
     all: Vec<Notice>,
     roster: Vec<DeviceInfo>,
+    /// What is left to do about the kit and the passphrase.
+    chores: Vec<&'static str>,
 }
 
 impl Notices {
     /// A database that cannot be read is reported by whatever else uses it.
     pub fn of(session: &Session) -> Self {
-        Self { all: session.notices().unwrap_or_default(), roster: session.space.devices() }
+        let signpost = session.signpost_owed().ok().flatten().map(|_| SIGNPOST_OWED);
+        let chores = signpost.into_iter().chain(session.has_old_copies().then_some(OLD_COPIES));
+        let (all, roster) = (session.notices().unwrap_or_default(), session.space.devices());
+        Self { all, roster, chores: chores.collect() }
     }
 
     pub fn json(&self) -> Value {
@@ -37,13 +49,15 @@ impl Notices {
     /// Those that are known to be wrong, unless the user says otherwise.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let grave = self.all.iter().filter(|it| matches!(it.cause, Cause::RevokedFrom(_)));
-        grave.map(|notice| notice_in_words(notice, &self.roster))
+        let grave = grave.map(|notice| notice_in_words(notice, &self.roster));
+        grave.chain(self.chores.iter().map(ToString::to_string))
     }
 
     /// The notices, and what to do about them.
     pub fn lines(&self) -> Vec<String> {
         let mut lines = few(self.all.iter().map(|notice| notice_in_words(notice, &self.roster)));
         lines.extend((!lines.is_empty()).then(|| NEXT_STEP.to_owned()));
+        lines.extend(self.chores.iter().map(ToString::to_string));
         lines
     }
 }

@@ -165,8 +165,9 @@ fn a_new_passphrase_makes_every_earlier_device_file_worthless() {
     assert!(desk.exits(75, "passphrase --timeout 5s").err.contains("STILL OPEN"));
     world.set_outage(false);
     desk.env = vec![("CRANNY_PASSPHRASE", "much stronger")];
-    let _daemon = desk.daemon();
-    crate::harness::until("the old file to be worthless", || is_worthless(&weak));
+    assert!(desk.ok("status").contains("without the passphrase"));
+    desk.ok("sync");
+    assert!(is_worthless(&weak) && !desk.ok("status").contains("without the passphrase"));
     desk.write("news/later.txt", "still a member");
     desk.ok("sync");
 }

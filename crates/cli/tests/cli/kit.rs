@@ -33,3 +33,33 @@ fn a_kit_goes_to_a_file_that_can_be_tested_and_recovers_names_only() {
     assert!(!holds_text(&spare.dir, "names of sources"));
     spare.ok("get news/sources.txt");
 }
+
+#[test]
+fn a_change_of_credential_hands_over_what_keeps_the_kit_working() {
+    let world = World::new();
+    let (store, _) = world.store("guarded", Default::default());
+    store.set_tokens(vec!["old".into(), "new".into()]);
+    let [mut desk, other, spare] = ["ana/desk", "bo/pc", "ana/spare"].map(|it| world.device(it));
+    desk.env = vec![("CRANNY_STORE_TOKEN", "old")];
+    desk.ok(&format!("create news --staleness 0s --store {} --kit-file kit.txt", store.url()));
+    desk.write("news/draft.txt", "first words");
+    desk.admit(&other, "news", "--admin", "");
+    other.ok("sync");
+    assert!(!other.ok("status").contains("RECOVERY KIT"));
+
+    desk.env = vec![("CRANNY_STORE_TOKEN", "new")];
+    let changed = desk.exits(0, &format!("store credential news {}", store.url()));
+    assert!(changed.err.contains("RECOVERY KIT") && !desk.ok("status").contains("RECOVERY KIT"));
+    assert!(other.exits(0, "sync").err.contains("cranny signpost"));
+    store.set_tokens(vec!["new".into()]);
+
+    let kit = desk.read("kit.txt").unwrap();
+    spare.write("kit.txt", &kit);
+    assert!(
+        spare.exits(75, "recover --check --kit-file kit.txt --timeout 3s").err.contains("signpost")
+    );
+    spare.write("kit.txt", &format!("{kit}{}", changed.out));
+    spare.ok("recover news --kit-file kit.txt");
+    assert_eq!(spare.read("news/draft.txt").unwrap(), "first words");
+    assert!(spare.exits(0, "revoke desk --since now").err.contains("cranny signpost"));
+}

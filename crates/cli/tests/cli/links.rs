@@ -130,6 +130,7 @@ fn a_link_holds_one_stores_credential_and_shows_nothing_from_another_folder_unle
             outsider.ok(&format!("open {link} copy"));
             assert_eq!(outsider.read("copy").unwrap(), text);
         }
+        assert_eq!(desk.ok("status").contains("before it moved"), shown != text);
         path = next;
     }
 }

@@ -173,6 +173,6 @@ fn the_new_device_is_no_admin_unless_asked_and_the_old_one_is() {
     world.create(&desk, "later");
     world.create(&laptop, "field");
     exchange_offers([&desk, &laptop]);
-    assert_eq!(field(&laptop.json("sync"), "role"), ["writer", "writer", "admin"]);
-    assert_eq!(field(&desk.json("sync"), "role"), ["admin"; 3]);
+    assert_eq!(field(&laptop.json("status"), "role"), ["writer", "writer", "admin"]);
+    assert_eq!(field(&desk.json("status"), "role"), ["admin"; 3]);
 }

@@ -97,3 +97,35 @@ fn a_space_that_cannot_be_read_does_not_hide_the_others() {
     let ended = desk.exits(75, "exposure laptop");
     assert!(ended.out.contains("ben/laptop in") && ended.err.contains("NOT COVERED"), "{ended:?}");
 }
+
+#[test]
+fn exposure_lists_a_file_that_was_fetched_just_before_the_device_went_dark() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.write("news/sources.txt", "names");
+    desk.ok("sync");
+    desk.admit(&laptop, "news", "", "--names-only");
+    let (_watching, daemon) = (desk.daemon(), laptop.daemon());
+    laptop.ok("get news/sources.txt");
+    drop(daemon);
+    let report = &desk.json("exposure laptop")[0];
+    assert_eq!(
+        (&report["could_hold"], &report["within_reach"]),
+        (&json!(["sources.txt"]), &json!(2))
+    );
+}
+
+#[test]
+fn exposure_shows_an_edit_ahead_of_many_deletions() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    (0..15).for_each(|number| desk.write(&format!("news/archive/{number}"), "old"));
+    desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    std::fs::remove_dir_all(laptop.dir.join("news/archive")).unwrap();
+    laptop.write("news/draft.txt", "forged");
+    laptop.ok("sync");
+    let report = desk.ok("exposure laptop --since 1h");
+    let changes: Vec<_> = report.lines().filter(|line| line.starts_with("    ")).collect();
+    assert!(changes[0].contains("edited draft.txt") && changes.len() == 12, "{report}");
+}

@@ -1,6 +1,9 @@
 //! Revoking devices and members, and changing roles.
 
-use crate::harness::{World, field, files, lines, until};
+use crate::{
+    harness::{World, field, files, lines, until},
+    terminal::Seat,
+};
 
 #[test]
 fn one_revoke_covers_every_space_and_the_device_keeps_its_files() {
@@ -140,4 +143,46 @@ fn the_guard_goes_by_the_present_admins_not_by_those_last_seen() {
     desk.ok("role news phone admin");
     phone.ok("revoke desk --since now");
     desk.exits(77, "sync");
+}
+
+#[test]
+fn everyone_who_goes_with_a_lost_device_is_named_first() {
+    let world = World::new();
+    let (laptop, desk) = (world.founder(), world.device("ana/home"));
+    laptop.admit(&desk, "news", "--mine", "");
+    desk.ok("sync");
+    // The revoker has not heard of these.
+    let [editor, phone] = ["ben/pc", "ben/phone"].map(|name| world.device(name));
+    laptop.admit(&editor, "news", "", "");
+    editor.admit(&phone, "news", "--mine", "");
+    let mut seat = Seat::new(&desk, "revoke desk --since 2h");
+    let asked = seat.answers("Go ahead?", "n");
+    assert!(asked.contains("ben/pc (writer, let in by ana/desk") && asked.contains("ben/phone"));
+    seat.exits(1);
+
+    // A time that is typed later names them too.
+    let mut seat = Seat::new(&desk, "revoke desk");
+    assert!(!seat.answers("Go ahead?", "y").contains("ben/"));
+    seat.answers("When did it go missing?", "2h");
+    assert!(seat.answers("Go ahead?", "n").contains("ben/phone"));
+    seat.exits(75);
+    assert_eq!(desk.state_of("news", "phone"), ["active"]);
+
+    for line in desk.json("revoke desk --since 2h") {
+        let mut named = field(line["devices"].as_array().unwrap(), "device");
+        named.sort_by_key(ToString::to_string);
+        assert_eq!(named, ["ana/desk", "ben/pc", "ben/phone"]);
+    }
+    phone.exits(77, "sync");
+}
+
+#[test]
+fn a_member_is_told_that_saves_stop_until_an_admin_is_online() {
+    let world = World::new();
+    let (desk, laptop, phone) =
+        (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
+    desk.admit(&phone, "news", "", "");
+    phone.admit(&laptop, "news", "--mine", "");
+    assert!(phone.exits(0, "revoke laptop --until cut-off").err.contains("Nobody can save"));
+    assert!(!desk.exits(0, "revoke laptop").err.contains("Nobody can save"));
 }

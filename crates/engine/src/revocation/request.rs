@@ -55,6 +55,22 @@ impl Space {
         })
     }
 
+    /// The other devices that go, or went, with `lost` if it is revoked with this `since`.
+    pub fn revoked_along(&self, lost: DeviceId, since: Option<u64>) -> BTreeSet<DeviceId> {
+        self.with(|state| {
+            let asked = state.local.intents.get(&lost).and_then(|intent| intent.since);
+            let since = since.into_iter().chain(asked).min();
+            let spared = state.spared(lost, &Intent { since, asked_at: 0, stated: false });
+            let goes = |id: &DeviceId| {
+                let is_unspared = |pair: &[_]| pair[1] == lost && !spared.contains(&pair[0]);
+                state.forebears(*id).windows(2).any(is_unspared)
+                    && state.check_revocable(*id).is_ok()
+            };
+            let new = state.active().filter(goes);
+            new.chain(state.revoked_with(lost)).filter(|id| *id != lost).collect()
+        })
+    }
+
     /// Fails as [`Self::revoke`] would, and records nothing.
     pub fn check_revocable(&self, device: DeviceId) -> Result<()> {
         self.with(|state| state.check_revocable(device))

@@ -34,7 +34,10 @@ pub struct Exposure {
     pub followed: Vec<Option<DocPath>>,
     /// The documents that it wrote or that were ever in those places, each with its latest size.
     pub could_hold: Vec<(DocPath, u64)>,
-    /// The documents that it changed since it went missing.
+    /// How many documents its keys opened. It knew their names, and a thief could fetch any of them
+    /// without saying so.
+    pub within_reach: u64,
+    /// The documents that it changed since it went missing, with those that it deleted last.
     pub changed: Vec<Tampered>,
 }
 
@@ -119,6 +122,7 @@ impl Suspects {
         each_history(space, |history| {
             let files = history.iter().filter(could_read);
             let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
+            exposure.within_reach += u64::from(files.clone().next().is_some());
             if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path)) {
                 let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
                 exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
@@ -134,7 +138,10 @@ impl Suspects {
         })?;
         exposure.enrolled = enrolled.into_iter().collect();
         exposure.could_hold.sort();
-        exposure.changed.sort_by_key(|one| one.after.clone().or(one.before.clone()));
+        // A deletion is plain to see, and a quiet edit is not.
+        exposure
+            .changed
+            .sort_by_key(|one| (one.after.is_none(), one.after.clone().or(one.before.clone())));
         Ok((exposure, rewrites))
     }
 

@@ -1,6 +1,6 @@
 //! A member that is no admin comes to report a revocation as the admins do.
 
-use cranny_engine::{LinkStage, Stage};
+use cranny_engine::{LinkStage, Stage, StoreErrorKind};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Verb};
 
@@ -70,5 +70,23 @@ fn a_revoker_takes_the_archives_word_that_its_lost_device_had_ended_a_link() {
         phone.sync().await.unwrap();
         admin.machine().resume();
         phone.reach(&laptop, Stage::Done).await;
+    });
+}
+
+#[test]
+fn while_a_full_store_stops_the_move_the_revoker_says_so_and_a_member_says_cut_off() {
+    play(setup(), async |cluster| {
+        let (admin, [member, laptop]) = team(cluster, [ReadOnly, Writer]).await;
+        admin.write("plan", "secret").await.unwrap();
+        let full = on(cluster, Action::Fail(StoreErrorKind::Full), (&admin, Verb::Put), is_move);
+        admin.revoke(&laptop).await.unwrap();
+        caught(cluster, &full, 1).await;
+        let hindrance = || admin.space().revocation(laptop.id()).and_then(|it| it.hindrance);
+        until(cluster, "the revoker names the store", || hindrance().is_some()).await;
+        assert_eq!(admin.space().status().moving.unwrap().time_left, None);
+        member.reach(&laptop, Stage::CutOff).await;
+        assert_eq!([admin.stage(&laptop), member.stage(&laptop)], [Some(Stage::CutOff); 2]);
+        full.release();
+        member.reach(&laptop, Stage::Done).await;
     });
 }

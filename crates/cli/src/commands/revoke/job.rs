@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::plan::Plan;
+use super::plan::{Leaver, Plan};
 use crate::{
     commands::store::{instructions, last_step},
     context::Context,
@@ -43,6 +43,8 @@ pub struct Standing {
     pub folder: String,
     pub stage: Stage,
     pub waiting_for: Option<String>,
+    /// What keeps failing, such as a store.
+    pub hindrance: Option<String>,
     pub bytes_left: Option<u64>,
     pub in_outage: bool,
     /// Whether this device can do no more there.
@@ -60,6 +62,15 @@ impl<'a> Job<'a> {
     /// Why the latest attempt failed.
     pub fn trouble(&self) -> Option<Failure> {
         self.known.lock().trouble.clone()
+    }
+
+    /// Who goes from the space, given this `since` as well as what it has been told.
+    pub fn leavers(&self, since: Option<u64>) -> Vec<Leaver> {
+        let known = self.known.lock();
+        let Some(session) = &known.session else { return Vec::new() };
+        let mut lost = session.space.devices();
+        lost.retain(|device| known.targets.contains(&device.id));
+        Leaver::all(session, &lost, since)
     }
 
     /// Tells the space since when its targets are lost.
@@ -133,6 +144,7 @@ impl<'a> Job<'a> {
             folder: words::path(self.slot.folder()),
             stage: Stage::Pending,
             waiting_for: Some("the stores to answer".to_owned()),
+            hindrance: None,
             bytes_left: None,
             in_outage: known.trouble.is_some(),
             stuck,
@@ -163,10 +175,11 @@ impl Standing {
         {
             self.stage = slowest.stage;
             self.waiting_for = slowest.waiting_for.as_ref().map(words::safe);
+            self.hindrance = slowest.hindrance.as_ref().map(words::safe);
         }
         if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
             self.bytes_left = Some(moving.bytes_left);
-            if moving.bytes_left > 0 {
+            if moving.bytes_left > 0 && self.hindrance.is_none() {
                 self.waiting_for = Some(format!("the move: {}", words::moving(&moving)));
             }
         }
@@ -180,8 +193,9 @@ impl Standing {
         let mut removed = session.space.stores();
         removed.retain(|store| store.state == StoreState::Retired && is_awaited(&store.url));
         self.steps.extend(removed.iter().map(|store| last_step(session, store)));
-        self.in_outage |=
-            !removed.is_empty() || status.stores.iter().any(|store| store.trouble.is_some());
+        self.in_outage |= self.hindrance.is_some()
+            || !removed.is_empty()
+            || status.stores.iter().any(|store| store.trouble.is_some());
         for id in revocations.iter().flat_map(|revocation| &revocation.undecided) {
             let device = session.space.devices().into_iter().find(|device| device.id == *id);
             self.undecided.extend(device.map(|device| {

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long = "member", value_name = "NAME")]
     members: Vec<String>,
     /// When it went missing: now, 3h, yesterday or 2027-01-31. Devices that it let in since then are
-    /// revoked with it
+    /// revoked with it, and are named first
     #[arg(long, value_name = "WHEN", value_parser = when::moment)]
     since: Option<When>,
     /// The state to wait for
@@ -45,6 +45,20 @@ pub struct Args {
     /// Go ahead even if that leaves a space with no admin. Its recovery kit must then finish the job
     #[arg(long)]
     last_admin: bool,
+}
+
+impl Args {
+    fn since(&self) -> Option<u64> {
+        self.since.map(as_since)
+    }
+}
+
+/// A moment as a space takes it, for which "now" is later than anything that it has seen.
+fn as_since(when: When) -> u64 {
+    match when {
+        When::Now => u64::MAX,
+        When::At(moment) => moment,
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -69,6 +83,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let outcome = watch::until(goal, &plan, cx).await;
     for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
         session.folder.note_finished_revocations()?;
+        if session.signpost_owed()?.is_some() {
+            cx.warn(format!("{}: {}", words::path(session.root()), report::SIGNPOST_OWED));
+        }
     }
     for request in cx.device().requests()?.iter().filter(|it| it.target == Target::OutOfReach) {
         cx.warn(report::request_in_words(request));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cranny_device::{Request, Session, Slot, Target};
 use cranny_engine::DeviceInfo;
-use cranny_format::DeviceTag;
+use cranny_format::{DeviceTag, enrolment::Role};
 use futures::future::join_all;
 
 use super::Args;
@@ -13,23 +13,62 @@ use crate::{
     commands::join::NAMESAKE,
     context::Context,
     failure::{Failure, Kind},
-    when::When,
     words,
 };
 
 /// The next step after a name that matches nobody.
 pub const NOTHING_REVOKED: &str = "`cranny devices` lists them. Nothing was revoked.";
 
+/// How long, beyond the stores' staleness, the question waits for the latest list of devices.
+const LOOK_PATIENCE: Duration = Duration::from_secs(5);
+
 /// What the user has agreed to.
 pub struct Plan {
     pub requests: Vec<Request>,
     pub slots: Vec<Slot>,
+    /// The enrolments that were known to go when the user was asked.
+    pub known: Vec<Leaver>,
 }
 
-/// One enrolment that a name stands for.
+/// An enrolment that is to go.
+#[derive(Clone, PartialEq)]
+pub struct Leaver {
+    pub device: DeviceInfo,
+    pub folder: String,
+    /// Who let it in, if it goes only for that reason.
+    pub let_in_by: Option<String>,
+}
+
+impl Leaver {
+    /// These devices, and then those that go with them.
+    pub fn all(session: &Session, lost: &[DeviceInfo], since: Option<u64>) -> Vec<Self> {
+        let folder = words::path(session.root());
+        let leaver = |device, let_in_by| Self { device, folder: folder.clone(), let_in_by };
+        let along = session.revoked_along(lost, since);
+        let involved = [lost, &along].concat();
+        let along = along.into_iter().map(|device| {
+            let sponsor = device.sponsor.map(|sponsor| words::device_in(&involved, sponsor));
+            leaver(device, sponsor)
+        });
+        lost.iter().map(|device| leaver(device.clone(), None)).chain(along).collect()
+    }
+
+    /// One indented line.
+    pub fn in_words(&self) -> String {
+        let Self { device, folder, let_in_by } = self;
+        let why = match let_in_by {
+            Some(sponsor) => format!("let in by {sponsor} {}", words::ago(device.enrolled_at)),
+            None => {
+                format!("last seen {}", words::ago(device.active_at.unwrap_or(device.enrolled_at)))
+            }
+        };
+        format!("  {} ({}, {why}) in {folder}", words::device(device), words::role(device.role))
+    }
+}
+
+/// One enrolment that a name stands for, or that would go with it.
 struct Verdict {
-    device: DeviceInfo,
-    folder: String,
+    leaver: Leaver,
     /// Why this device may not revoke it.
     refusal: Option<cranny_engine::Error>,
 }
@@ -48,6 +87,13 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     let sessions: Vec<_> = opened.into_iter().flatten().collect();
     let me = cx.device().profile()?.tag;
 
+    if cx.will_ask() && args.since.is_some() {
+        // Whoever the lost device has let in meanwhile goes too, and must be in the question.
+        let glances = sessions.iter().map(|session| {
+            tokio::time::timeout(session.staleness() + LOOK_PATIENCE, session.catch_up())
+        });
+        cx.showing(|| "Looking for devices that it let in".to_owned(), join_all(glances)).await;
+    }
     let all_open = sessions.len() == slots.len();
     let mut targets = find(args, &sessions, all_open, me)?;
     let mut all_known = all_open;
@@ -72,29 +118,30 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
             let namesakes = cranny_device::namesakes(&session.space.devices());
             let is_one = |device: &DeviceInfo| namesakes.contains(&device.member);
             session.me().is_some_and(|me| is_one(&me))
-                && verdicts.iter().any(|it| is_one(&it.device))
+                && verdicts.iter().any(|it| is_one(&it.leaver.device))
         };
         return Err(match sessions.iter().any(has_namesake) {
             true => failure.and_hint(NAMESAKE.to_owned()).into(),
             false => failure.into(),
         });
     }
-    confirm(&verdicts, &targets, slots.len() - sessions.len(), cx).await?;
+    let allowed = verdicts.into_iter().filter(|verdict| verdict.refusal.is_none());
+    let known: Vec<_> = allowed.map(|verdict| verdict.leaver).collect();
+    for session in &sessions {
+        warn_if_saves_stop(session, &known, cx);
+    }
+    confirm(args, &known, &targets, slots.len() - sessions.len(), cx).await?;
 
-    let since = args.since.map(|since| match since {
-        When::Now => u64::MAX,
-        When::At(moment) => moment,
-    });
     let request = |(label, target)| Request {
         label,
         target,
-        since,
+        since: args.since(),
         last_admin: args.last_admin,
         slots: slots.iter().map(|slot| slot.id).collect(),
         found: false,
         refused: None,
     };
-    Ok(Plan { requests: targets.into_iter().map(request).collect(), slots })
+    Ok(Plan { requests: targets.into_iter().map(request).collect(), slots, known })
 }
 
 /// Each name with what it stands for. One that no open space knows stays as typed.
@@ -151,44 +198,67 @@ async fn check(
         }
         let refusal = |device: &DeviceInfo| session.space.check_revocable(device.id).err();
         let is_allowed = leaving.iter().all(|device| refusal(device).is_none());
-        if is_allowed && !args.last_admin && session.are_last_admins(&leaving).await? {
+        let leavers = Leaver::all(session, &leaving, args.since().filter(|_| is_allowed));
+        let all: Vec<_> = leavers.iter().map(|leaver| leaver.device.clone()).collect();
+        if is_allowed && !args.last_admin && session.are_last_admins(&all).await? {
             let failure = Failure::error(format!("that would leave {folder} with no admin"));
             let hint = "Make another admin with `cranny role`. If the last one is lost, add \
                         --last-admin to cut it off, then finish with `cranny recover`.";
             return Err(failure.hint(hint).into());
         }
-        verdicts.extend(leaving.into_iter().map(|device| Verdict {
-            refusal: refusal(&device),
-            folder: folder.clone(),
-            device,
-        }));
+        let judge = |leaver: Leaver| Verdict { refusal: refusal(&leaver.device), leaver };
+        verdicts.extend(leavers.into_iter().map(judge));
     }
     Ok(verdicts)
 }
 
+/// Only an admin can change the keys, and nobody saves under keys that a revoked device has.
+fn warn_if_saves_stop(session: &Session, leavers: &[Leaver], cx: &Context) {
+    let folder = words::path(session.root());
+    let is_new = |leaver: &Leaver| leaver.folder == folder && !leaver.device.revoked;
+    if leavers.iter().any(is_new) && session.space.status().role < Role::Admin {
+        cx.warn(format!(
+            "Nobody can save in {folder} from now until an admin's device changes the keys. Their \
+             changes wait, and none is lost. Ask an admin to run `cranny sync`."
+        ));
+    }
+}
+
 /// Shows who would go, and asks.
 async fn confirm(
-    verdicts: &[Verdict],
+    args: &Args,
+    leavers: &[Leaver],
     targets: &[(String, Target)],
     unopened: usize,
     cx: &Context,
 ) -> Result<()> {
-    let mut list = String::new();
-    for Verdict { device, folder, refusal } in verdicts {
-        if !device.revoked && refusal.is_none() {
-            let seen = words::ago(device.active_at.unwrap_or(device.enrolled_at));
-            let (name, role) = (words::device(device), words::role(device.role));
-            list += &format!("  {name} ({role}, last seen {seen}) in {folder}\n");
-        }
-    }
+    let still_in = leavers.iter().filter(|leaver| !leaver.device.revoked);
+    let mut lines: Vec<_> = still_in.map(Leaver::in_words).collect();
     if unopened > 0 {
         let names =
             words::safe(targets.iter().map(|(label, _)| &label[..]).collect::<Vec<_>>().join(", "));
         let spaces = words::count(unopened, "space");
-        list += &format!("  whoever is called {names} in {spaces} that cannot be reached now\n");
+        lines.push(format!("  whoever is called {names} in {spaces} that cannot be reached now"));
     }
-    if list.is_empty() {
+    if lines.is_empty() {
         return Ok(());
     }
-    cx.confirm(&format!("This cannot be undone. It revokes:\n{list}Go ahead?")).await
+    if args.since.is_some() {
+        lines
+            .push("  any device that those have let in, and that this one has not heard of".into());
+    }
+    if leavers.iter().any(|leaver| leaver.let_in_by.is_some() && !leaver.device.revoked) {
+        lines.push("A later --since keeps those that were let in before it.".into());
+    }
+    confirm_list(&lines, cx).await
+}
+
+/// Names who goes, before anything is recorded.
+pub async fn confirm_list(lines: &[String], cx: &Context) -> Result<()> {
+    let text = format!("This cannot be undone. It revokes:\n{}", lines.join("\n"));
+    cx.confirm(&format!("{text}\nGo ahead?")).await?;
+    if !cx.will_ask() {
+        cx.explain(text);
+    }
+    Ok(())
 }

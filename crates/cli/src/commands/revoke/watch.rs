@@ -9,14 +9,14 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{
+    as_since,
     job::{Job, RETRY_EVERY, Standing},
-    plan::{NOTHING_REVOKED, Plan},
+    plan::{Leaver, NOTHING_REVOKED, Plan, confirm_list},
 };
 use crate::{
     context::Context,
     failure::{Failure, Kind},
-    when::{self, When},
-    words,
+    when, words,
 };
 
 /// Looking touches no store, and every moment of delay is added to the time to `cut off`.
@@ -28,6 +28,9 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(30);
 /// With no `--timeout`, how long to stay while nothing advances for any other reason, such as no
 /// admin being online. It outlasts the fixed waits of a space with very stale stores.
 const STALL_PATIENCE: Duration = Duration::from_secs(600);
+
+/// A failure that passes sooner than this is not worth a line.
+const HICCUP: Duration = Duration::from_secs(3);
 
 pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     let jobs: Vec<_> = plan.slots.iter().map(Job::new).collect();
@@ -43,10 +46,10 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     };
     let who =
         words::safe(plan.requests.iter().map(|r| &r.label[..]).collect::<Vec<_>>().join(", "));
-    announce(Stage::Pending, &who, &standings(&jobs), cx);
+    announce(Stage::Pending, &who, &standings(&jobs), &plan.known, cx);
     let reached = tokio::select! {
         never = work => never,
-        reached = cx.within(narrate(goal, &jobs, &who, cx)) => reached.unwrap_or(Ok(false))?,
+        reached = cx.within(narrate(goal, &jobs, plan, &who, cx)) => reached.unwrap_or(Ok(false))?,
     };
     if reached {
         return Ok(());
@@ -55,9 +58,16 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
 }
 
 /// Says each state as it becomes true. Returns whether the goal was reached.
-async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Result<bool> {
+async fn narrate(
+    goal: Stage,
+    jobs: &[Job<'_>],
+    plan: &Plan,
+    who: &str,
+    cx: &Context,
+) -> Result<bool> {
     let (mut last, mut changed_at) = (Vec::new(), Instant::now());
     let (mut announced, mut told) = (Stage::Pending, BTreeSet::new());
+    let mut named: BTreeSet<_> = plan.known.iter().map(|leaver| leaver.device.id).collect();
     loop {
         let now = standings(jobs);
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
@@ -69,7 +79,11 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
         }
         for stage in [Stage::CutOff, Stage::Done] {
             if stage > announced && stage <= slowest.stage.min(goal) {
-                announce(stage, who, &now, cx);
+                let leavers: Vec<_> = jobs.iter().flat_map(|job| job.leavers(None)).collect();
+                for leaver in leavers.iter().filter(|leaver| named.insert(leaver.device.id)) {
+                    cx.explain(format!("This also revokes:\n{}", leaver.in_words()));
+                }
+                announce(stage, who, &now, &leavers, cx);
                 announced = stage;
             }
         }
@@ -79,6 +93,11 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
             }
         }
         let mut short = now.iter().filter(|space| space.stage < goal);
+        for space in short.clone().filter(|_| changed_at.elapsed() > HICCUP) {
+            if let Some(why) = space.hindrance.as_ref().filter(|why| told.insert((*why).clone())) {
+                cx.warn(format!("Held up in {}: {why}.", space.folder));
+            }
+        }
         if short.clone().all(|space| space.stuck) {
             return Ok(short.next().is_none());
         }
@@ -110,7 +129,7 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
     }
 }
 
-fn announce(stage: Stage, who: &str, spaces: &[Standing], cx: &Context) {
+fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx: &Context) {
     let text = match stage {
         Stage::Pending => {
             format!("pending: {who} may still fetch documents. Keep this device online.")
@@ -132,7 +151,11 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], cx: &Context) {
         json!({"folder": space.folder, "stage": words::stage(space.stage), "waiting_for": space.waiting_for})
     });
     let state = words::stage(stage);
-    cx.say_once(state, json!({"state": state, "spaces": spaces.collect::<Value>()}), text);
+    let devices = leavers.iter().map(|Leaver { device, folder, let_in_by }| {
+        json!({"device": words::device(device), "folder": folder, "let_in_by": let_in_by})
+    });
+    let (spaces, devices): (Value, Value) = (spaces.collect(), devices.collect());
+    cx.say_once(state, json!({"state": state, "spaces": spaces, "devices": devices}), text);
 }
 
 /// Settles what becomes of devices that the lost one let in lately.
@@ -146,12 +169,16 @@ async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], who: &str, cx: &Contex
     let since = loop {
         let answer = cx.prompt(&prompt).await?;
         match when::moment(&answer) {
-            Ok(When::Now) => break u64::MAX,
-            Ok(When::At(moment)) => break moment,
+            Ok(when) => break as_since(when),
             Err(_) if answer.is_empty() => return Err(shortfall(Stage::Done, jobs, who).into()),
             Err(how) => prompt = format!("{answer:?} is not a time: {how}:"),
         }
     };
+    let leavers = jobs.iter().flat_map(|job| job.leavers(Some(since)));
+    let more: Vec<_> = leavers.filter(|it| !it.device.revoked).map(|it| it.in_words()).collect();
+    if !more.is_empty() && confirm_list(&more, cx).await.is_err() {
+        return Err(shortfall(Stage::Done, jobs, who).into());
+    }
     jobs.iter().try_for_each(|job| job.set_since(since))
 }
 

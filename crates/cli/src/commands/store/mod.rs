@@ -135,11 +135,11 @@ async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
         Some(moving) => format!("Moving data: {}", words::moving(&moving)),
         None => "Telling the other devices".to_owned(),
     };
-    cx.showing(progress, cx.retry(|| session.space.tend())).await.map_err(|failure| {
-        failure
-            .hint("The change is remembered. `cranny sync` or `cranny run` will finish it.")
-            .into()
-    })
+    let tended = cx.showing(progress, cx.retry(|| session.space.tend())).await;
+    // The change may hold already, even if data is still moving.
+    super::signpost::show_if_owed(session, cx).await?;
+    let remembered = "The change is remembered. `cranny sync` or `cranny run` will finish it.";
+    Ok(tended.map_err(|failure| failure.hint(remembered))?)
 }
 
 /// A space and its store, as a command line names them.
