@@ -99,6 +99,16 @@ impl Loot {
         self.root.clone().map(DeviceKeys::new)
     }
 
+    /// The same knowledge, with the keys of a device that the thief has enrolled. It opens no pickup.
+    pub fn with_keys(&self, keys: &DeviceKeys) -> Self {
+        let (root, unwrap_key) = (keys.root().clone(), keys.root().clone());
+        Self {
+            root: Some(root),
+            anchor: Anchor { unwrap_key, ..self.anchor.clone() },
+            ..self.clone()
+        }
+    }
+
     /// The epoch keys found so far.
     pub fn epoch_keys(&self) -> impl Iterator<Item = &EpochKey> {
         self.keys.values()
@@ -278,7 +288,8 @@ impl Loot {
         rotations.iter().for_each(|(issuer, number)| self.learn_rotation(*issuer, *number));
     }
 
-    pub(crate) fn learn_key(&mut self, key: &EpochKey) {
+    /// Adds an epoch key.
+    pub fn learn_key(&mut self, key: &EpochKey) {
         self.keys.insert(key.commit().name, key.clone());
     }
 }

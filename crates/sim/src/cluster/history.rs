@@ -12,12 +12,17 @@ use cranny_engine::{Space, VersionRef};
 use cranny_format::{
     DeviceId, DocId, DocPath, Name,
     code::Kit,
+    keys::DeviceKeys,
     link::{Link, LinkId},
     pickup::Anchor,
 };
 use parking_lot::Mutex;
 
-use crate::{MachineId, promises::Harm};
+use crate::{
+    MachineId,
+    promises::Harm,
+    records::{Claim, Sources},
+};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -54,11 +59,19 @@ pub(crate) struct History {
     pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
+    /// Whether a thief has signed an epoch, which may describe the stores falsely.
+    pub has_forged_epochs: bool,
+    /// How many thieves have tricks left to play.
+    pub forgers: usize,
     /// How many attempts to leave for a journey are under way.
     pub departures: usize,
     /// When each device that left for a journey began to read its log back, and when it stopped.
     pub journeys: BTreeMap<DeviceId, Range<Duration>>,
     pub strikes: Vec<Strike>,
+    /// The writes that a thief signed. Nothing is known of their content.
+    pub forged: BTreeSet<VersionRef>,
+    /// What else a thief has signed that its role allowed.
+    pub signed: Vec<Claim>,
     /// What thieves and twins had spoiled when the ledger had this many writes.
     pub harm: Mutex<(usize, Arc<Harm>)>,
     /// The names in epochs that missed a joining admin, which then revoked all their holders.
@@ -102,6 +115,8 @@ pub(crate) struct Case {
     pub done_at: Option<Duration>,
     /// What a thief with its live keys knows.
     pub loot: Option<Loot>,
+    /// The keys that the thief has enrolled, or tried to.
+    pub puppets: Vec<DeviceKeys>,
 }
 
 /// One attack by a vandal with a device's live keys.
@@ -203,7 +218,8 @@ impl History {
         self.is_lost(device)
             || self.is_accomplice(device)
             || self.ghosts.contains(&device)
-            || self.listed_revoked.contains(&device) && self.is_suspect(device)
+            || self.listed_revoked.contains(&device)
+                && (self.is_suspect(device) || self.is_accused(device))
     }
 
     /// The devices that a thief enrolled through this one.
@@ -238,6 +254,22 @@ impl History {
         self.sponsors
             .iter()
             .filter_map(move |(machine, sponsor)| Some((*sponsor, joiner(machine)?)))
+    }
+
+    pub fn sources(&self) -> Sources {
+        Sources {
+            kit: self.kit.clone().expect("the space has been created"),
+            anchors: self.anchors.values().flatten().cloned().collect(),
+            puppets: self.cases.values().flat_map(|case| &case.puppets).cloned().collect(),
+            thieves: self.strikes.iter().map(|strike| strike.from).collect(),
+        }
+    }
+
+    /// Whether a thief has revoked this device or one that vouched for it, and had the right to.
+    pub fn is_accused(&self, device: DeviceId) -> bool {
+        let accuses =
+            |it: &Claim| matches!(it, Claim::Revoke(id) if self.descends_from(device, *id));
+        self.signed.iter().any(accuses)
     }
 
     /// Whether a machine is a thief's own.

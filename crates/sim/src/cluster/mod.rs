@@ -1,5 +1,6 @@
 //! A space of simulated devices, watched by a checker for each promise.
 
+mod forger;
 pub(crate) mod history;
 mod links;
 mod node;
@@ -24,6 +25,7 @@ pub use user::NOW;
 use crate::{
     DiskImage, Excuse, SimStore, StoreProfile, Threat, World,
     promises::{self, Excuses},
+    records::Records,
 };
 
 /// Longer than any run's faults last.
@@ -216,6 +218,14 @@ impl Cluster {
     /// How often the checkers have granted each excuse.
     pub fn excuses_used(&self) -> BTreeMap<Excuse, u64> {
         self.excuses.used()
+    }
+
+    /// Narrates every epoch and log entry that reached a store.
+    pub(crate) fn tell_records(&self) {
+        if self.setup.narrate {
+            let sources = self.history().sources();
+            eprint!("{}", self.world.with_ledger(|ledger| Records::read(ledger, &sources)));
+        }
     }
 
     pub(crate) fn tell(&self, what: fmt::Arguments<'_>) {

@@ -59,7 +59,7 @@ impl Node {
         self.end_strike(&thief);
     }
 
-    fn end_strike(&self, thief: &Process) {
+    pub(super) fn end_strike(&self, thief: &Process) {
         let profiles = self.world().stores().into_iter().map(|store| store.profile());
         // A request that failed may still land.
         let delay = |it: StoreProfile| {
@@ -71,7 +71,7 @@ impl Node {
         strike.expect("it has begun").shown_at = shown_at;
     }
 
-    fn begin_strike(&self) -> Process {
+    pub(super) fn begin_strike(&self) -> Process {
         let process = self.world().add_machine().boot();
         let (from, keys_of, at) = (process.machine().id(), self.id(), self.world().now());
         self.history().strikes.push(Strike { from, keys_of, at, shown_at: None });

@@ -14,7 +14,7 @@ use super::{
 use crate::{Cluster, MachineId, Node, SimStore, cluster::history::History};
 
 /// The promise.
-const SEEN_WITHIN: Duration = Duration::from_secs(30);
+pub(super) const SEEN_WITHIN: Duration = Duration::from_secs(30);
 
 /// The most that a store may fail at random and still count as up.
 const FAILURE_CHANCE_MAX: f64 = 0.02;

@@ -28,7 +28,9 @@ pub enum Excuse {
     ErasedRecord,
     /// News was late while a thief who had touched the hints was not yet revoked.
     ThiefAtWork,
-    /// A copy of the device overwrote the only record of it.
+    /// A thief signed this very edit, drop or revocation, and the stolen device's role allowed it.
+    SignedInRole,
+    /// A copy of the device overwrote or deleted the only record of it.
     TwinOverwrote,
     /// A copy of the device freed, or left behind, what only its twin knew of.
     TwinUnaware,
@@ -54,7 +56,7 @@ impl Threat {
         use Excuse::*;
         match excuse {
             PutOnItsWay | BackupBroughtBack => true,
-            ThiefTouched | ErasedRecord | ThiefAtWork => self == Self::Thief,
+            ThiefTouched | ErasedRecord | ThiefAtWork | SignedInRole => self == Self::Thief,
             TwinOverwrote | TwinUnaware => self == Self::Clones,
             TwoShares | PutByTheRevoked | EpochMissedAdmin => false,
         }

@@ -9,7 +9,11 @@ use std::{
 };
 
 use cranny_engine::VersionRef;
-use cranny_format::{DeviceId, Hash, Name, document::BlobId, epoch::EpochId};
+use cranny_format::{
+    DeviceId, Hash, Name,
+    document::{BlobId, UploadId},
+    epoch::EpochId,
+};
 
 use super::Excuse::{self, *};
 use crate::{
@@ -29,6 +33,8 @@ pub(crate) struct Harm {
     first_puts: BTreeMap<Name, Duration>,
     /// The names that a thief then deleted or overwrote, before its `done`.
     touched: BTreeSet<Name>,
+    /// The log entries that one copy of a device put, and another took for its own litter.
+    cut_by_twins: BTreeSet<Name>,
     manifests: BTreeMap<Hash, Hidden>,
     enrolments: BTreeMap<DeviceId, Hidden>,
 }
@@ -67,9 +73,8 @@ impl History {
 
 impl Harm {
     fn assess(ledger: &Ledger, history: &History) -> Self {
-        let is_honest = |machine| !history.is_thief(machine);
-        let kit = history.kit.as_ref().expect("the space has been created");
-        let records = Records::read(ledger, kit, history.anchors.values().flatten(), is_honest);
+        let sources = history.sources();
+        let (records, is_honest) = (Records::read(ledger, &sources), |it| sources.is_honest(it));
         let mut harm = Self { records, ..Self::default() };
         let thieves: BTreeSet<_> = history.harmful_strikes().map(|strike| strike.from).collect();
         for (name, marks) in ledger.all() {
@@ -83,7 +88,19 @@ impl Harm {
                 harm.touched.insert(name);
             }
         }
-        (harm.manifests, harm.enrolments) = harm.trace();
+        harm.cut_by_twins = harm.find_cuts_by_twins(ledger, history);
+        // A carrier counts only once its own enrolment is known to be within reach.
+        let mut carriers = BTreeSet::new();
+        loop {
+            (harm.manifests, harm.enrolments) = harm.trace(&carriers);
+            let authors = harm.records.entries.iter().map(|entry| entry.own.author);
+            let known = authors.filter(|id| harm.enrolment(*id).is_none_or(|it| it.until != NEVER));
+            let count = carriers.len();
+            carriers.extend(known);
+            if carriers.len() == count {
+                break;
+            }
+        }
         harm
     }
 
@@ -151,6 +168,16 @@ impl Harm {
             || hidden.any(|it| (it.excuse, it.until) == (ErasedRecord, NEVER))
     }
 
+    /// The uploads that hold a version's content.
+    pub(super) fn uploads_of(&self, wanted: VersionRef) -> BTreeSet<UploadId> {
+        let claims = self.records.statements().flat_map(|(_, statement)| &statement.claims);
+        let blobs = claims.flat_map(|claim| match claim {
+            Claim::Version { version, blobs, .. } if *version == wanted => &blobs[..],
+            _ => &[],
+        });
+        blobs.map(|blob| blob.upload).collect()
+    }
+
     /// What destroyed a version's content, or kept the move and the compactors from knowing of it.
     pub(super) fn content(&self, wanted: VersionRef) -> Option<Excuse> {
         let (entry, statement, blobs) = self.records.statements().find_map(|(entry, it)| {
@@ -187,11 +214,17 @@ impl Harm {
     }
 
     /// Finds the hidden manifests. A chain is hidden from its first gap on, and with its enrolment.
-    fn trace(&self) -> (BTreeMap<Hash, Hidden>, BTreeMap<DeviceId, Hidden>) {
+    fn trace(
+        &self,
+        carriers: &BTreeSet<DeviceId>,
+    ) -> (BTreeMap<Hash, Hidden>, BTreeMap<DeviceId, Hidden>) {
         let closings = self.closings();
         let mut holders = BTreeMap::<Hash, Vec<_>>::new();
         let mut chains = Vec::<(DeviceId, BTreeMap<u64, BTreeMap<Hash, &Statement>>)>::new();
-        for (entry, statement) in self.records.statements() {
+        let is_heard = |(entry, it): &(&Entry, &Statement)| {
+            entry.own.author == it.author || carriers.contains(&entry.own.author)
+        };
+        for (entry, statement) in self.records.statements().filter(is_heard) {
             holders
                 .entry(statement.hash)
                 .or_default()
@@ -233,18 +266,35 @@ impl Harm {
         let is_own =
             |excuse: &Excuse| *excuse == ErasedRecord || rotation.issuer == entry.own.author;
         let is_twin = |it: &Entry| it.name == entry.name && it.from != entry.from;
-        (self.is_past_a_gap(entry).then_some(ErasedRecord))
+        (self.is_past_a_gap(entry, &self.touched).then_some(ErasedRecord))
+            .or_else(|| self.is_past_a_gap(entry, &self.cut_by_twins).then_some(TwinOverwrote))
             .or_else(|| self.records.entries.iter().any(is_twin).then_some(TwinOverwrote))
             .or_else(|| self.lost_epoch(rotation, closings).filter(is_own))
     }
 
     /// Readers stop at the first entry of a log that is gone.
-    fn is_past_a_gap(&self, entry: &Entry) -> bool {
+    fn is_past_a_gap(&self, entry: &Entry, gone: &BTreeSet<Name>) -> bool {
         self.records.entries.iter().any(|it| {
             (it.epoch, it.own.author) == (entry.epoch, entry.own.author)
                 && it.position <= entry.position
-                && self.is_touched(it.name)
+                && gone.contains(&it.name)
         })
+    }
+
+    fn find_cuts_by_twins(&self, ledger: &Ledger, history: &History) -> BTreeSet<Name> {
+        let closings = self.closings();
+        let is_cut = |entry: &&Entry| {
+            let closers =
+                closings.iter().filter(|it| self.records.follows(it.archive.below, entry.epoch));
+            let closed_at = closers.map(|closing| closing.at).min().unwrap_or(NEVER);
+            ledger.of(entry.name).iter().any(|Mark { request, at, .. }| {
+                request.verb == Verb::Delete
+                    && (entry.at..closed_at).contains(at)
+                    && request.from != entry.from
+                    && history.devices.get(&request.from) == Some(&entry.own.author)
+            })
+        };
+        self.records.entries.iter().filter(is_cut).map(|entry| entry.name).collect()
     }
 
     /// Whether a thief erased the way to an epoch. Devices read each issuer's grants in order.
@@ -271,7 +321,7 @@ impl Harm {
             let archive = statement.archive.as_ref()?;
             let mut places = archive.blobs.iter().filter_map(|blob| self.last_place(*blob));
             let mut epoch = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
-            let is_spoiled = self.is_past_a_gap(entry)
+            let is_spoiled = self.is_past_a_gap(entry, &self.touched)
                 || epoch.any(|it| self.is_barred(it))
                 || places.any(|(name, _)| self.is_touched(name));
             Some(Closing { archive, at: entry.at, is_intact: !is_spoiled })

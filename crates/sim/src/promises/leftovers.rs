@@ -46,7 +46,10 @@ pub(super) fn excuse_for(
         |it: &&Mark| it.request.verb == Verb::Delete && !history.is_thief(it.request.from);
     let deletions = marks.iter().filter(on_store).filter(is_deletion).map(|it| it.at).collect();
     let copy = Leftover { world, target, served, moment, store, marks: &marks, put, deletions };
-    if history.is_thief(put.request.from) {
+    // A reader copies what it finds on one store to the others.
+    let origin =
+        marks.iter().find(|it| it.record.is_some() && it.record == put.record).unwrap_or(put);
+    if history.is_thief(put.request.from) || history.is_thief(origin.request.from) {
         Some(ThiefTouched)
     } else if copy.was_on_its_way(&history) {
         Some(PutOnItsWay)

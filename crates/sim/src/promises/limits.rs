@@ -7,11 +7,13 @@ use cranny_engine::{Error, Space, VersionRef};
 use cranny_format::{
     DeviceId, Name,
     enrolment::Role,
+    parity::Parity,
     pickup::{Share, read_quorum},
 };
 
 use super::{
     Excuse::{self, *},
+    delivery::SEEN_WITHIN,
     harm::NEVER,
     revocation::may_have_pickup_back,
 };
@@ -75,13 +77,14 @@ pub(super) fn may_be_beyond_repair(cluster: &Cluster) -> Option<Excuse> {
     (harm.has_cut_the_way() && !staying.iter().any(is_elder)).then_some(ErasedRecord)
 }
 
-/// What hides a device's enrolment at present.
+/// What hides a device's enrolment, or did so lately that readers need not have it yet.
 pub(super) fn may_be_unenrolled(
     world: &World,
     history: &History,
     device: DeviceId,
 ) -> Option<Excuse> {
-    history.harm(world).enrolment(device).filter(|it| it.until == NEVER).map(|it| it.excuse)
+    let hidden = history.harm(world).enrolment(device);
+    hidden.filter(|it| it.until.saturating_add(SEEN_WITHIN) > world.now()).map(|it| it.excuse)
 }
 
 /// Whether a write was never reported saved, and its author then lost its disk or its place.
@@ -108,7 +111,14 @@ pub(super) fn may_be_lost(world: &World, history: &History, version: VersionRef)
     let cut_off_at = history.cases.get(&write.author).and_then(|case| case.cut_off_at);
     let in_vain = cut_off_at.filter(|at| *at <= write.written_at);
     (hidden.map(|it| it.excuse))
+        .or_else(|| may_be_dropped_by_thief(history, version))
         .or_else(|| in_vain.and_then(|_| may_have_pickup_back(world, history, write.author)))
+}
+
+/// A stolen admin can drop any version, and with it the proof that its forebears were seen.
+pub(super) fn may_be_dropped_by_thief(history: &History, version: VersionRef) -> Option<Excuse> {
+    let mut line = history.descendants(version).into_iter().chain([version]);
+    line.any(|it| history.signed.contains(&Claim::Drop(it))).then_some(SignedInRole)
 }
 
 /// What destroyed the content of a version that a device shows only by a successor of the engine's
@@ -156,7 +166,12 @@ pub(super) fn may_be_destroyed(
     history: &History,
     version: VersionRef,
 ) -> Option<Excuse> {
-    history.harm(world).content(version)
+    let harm = history.harm(world);
+    let is_freed = |upload| history.signed.contains(&Claim::Free(upload));
+    let is_signed_away = history.forged.contains(&version)
+        || history.signed.contains(&Claim::Drop(version))
+        || harm.uploads_of(version).into_iter().any(is_freed);
+    harm.content(version).or(is_signed_away.then_some(SignedInRole))
 }
 
 /// Why a device cannot gather its pickup.
@@ -221,7 +236,7 @@ pub(super) fn is_short_of_shares(node: &Node) -> Option<Excuse> {
 struct HeldShare {
     home: SimStore,
     name: Name,
-    /// Whether its store has it.
+    /// Whether its store has it, or a parity in its place.
     whole: bool,
 }
 
@@ -230,7 +245,11 @@ fn shares_of(node: &Node) -> Option<Vec<HeldShare>> {
     let shares = anchor.homes.iter().enumerate().map(|(index, home)| {
         let home = node.world().store(u32::from_be_bytes(home.id.0) as usize);
         let place = anchor.ticket.share(index, &anchor.unwrap_key);
-        let whole = home.peek(place.name).is_some_and(|bytes| place.open::<Share>(bytes).is_ok());
+        let whole = home.peek(place.name).is_some_and(|sealed| {
+            let key = home.peek(anchor.ticket.parity_key().name);
+            place.open::<Share>(sealed.clone()).is_ok()
+                || key.is_some_and(|key| Parity { sealed, key }.open(&anchor.ticket, index).is_ok())
+        });
         HeldShare { home, name: place.name, whole }
     });
     Some(shares.collect())

@@ -9,6 +9,7 @@ use cranny_format::{DocId, link::Link};
 use super::{
     Excuse, demand, judge,
     leftovers::{Moment, excuse_for},
+    limits::may_be_destroyed,
 };
 use crate::{Cluster, Node, records::Claim};
 
@@ -55,7 +56,8 @@ pub(crate) fn check_opened(cluster: &Cluster, link: &Link, answer: &Result<Vec<u
     };
     let mut versions = history.writes.iter().filter(|(version, _)| version.doc == *doc);
     let is_one = versions.any(|(_, write)| write.bytes.as_deref() == Some(bytes));
-    demand!(Views, is_one, "a link shows bytes that its document never had");
+    let is_forged = history.forged.iter().any(|version| version.doc == *doc);
+    demand!(Views, is_one || is_forged, "a link shows bytes that its document never had");
 }
 
 /// Checks that, in a healthy world, each link comes to show its document or to end.
@@ -85,7 +87,9 @@ fn may_be_spoiled(witness: &Node, link: &Link) -> Option<Excuse> {
     let mut versions = history.writes.keys().filter(|version| version.doc == doc);
     (names.any(|name| harm.is_touched(name)).then_some(Excuse::ThiefTouched))
         .or_else(|| harm.claim(|_, claim| *claim == Claim::Link(id)).map(|it| it.excuse))
-        .or_else(|| versions.find_map(|version| harm.content(*version)))
+        .or_else(|| {
+            versions.find_map(|version| may_be_destroyed(witness.world(), &history, *version))
+        })
 }
 
 async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) -> bool {

@@ -74,7 +74,13 @@ pub(crate) fn check_rewind(node: &Node, space: &Space, rewind: &Rewind, rewrites
 /// files, and brings back each file that only the thief has changed.
 pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrites: &[Rewrite]) {
     let history = node.history();
-    let is_theirs = |author: DeviceId| history.descends_from(author, suspects.device);
+    let is_puppet = |author| {
+        let mut cases =
+            history.cases.iter().filter(|(id, _)| history.descends_from(**id, suspects.device));
+        cases.any(|(_, case)| case.puppets.iter().any(|keys| keys.id() == author))
+    };
+    let is_theirs =
+        |author: DeviceId| history.descends_from(author, suspects.device) || is_puppet(author);
     let bases: BTreeSet<_> = rewrites.iter().flat_map(|rewrite| &rewrite.base).collect();
     for base in &bases {
         let author = space.revision(**base).ok().flatten().map(|revision| revision.author);
@@ -98,11 +104,14 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
     }
 }
 
-/// Whether the record settles what was there at a given time: no clock has jumped, and the device
+/// Whether the record settles what was there at a given time: no thief has signed, no clock has jumped, and the device
 /// keeps no file that the engine wrote in place of one that was destroyed.
 fn can_judge(history: &History, space: &Space) -> bool {
     let mut files = space.revisions().flatten().filter(|revision| revision.file.is_some());
-    history.skew.is_zero() && files.all(|file| history.writes.contains_key(&file.version))
+    let is_known = history.forged.is_empty() && history.signed.is_empty();
+    is_known
+        && history.skew.is_zero()
+        && files.all(|file| history.writes.contains_key(&file.version))
 }
 
 /// Whether compaction has taken any version that the device had.

@@ -13,6 +13,7 @@ use crate::Node;
 /// Judges the answer to one read.
 pub(crate) fn check_read(node: &Node, version: VersionRef, answer: &Result<Vec<u8>>) {
     match answer {
+        _ if node.history().forged.contains(&version) => {}
         // The engine itself brings an earlier version back, in place of one whose content a vandal
         // or a clone destroyed.
         _ if !node.history().writes.contains_key(&version) => {

@@ -69,7 +69,7 @@ fn note_done(node: &Node, device: DeviceId, with_accomplices: bool) {
         listed.iter().any(|it| it.id == *id)
             || may_be_unenrolled(node.world(), &node.history(), *id).is_none()
     });
-    check_keys_open_nothing(node, device, Moment::Reported);
+    check_keys_open_nothing(node, device, Moment::Reported, with_accomplices);
     for accomplice in accomplices.into_iter().filter(|_| with_accomplices) {
         note_done(node, accomplice, true);
     }
@@ -105,10 +105,25 @@ pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, moment: Mo
     }
 }
 
-/// Checks that the device's live keys lead to no record and no content.
-pub(super) fn check_keys_open_nothing(node: &Node, device: DeviceId, moment: Moment) {
-    let case = node.history().cases.get(&device).map(|case| (case.loot.clone(), case.asked_at));
-    let Some((Some(mut loot), asked_at)) = case else { return };
+/// Checks that the device's live keys lead to no record and no content, nor perhaps those that it
+/// enrolled.
+pub(super) fn check_keys_open_nothing(
+    node: &Node,
+    device: DeviceId,
+    moment: Moment,
+    with_puppets: bool,
+) {
+    let case = node
+        .history()
+        .cases
+        .get(&device)
+        .map(|it| (it.loot.clone(), it.puppets.clone(), it.asked_at));
+    let Some((Some(mut loot), puppets, asked_at)) = case else { return };
+    for puppet in puppets.iter().filter(|_| with_puppets) {
+        let mut theirs = loot.with_keys(puppet);
+        eavesdrop(node.world(), &mut theirs, asked_at.unwrap_or_default());
+        theirs.epoch_keys().for_each(|key| loot.learn_key(key));
+    }
     // The logs and grants that are deleted by now named blobs and epochs that must be gone too.
     eavesdrop(node.world(), &mut loot, asked_at.unwrap_or_default());
     // An object counts even if this thief has a copy already, as a slower one would not.

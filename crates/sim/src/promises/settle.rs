@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Error, Space, Stage, Status};
+use cranny_engine::{Error, Outstanding, Space, Stage, Status};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -127,6 +127,9 @@ impl Cluster {
                 space.set_store(spec).map_err(|error| error.to_string())?;
             }
         }
+        if self.history().has_forged_epochs {
+            self.look_over_stores(&space).map_err(|error| error.to_string())?;
+        }
         for device in self.devices_to_revoke(admin) {
             let report = space.revocation(device);
             if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {
@@ -175,6 +178,30 @@ impl Cluster {
             return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
+    }
+
+    /// Puts right what a stolen admin has said of the stores, and cancels the credentials that it made
+    /// up, as the manual and `revoke` tell an admin to.
+    fn look_over_stores(&self, space: &Space) -> cranny_engine::Result<()> {
+        let stores = self.world().stores();
+        let real = |id| stores.iter().find(|store| store.spec().id == id);
+        for told in space.stores().into_iter().filter(|it| it.state != StoreState::Destroyed) {
+            let spec = match real(told.id) {
+                Some(store) => StoreSpec { state: told.state, ..store.spec() },
+                None => StoreSpec { state: StoreState::Destroyed, ..told.clone() },
+            };
+            if spec != told {
+                space.set_store(spec)?;
+            }
+        }
+        for device in space.devices().into_iter().filter(|device| device.revoked) {
+            for Outstanding { credential, .. } in space.outstanding_credentials(device.id) {
+                let store = real(credential.store);
+                let store = store.filter(|it| it.spec().credential != credential.secret);
+                store.inspect(|store| store.cancel_credential(&credential.secret));
+            }
+        }
+        Ok(())
     }
 
     /// If a vandal has destroyed an archive that none of the admins has read, does as one of them
@@ -251,7 +278,7 @@ impl Cluster {
             .collect();
         for device in done {
             revocation::check_disk_opens_nothing(witness, device, moment);
-            revocation::check_keys_open_nothing(witness, device, moment);
+            revocation::check_keys_open_nothing(witness, device, moment, true);
         }
     }
 }
@@ -295,7 +322,9 @@ fn check_fate(node: &Node) {
     };
     let excuse: Option<Excuse> = match locked_out {
         Some(LockOut::Excused(excuse)) => Some(excuse),
-        _ => None,
+        _ => (matches!(fate, Error::Revoked | Error::PickupLost)
+            && node.device().is_some_and(|id| node.history().is_accused(id)))
+        .then_some(Excuse::SignedInRole),
     };
     judge!(Progress, node, justified, excuse, "{node} stopped: {fate}");
 }

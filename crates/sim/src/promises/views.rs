@@ -4,7 +4,10 @@ use cranny_engine::Space;
 
 use super::{
     demand, judge,
-    limits::{may_be_destroyed, may_be_lost, may_be_unarchived, may_be_undone, was_never_saved},
+    limits::{
+        may_be_destroyed, may_be_dropped_by_thief, may_be_lost, may_be_unarchived, may_be_undone,
+        was_never_saved,
+    },
 };
 use crate::Node;
 
@@ -39,6 +42,17 @@ pub(super) fn check_converged(nodes: &[Node]) {
         demand!(Views, node.entries() == entries, "{first} and {node} show different entries");
     }
     let history = first.history();
+    for version in entries.iter().flat_map(|entry| entry.twins.iter().chain([&entry.version])) {
+        let mut earlier = history.writes.keys().filter(|it| it.doc == version.doc);
+        judge!(
+            Views,
+            first,
+            history.writes.contains_key(version),
+            // The engine itself brings an earlier version back, in place of one that is destroyed.
+            earlier.find_map(|it| may_be_destroyed(first.world(), &history, *it)),
+            "nobody who may write wrote {version:?}"
+        );
+    }
     let shown = |version| {
         entries.iter().any(|entry| entry.version == version || entry.twins.contains(&version))
     };
@@ -75,6 +89,7 @@ fn check_shows(node: &Node, space: &Space, witness: &Node) {
             node,
             history.is_seen(space, version),
             may_be_undone(world, &history, space, version)
+                .or_else(|| may_be_dropped_by_thief(&history, version))
                 .or_else(|| may_be_unarchived(world, &history, version)),
             "{node} lacks {version:?}, which {witness} has shown"
         );

@@ -1,10 +1,14 @@
 //! The stored formats, as the simulator knows them. Checkers and scenarios reach records only through
 //! this module, so a new format changes nothing else.
 //!
-//! [`Records`] decodes all that honest machines ever put, with every key in hand.
+//! [`Records`] decodes all that honest machines ever put, with every key in hand. [`Forger`] signs
+//! what they never would.
+
+mod forge;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     time::Duration,
 };
 
@@ -22,13 +26,24 @@ use cranny_format::{
     news::{DIGEST_SLOTS, LANES},
     pickup::{Anchor, Share},
 };
+pub use forge::Trick;
+pub(crate) use forge::{Forger, Forgery};
 
 use crate::{Ledger, MachineId, Mark};
 
 /// How many unused numbers in a row end a series of names.
 const LOOKAHEAD: usize = 4;
 
-/// Every epoch and log entry.
+/// What leads to every key.
+pub(crate) struct Sources {
+    pub kit: Kit,
+    pub anchors: Vec<Anchor>,
+    /// The keys that thieves have enrolled.
+    pub puppets: Vec<DeviceKeys>,
+    pub thieves: BTreeSet<MachineId>,
+}
+
+/// Every epoch, and every log entry that an honest machine put.
 #[derive(Default)]
 pub(crate) struct Records {
     pub rotations: Vec<Rotation>,
@@ -94,22 +109,20 @@ pub(crate) struct Archive {
     pub blobs: Vec<BlobId>,
 }
 
+impl Sources {
+    pub fn is_honest(&self, machine: MachineId) -> bool {
+        !self.thieves.contains(&machine)
+    }
+}
+
 impl Records {
-    /// Reads the puts that `is_honest` accepts. `anchors` lead to the keys of every device.
-    pub fn read<'a>(
-        ledger: &Ledger,
-        kit: &Kit,
-        anchors: impl Iterator<Item = &'a Anchor>,
-        is_honest: impl Fn(MachineId) -> bool,
-    ) -> Self {
-        let reader = Reader { ledger, is_honest: &is_honest };
-        let kit_keys = DeviceKeys::new(kit.secret.clone());
-        let keys = anchors.filter_map(|anchor| reader.keys(anchor)).chain([kit_keys.clone()]);
-        let keys: BTreeMap<_, _> = keys.map(|keys| (keys.id(), keys)).collect();
-        let drafts = keys.values().flat_map(|keys| reader.series(|at| keys.draft(at as u32)));
-        let epochs: Vec<_> = reader.founding(kit, &kit_keys).into_iter().chain(drafts).collect();
+    pub fn read(ledger: &Ledger, sources: &Sources) -> Self {
+        let reader = Reader { ledger, ignored: &sources.thieves };
+        let keys = reader.all_keys(sources);
         let mut records = Self::default();
-        for (mark, epoch) in &epochs {
+        // Honest devices write in a thief's epochs too.
+        for (mark, epoch) in &(Reader { ledger, ignored: &BTreeSet::new() }).drafts(sources, &keys)
+        {
             records.rotations.push(Rotation::of(epoch, mark.request.from, &keys));
             for device in keys.keys() {
                 let log = reader.series(|at| epoch.stratum.key.log(*device, at));
@@ -130,6 +143,51 @@ impl Records {
     /// Whether the epoch `later` follows `earlier`.
     pub fn follows(&self, later: EpochId, earlier: EpochId) -> bool {
         self.rotations.iter().any(|it| it.id == later && it.ancestors.contains(&earlier))
+    }
+}
+
+impl fmt::Display for Records {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let short = |epoch: &EpochId| format!("{}/{:02x}", epoch.depth, epoch.tag[0]);
+        for Rotation { id, issuer, number, from, ancestors, .. } in &self.rotations {
+            let (id, after) = (short(id), Vec::from_iter(ancestors.iter().map(short)).join(" "));
+            writeln!(f, "epoch {id}: number {number} of {issuer:?} on node {from}, after {after}")?;
+        }
+        for (entry, Statement { hash, author, sequence, claims, archive, .. }) in self.statements()
+        {
+            let (at, epoch) = (entry.at.as_secs_f64(), short(&entry.epoch));
+            let how = if *hash == entry.own.hash { "puts" } else { "carries" };
+            let claims = Vec::from_iter(claims.iter().map(Claim::to_string)).join(", ");
+            let closes = archive.as_ref().map(|it| (short(&it.below), &it.heads));
+            write!(
+                f,
+                "entry {at:.3}: node {} in {epoch} at {} {how} ",
+                entry.from, entry.position
+            )?;
+            writeln!(f, "{author:?} #{sequence} {hash:?} [{claims}] {closes:?}")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let short = |upload: &UploadId| format!("{:02x}{:02x}", upload.nonce[0], upload.nonce[1]);
+        match self {
+            Self::Version { version, parents, .. } => {
+                write!(
+                    f,
+                    "version {:?} of {:?}",
+                    version.id,
+                    Vec::from_iter(parents.iter().map(|it| it.id))
+                )
+            }
+            Self::Upload { upload, .. } => write!(f, "upload {}", short(upload)),
+            Self::Release(upload) => write!(f, "release {}", short(upload)),
+            Self::Free(upload) => write!(f, "free {}", short(upload)),
+            Self::Drop(version) => write!(f, "drop {:?}", version.id),
+            other => write!(f, "{other:?}"),
+        }
     }
 }
 
@@ -243,14 +301,17 @@ fn claims(fact: &Fact) -> Vec<Claim> {
 
 struct Reader<'a> {
     ledger: &'a Ledger,
-    is_honest: &'a dyn Fn(MachineId) -> bool,
+    /// The machines whose puts it passes over.
+    ignored: &'a BTreeSet<MachineId>,
 }
 
 impl<'a> Reader<'a> {
     /// Each different record that was put at a place, with its first put.
     fn open<T: PartialEq + serde::de::DeserializeOwned>(&self, at: &Place) -> Vec<(&'a Mark, T)> {
         let mut found: Vec<(&Mark, T)> = Vec::new();
-        for mark in self.ledger.of(at.name).iter().filter(|it| (self.is_honest)(it.request.from)) {
+        for mark in
+            self.ledger.of(at.name).iter().filter(|it| !self.ignored.contains(&it.request.from))
+        {
             let is_new = |bytes: &_| found.iter().all(|(it, _)| it.record.as_ref() != Some(bytes));
             let record = mark.record.clone().filter(is_new).and_then(|it| at.open(it).ok());
             let record = record.filter(|record| found.iter().all(|(_, known)| known != record));
@@ -276,6 +337,23 @@ impl<'a> Reader<'a> {
         found
     }
 
+    fn all_keys(&self, sources: &Sources) -> BTreeMap<DeviceId, DeviceKeys> {
+        let devices = sources.anchors.iter().filter_map(|anchor| self.keys(anchor));
+        let others =
+            sources.puppets.iter().cloned().chain([DeviceKeys::new(sources.kit.secret.clone())]);
+        devices.chain(others).map(|keys| (keys.id(), keys)).collect()
+    }
+
+    /// Every epoch that was drafted, committed or not.
+    fn drafts(
+        &self,
+        sources: &Sources,
+        keys: &BTreeMap<DeviceId, DeviceKeys>,
+    ) -> Vec<(&'a Mark, Epoch)> {
+        let drafts = keys.values().flat_map(|keys| self.series(|at| keys.draft(at as u32)));
+        self.founding(&sources.kit).into_iter().chain(drafts).collect()
+    }
+
     fn keys(&self, Anchor { ticket, unwrap_key, .. }: &Anchor) -> Option<DeviceKeys> {
         let homes = ticket.homes.len();
         let shares = (0..homes).flat_map(|at| self.open::<Share>(&ticket.share(at, unwrap_key)));
@@ -284,7 +362,8 @@ impl<'a> Reader<'a> {
     }
 
     /// The first epoch, which has no draft.
-    fn founding(&self, Kit { signpost, .. }: &Kit, kit: &DeviceKeys) -> Option<(&'a Mark, Epoch)> {
+    fn founding(&self, Kit { secret, signpost }: &Kit) -> Option<(&'a Mark, Epoch)> {
+        let kit = &DeviceKeys::new(secret.clone());
         let name = kit.pair(&signpost.issuer).grant(signpost.space, signpost.issuer.id(), 1);
         let wrapped = self.ledger.of(name).first()?.record.as_ref()?;
         let offer = unwrap::<Signed<Grant>>(kit, name, wrapped).ok()?.unverified().ok()?.offer?;

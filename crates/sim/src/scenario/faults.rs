@@ -16,6 +16,8 @@ pub(super) enum Fault {
     RestoreDevice,
     CloneDevice,
     Outage,
+    /// A store answers nothing, so that its senders time out.
+    Silence,
     /// A few of one device's puts and deletes fail, and land much later.
     LatePuts,
     Wipe,
@@ -57,6 +59,11 @@ impl Run {
                 Some(format!("{node} to {}", self.cluster.clone_from(node.snapshot())))
             }
             Fault::Outage => self.start_outage(),
+            Fault::Silence => {
+                let store = self.pick_working_store()?;
+                store.go_silent();
+                Some(format!("store {} for {:?}", store.index(), self.later(move || store.start())))
+            }
             Fault::LatePuts => self.delay_puts(),
             Fault::Wipe => self.fragile_store().map(|store| {
                 store.wipe();
@@ -91,7 +98,7 @@ impl Run {
         }
         let name = node.to_string();
         let span = self.later(move || {
-            if !node.has_left() {
+            if !node.state().away {
                 node.revive();
             }
         });
@@ -100,17 +107,22 @@ impl Run {
 
     fn start_outage(&mut self) -> Option<String> {
         use StoreErrorKind::{Full, Refused, Throttled, Unreachable};
-        let store = self.world.stores().choose(&mut self.rng).filter(|it| it.is_up())?.clone();
+        let store = self.pick_working_store()?;
         let kind = one_of(&mut self.rng, &[Unreachable, Unreachable, Throttled, Full, Refused]);
         store.fail_with(kind);
         let index = store.index();
         Some(format!("store {index} is {kind:?} for {:?}", self.later(move || store.start())))
     }
 
+    fn pick_working_store(&mut self) -> Option<SimStore> {
+        self.world.stores().choose(&mut self.rng).filter(|it| it.is_up()).cloned()
+    }
+
     fn delay_puts(&mut self) -> Option<String> {
         let node = self.pick(is_member)?;
         let (from, mut left) = (node.machine().id(), self.rng.random_range(1..8));
-        let action = one_of(&mut self.rng, &[Action::Late, Action::Hold, Action::HoldReply]);
+        let action =
+            one_of(&mut self.rng, &[Action::Late, Action::Hold, Action::HoldReply, Action::Defer]);
         let rule = self.world.rule(action, move |request| {
             let caught = request.from == from && request.verb != Verb::Get && left > 0;
             left -= u32::from(caught);

@@ -1,5 +1,7 @@
 //! Changes to who and what is in the space, honest or not.
 
+use std::time::Duration;
+
 use cranny_crack::Vandalism;
 use cranny_format::{
     enrolment::Role,
@@ -23,6 +25,8 @@ pub(super) enum Change {
     Theft,
     /// A thief spoils what a revoked device's keys can name.
     Vandal,
+    /// A thief signs with a stolen device's keys, before and after its revocation is asked for.
+    Forgery,
     Recover,
     SetRole,
     AddStore,
@@ -48,6 +52,7 @@ impl Run {
             Change::RevokeMany => self.revoke(Role::Admin, 4),
             Change::RevokeOwn => self.revoke(Role::ReadOnly, 1),
             Change::Theft => self.steal(),
+            Change::Forgery => self.forge(),
             Change::Vandal => {
                 let node = self.pick(|node| node.is_target())?;
                 let plan = Vandalism {
@@ -112,7 +117,7 @@ impl Run {
             .pick_target(&admin)
             .filter(|node| is_ready(node, Role::ReadOnly) && !node.is_leaving())?;
         let (cluster, role) = (self.cluster.clone(), stolen.space().status().role);
-        let head_start = self.draw_span().min(std::time::Duration::from_secs(20)) / 2;
+        let head_start = self.draw_span().min(Duration::from_secs(20)) / 2;
         let detail = format!("{stolen}, revoked by {admin} after {head_start:?}");
         stolen.mark_stolen();
         self.attempt(async move {
@@ -124,11 +129,11 @@ impl Run {
     }
 
     /// Picks a ready device that nobody has set out to revoke.
-    fn pick_honest(&mut self, role: Role) -> Option<Node> {
+    pub(super) fn pick_honest(&mut self, role: Role) -> Option<Node> {
         self.pick(|node| is_ready(node, role) && !node.is_leaving())
     }
 
-    fn pick_target(&mut self, by: &Node) -> Option<Node> {
+    pub(super) fn pick_target(&mut self, by: &Node) -> Option<Node> {
         self.targets_of(by).choose(&mut self.rng).cloned()
     }
 

@@ -2,6 +2,7 @@
 
 mod errands;
 mod faults;
+mod forgery;
 mod membership;
 mod plan;
 mod workload;
@@ -19,6 +20,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
     Adapt, Backup, Cluster, Excuse, MachineId, Node, SimRng, Snapshot, Threat, World, simulate,
+    world::Finally,
 };
 
 /// What one run that kept every promise did.
@@ -75,10 +77,12 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
         let cluster = Cluster::create(&world, plan.setup.clone()).await;
         cluster.tell(format_args!("{plan}"));
+        let _at_the_end = Finally(|| cluster.tell_records());
         let mut run = Run::new(cluster.clone(), plan, rng);
         run.populate().await;
         run.play().await;
         cluster.tell(format_args!("healing"));
+        run.await_forgers().await;
         cluster.await_clones().await;
         cluster.settle().await;
         summarise(&cluster)

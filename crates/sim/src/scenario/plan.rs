@@ -45,6 +45,7 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Fault(Fault::ClockJump), 0.2, 2),
     (Step::Fault(Fault::RestoreDevice), 0.15, 4),
     (Step::Fault(Fault::Outage), 0.5, 4),
+    (Step::Fault(Fault::Silence), 0.3, 3),
     (Step::Fault(Fault::LatePuts), 0.3, 3),
     (Step::Fault(Fault::Wipe), 0.2, 2),
     (Step::Fault(Fault::RollBack), 0.2, 4),
@@ -60,6 +61,7 @@ const THIEF_MENU: &[(Step, f64, u32)] = &[
     (Step::Membership(Change::Revoke), 1.0, 1),
     (Step::Membership(Change::Theft), 0.5, 3),
     (Step::Membership(Change::Vandal), 0.5, 5),
+    (Step::Membership(Change::Forgery), 0.6, 3),
     (Step::Errand(Errand::Undo), 0.3, 3),
 ];
 

@@ -9,7 +9,12 @@ mod rules;
 mod store;
 mod xray;
 
-use std::{any::Any, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{
+    any::Any,
+    panic::{AssertUnwindSafe, resume_unwind},
+    sync::Arc,
+    time::Duration,
+};
 
 pub use disk::DiskImage;
 use futures::FutureExt;
@@ -42,18 +47,26 @@ pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
         let world = World::new(seed);
         // A rule's filter may hold the world, which would keep both alive.
         let _rules = Finally(|| world.release_all());
-        tokio::select! {
+        let payload = tokio::select! {
             biased;
             () = world.0.panicked.notified() => {
-                let payload = world.0.panic.lock().take();
-                std::panic::resume_unwind(payload.expect("the payload is stored first"))
+                world.0.panic.lock().take().expect("the payload is stored first")
             }
-            result = test(world.clone()) => result,
+            result = AssertUnwindSafe(test(world.clone())).catch_unwind() => match result {
+                Ok(result) => return result,
+                Err(payload) => payload,
+            },
+        };
+        let remarks = world.0.remarks.lock().join(", ");
+        match payload.downcast_ref::<String>().filter(|_| !remarks.is_empty()) {
+            Some(why) => resume_unwind(Box::new(format!("{why} [{remarks}]"))),
+            None => resume_unwind(payload),
         }
     })
 }
 
-struct Finally<F: FnMut()>(F);
+/// Does something when it goes out of scope, even if the run fails.
+pub(crate) struct Finally<F: FnMut()>(pub F);
 
 impl<F: FnMut()> Drop for Finally<F> {
     fn drop(&mut self) {
@@ -74,6 +87,7 @@ struct Shared {
     capacity: Mutex<capacity::Capacity>,
     log: Mutex<Vec<Exchange>>,
     ledger: Mutex<Ledger>,
+    remarks: Mutex<Vec<String>>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     panicked: Notify,
 }
@@ -89,6 +103,7 @@ impl World {
             capacity: Mutex::default(),
             log: Mutex::default(),
             ledger: Mutex::default(),
+            remarks: Mutex::default(),
             panic: Mutex::default(),
             panicked: Notify::new(),
         }))
@@ -130,6 +145,11 @@ impl World {
     /// Looks at every put and delete that has reached a store.
     pub fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
         look(&self.0.ledger.lock())
+    }
+
+    /// Adds to what a failing run will say of itself.
+    pub(crate) fn remark(&self, remark: String) {
+        self.0.remarks.lock().push(remark);
     }
 
     /// Runs a task that belongs to no machine. A panic in it ends the simulation.
