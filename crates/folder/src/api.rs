@@ -172,6 +172,10 @@ pub enum SkipReason {
     Missing,
     #[error("{0}")]
     Failed(String),
+    #[error(
+        "it was changed, moved or deleted elsewhere before this device joined again; delete it, or save it again to share it"
+    )]
+    Outdated,
 }
 
 impl SkipReason {

@@ -111,6 +111,11 @@ impl Folder {
     pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
         let _driver = self.0.driver();
         self.0.space.note_holding([path.cloned()])?;
+        if let Some(path) = path {
+            // A rename that the user knew of must not bring an earlier eviction back here.
+            let heads = self.0.space.devices().into_iter().map(|one| (one.id, one.sequence));
+            self.0.index.set_followed_at(path, &heads.collect())?;
+        }
         self.select(|selection| selection.set(path, true))?;
         self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await
@@ -179,17 +184,7 @@ impl Folder {
     }
 
     pub(crate) fn select(&self, change: impl FnOnce(&mut Selection)) -> Result<()> {
-        let mut state = self.0.state.lock();
-        let mut selection = Selection::clone(&state.selection);
-        change(&mut selection);
-        if selection == *state.selection {
-            return Ok(());
-        }
-        // The lock stays held, so that two callers cannot store their changes out of order.
-        self.0.index.set_selection(&selection)?;
-        state.selection = selection.into();
-        state.surveys.insert(None);
-        Ok(())
+        self.0.select(change).map(drop)
     }
 
     /// The recorded paths in a subtree, each with whether it is a file.

@@ -6,7 +6,8 @@ use cranny_engine::Entry;
 use cranny_format::{DocPath, Hash};
 
 use crate::{
-    Result, Selection, WaitReason,
+    Result, Selection, SkipReason, WaitReason,
+    adoption::Retired,
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     folder::Shared,
     ignores::Ignores,
@@ -28,6 +29,8 @@ pub struct Examiner<'a> {
     pub writable: bool,
     /// Whether large files are left to jobs of their own to hash.
     pub acting: bool,
+    /// While the folder is being adopted, the old versions that it seems to hold.
+    pub retired: Option<Arc<Retired>>,
 }
 
 /// One path's facts and next step.
@@ -47,6 +50,11 @@ pub struct Case {
 }
 
 impl Case {
+    /// The same facts with another step.
+    pub fn taking(&self, step: Step) -> Box<Self> {
+        Box::new(Self { step, ..self.clone() })
+    }
+
     /// The edit that gives this path a new record.
     pub fn edit(&self, new: Option<Record>) -> Edit {
         Edit { path: self.path.clone(), old: self.facts.record.clone(), new }
@@ -100,17 +108,18 @@ impl Examiner<'_> {
             let reason = if self.writable { reason } else { WaitReason::Open };
             return Ok(Finding::Trouble(path.clone(), reason.into()));
         }
+        let retired = self.retired_like(path, &facts)?;
+        facts.outdated = retired.contains(&None);
         let mut trusted = true;
         if let Some(stamp) = facts.stamp().filter(|_| !facts.is_as_stamped() && !facts.ignored) {
             trusted = stamp.wait_until_telling();
-            let old_hash = self.old_version_like(&facts, &stamp)?;
-            if facts.needs_hash() || old_hash.is_some() {
+            if facts.needs_hash() || !retired.is_empty() {
                 match self.hash(path, stamp) {
                     Ok(Some(hash)) => facts.hash = Some(hash),
                     Ok(None) => return Ok(Finding::Unhashed(path.clone(), stamp)),
                     Err(trouble) => return Ok(Finding::Trouble(path.clone(), trouble)),
                 }
-                facts.outdated = old_hash == facts.hash;
+                facts.outdated = retired.contains(&facts.hash);
             }
             facts.remnant = match remnant::judge(&facts, &stamp) {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
@@ -122,7 +131,15 @@ impl Examiner<'_> {
         {
             facts.outdated = !space.revision(record.version)?.is_some_and(|version| version.live);
         }
+        if wish.is_none() && self.is_superseded_by_stranger(path, &facts)? {
+            facts.entry = None;
+        }
         let mut step = plan(&facts);
+        if let (Step::Save, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
+            && self.shared.state.lock().was_synced_before(path, &stamp)
+        {
+            step = Step::Skip(SkipReason::Outdated);
+        }
         if let Some(database) = &database {
             step = database.adjust(&facts, step);
         }
@@ -154,16 +171,16 @@ impl Examiner<'_> {
         })
     }
 
-    /// The hash of an earlier version that an unrecorded file seems to be a copy of, as in a folder
-    /// that is adopted after joining again.
-    fn old_version_like(&self, facts: &Facts, stamp: &Stamp) -> Result<Option<Hash>> {
-        let (None, Some(entry)) = (&facts.record, &facts.entry) else { return Ok(None) };
-        let history = self.shared.space.history(entry.version.doc)?;
-        let mut files = history.iter().filter(|old| !old.live).filter_map(|old| old.file);
-        let like = (stamp.size, stamp.modified_ns);
-        Ok(files
-            .find(|file| (file.size, file.attributes.modified_ns) == like)
-            .map(|file| file.hash))
+    /// Whether a file that was fetched by itself has moved on, and another has taken its path.
+    fn is_superseded_by_stranger(&self, path: &DocPath, facts: &Facts) -> Result<bool> {
+        let (Some(record), Some(entry)) = (&facts.record, &facts.entry) else { return Ok(false) };
+        if entry.version.doc == record.version.doc || self.selection.contains(path) {
+            return Ok(false);
+        }
+        let history = self.shared.space.history(record.version.doc)?;
+        let live: Vec<_> =
+            history.iter().filter(|one| one.live).flat_map(|one| &one.path).collect();
+        Ok(!live.is_empty() && !live.contains(&path) && record.conflict_of.is_none())
     }
 
     fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Option<Hash>, Trouble> {
@@ -182,7 +199,9 @@ impl Examiner<'_> {
     /// and can then be renamed rather than fetched.
     fn affected(&self, path: &DocPath, facts: &Facts, step: &Step) -> Result<Vec<(DocPath, bool)>> {
         Ok(match (step, &facts.record) {
-            (Step::Vanish, _) => ancestors(path).map(|folder| (folder, false)).collect(),
+            (Step::Vanish, _) => {
+                Vec::from_iter(self.tree.nearest_folder(path).map(|it| (it, false)))
+            }
             (Step::Remove, Some(record)) => {
                 let was_asked_for = !self.selection.contains(path);
                 let history = self.shared.space.history(record.version.doc)?;

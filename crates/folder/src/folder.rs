@@ -22,6 +22,7 @@ use crate::{
     index::Index,
     job::Meter,
     state::State,
+    tally,
     watch::Watching,
     workers::offload,
 };
@@ -60,7 +61,12 @@ impl Folder {
         let index = Index(space.db());
         if Tree::open(root, Some(&owner(&space)), 0).is_err() || index.selection()?.is_none() {
             index.clear()?;
+            index.set_adopting(true)?;
+            let is_same_space =
+                disk::owner_of(root).is_some_and(|was| was.starts_with(&marker_start(&space)));
+            let former = is_same_space.then(|| &tally::saved(root) | &tally::former(root));
             disk::mark(root, &owner(&space))?;
+            tally::keep_as_former(root, former.unwrap_or_default());
         }
         space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
@@ -221,6 +227,7 @@ impl Folder {
             let is_done = state.is_idle()
                 && state.only_looked.is_none()
                 && state.disputed.is_empty()
+                && state.shuffles.deadline.is_none()
                 && state.vanished.deadline().is_none()
                 && !state.vanished.has_ripe();
             // In an outage, retries may overlap for ever.
@@ -256,6 +263,21 @@ impl Shared {
         }
     }
 
+    /// Changes what is followed, and says whether that made a difference.
+    pub fn select(&self, change: impl FnOnce(&mut Selection)) -> Result<bool> {
+        let mut state = self.state.lock();
+        let mut selection = Selection::clone(&state.selection);
+        change(&mut selection);
+        if selection == *state.selection {
+            return Ok(false);
+        }
+        // The lock stays held, so that two callers cannot store their changes out of order.
+        self.index.set_selection(&selection)?;
+        state.selection = selection.into();
+        state.surveys.insert(None);
+        Ok(true)
+    }
+
     pub fn rescan(&self) {
         let mut state = self.state.lock();
         state.surveys.insert(None);
@@ -268,5 +290,10 @@ impl Shared {
 
 /// What the folder's marker says.
 fn owner(space: &Space) -> String {
-    format!("space {}\ndevice {}\n", space.id(), space.device())
+    format!("{}device {}\n", marker_start(space), space.device())
+}
+
+/// How the marker begins on every device of a space.
+fn marker_start(space: &Space) -> String {
+    format!("space {}\n", space.id())
 }

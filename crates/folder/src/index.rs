@@ -1,8 +1,12 @@
 //! What was last synced at each path, kept in the space's encrypted database.
 
-use std::{collections::HashMap, ops::Bound, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Bound,
+    sync::Arc,
+};
 
-use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Row, VersionRef};
+use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, VersionRef};
 use cranny_format::{DeviceId, DocPath, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -15,6 +19,8 @@ const INTENTS: u8 = 0x82;
 const REVIVED: u8 = 0x83;
 pub const HORIZONS: u8 = 0x84;
 const FAILURES: u8 = 0x85;
+const ADOPTING: u8 = 0x86;
+const FOLLOWED_AT: u8 = 0x87;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -199,6 +205,32 @@ impl Index {
         Ok(self.0.write(failures.iter().map(write).collect(), true)?)
     }
 
+    /// Whether files that were in the folder before it was attached may still be unjudged.
+    pub fn is_adopting(&self) -> Result<bool> {
+        Ok(self.0.get(&[ADOPTING])?.is_some())
+    }
+
+    pub fn set_adopting(&self, is_adopting: bool) -> Result<()> {
+        Ok(self.0.write([(vec![ADOPTING], is_adopting.then(|| encode(&true)))].into(), true)?)
+    }
+
+    /// Notes how far each device's chain had come when the user chose to follow a path.
+    pub fn set_followed_at(&self, path: &DocPath, heads: &BTreeMap<DeviceId, u64>) -> Result<()> {
+        Ok(self.0.write([(key(FOLLOWED_AT, path.as_str()), Some(encode(heads)))].into(), true)?)
+    }
+
+    /// Whether the user chose to follow this path, or a folder above it, knowing of a version.
+    pub fn was_followed_after(&self, path: &DocPath, version: &Revision) -> Result<bool> {
+        for path in std::iter::successors(Some(path.clone()), DocPath::parent) {
+            let heads: BTreeMap<DeviceId, u64> =
+                self.get(&key(FOLLOWED_AT, path.as_str()))?.unwrap_or_default();
+            if heads.get(&version.author).is_some_and(|head| *head >= version.sequence) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn selection(&self) -> Result<Option<Selection>> {
         self.get(&[SELECTION])
     }
@@ -210,7 +242,7 @@ impl Index {
     /// Forgets everything, so that the files are adopted afresh.
     pub fn clear(&self) -> Result<()> {
         let mut batch = Batch::new();
-        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES] {
+        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES, FOLLOWED_AT] {
             self.scan(&[table], |(key, _)| {
                 batch.insert(key, None);
                 Ok(())

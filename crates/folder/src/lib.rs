@@ -11,7 +11,9 @@
 //! Local changes are always saved first and never compared with remote ones. The space keeps both
 //! sides of a conflict, and the folder then mirrors what it shows.
 
+mod adoption;
 mod api;
+mod carry;
 mod choose;
 mod content;
 mod database;
@@ -38,6 +40,7 @@ mod review;
 mod round;
 mod schedule;
 mod selection;
+mod shuffles;
 mod state;
 mod status;
 mod survey;

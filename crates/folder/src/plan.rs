@@ -31,7 +31,7 @@ pub struct Facts {
     pub entry: Option<Entry>,
     /// The local file's hash, if [`Self::needs_hash`].
     pub hash: Option<Hash>,
-    /// Whether the recorded version is superseded, or the unrecorded file is a copy of one that is.
+    /// Whether the recorded version is superseded, or what is unrecorded is a copy of one that is.
     pub outdated: bool,
     /// Whether the local file is what a power cut left of one that was synced.
     pub remnant: bool,
@@ -150,6 +150,7 @@ fn plan_folder(facts: &Facts, empty: bool) -> Step {
         (None, Some(_)) if empty || is_wanted(facts) => Step::Adopt,
         (None, None) if is_wanted(facts) => Step::Fetch,
         // A folder with something in it needs no document of its own.
+        (None, None) if empty && facts.outdated => Step::Remove,
         (None, None) if empty && facts.writable => Step::Save,
         (None, _) => Step::Rest,
     }
@@ -184,7 +185,7 @@ fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
     if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) {
         Step::Adopt
     } else if facts.record.is_none() && facts.outdated {
-        Step::Fetch
+        if shown.is_some() { Step::Fetch } else { Step::Remove }
     } else if stamp.size > FILE_BYTES_MAX {
         Step::Skip(SkipReason::TooLarge)
     } else if facts.writable {

@@ -20,9 +20,15 @@ pub struct Outgoing {
     pub case: Box<Case>,
     /// Where the file vanished from, if it was moved.
     pub moved_from: Option<Box<Case>>,
+    /// Whether the document that the path held is moved or deleted by another change of the job.
+    pub is_newcomer: bool,
 }
 
 impl Outgoing {
+    pub fn new(case: Box<Case>, moved_from: Option<Box<Case>>) -> Self {
+        Self { case, moved_from, is_newcomer: false }
+    }
+
     /// The paths that it changes.
     pub fn paths(&self) -> impl Iterator<Item = DocPath> {
         self.cases().map(|case| case.path.clone())
@@ -37,15 +43,16 @@ impl Outgoing {
         self.case.step == Step::Vanish
     }
 
-    fn cases(&self) -> impl Iterator<Item = &Case> {
+    pub fn cases(&self) -> impl Iterator<Item = &Case> {
         std::iter::once(&*self.case).chain(self.moved_from.as_deref())
     }
 
     fn change(&self, source: Option<Arc<FileSource>>) -> Change {
         // A file that is moved over another continues that one's document, and ends its own.
-        let base = self.cases().filter_map(|Case { facts, .. }| {
-            Some(facts.record.as_ref()?.base(facts.entry.as_ref()))
-        });
+        let base =
+            self.cases().skip(self.is_newcomer.into()).filter_map(|Case { facts, .. }| {
+                Some(facts.record.as_ref()?.base(facts.entry.as_ref()))
+            });
         let before = &self.moved_from.as_ref().unwrap_or(&self.case).facts;
         let path = self.case.path.clone();
         let target = match source.zip(self.case.facts.stamp()) {
@@ -94,7 +101,7 @@ impl Outgoing {
                 (record, entry) => record.is_none() && entry.is_none(),
             };
             let replaced = case.step == Step::Vanish && case.facts.local != Local::Absent;
-            agreed && !replaced && !case.has_rivals
+            agreed && !replaced && !case.has_rivals && !self.is_newcomer
         })
     }
 }
@@ -112,7 +119,10 @@ pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result
     let mut remembered: Option<(Vec<Outcome>, Vec<Edit>)> = None;
     let remember = |outcomes: &[Outcome]| {
         let written = all.iter().zip(outcomes).filter_map(|(one, o)| Some((one, o.as_ref().ok()?)));
-        let edits: Vec<_> = written.clone().flat_map(|(one, written)| one.edits(written)).collect();
+        let mut edits: Vec<_> = written.clone().flat_map(|(one, it)| one.edits(it)).collect();
+        if all.iter().any(|one| one.is_newcomer) {
+            edits = one_for_each_path(edits);
+        }
         let foreseen = written.filter(|(one, _)| one.is_uncontested());
         shared.state.lock().foreseen.extend(foreseen.flat_map(|(one, _)| one.paths()));
         let batch = Index::batch(&edits);
@@ -129,11 +139,14 @@ pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result
         }
         (_, saved) => (saved?, None),
     };
-    let mut items = Vec::new();
+    let (mut items, mut moved) = (Vec::new(), Vec::new());
     for ((change, outcome), source) in all.iter().zip(outcomes).zip(sources) {
         match outcome {
             Ok(written) => {
                 items.push(change.item(&written));
+                moved.extend(
+                    change.moved_from.iter().map(|it| (written.version.doc, it.path.clone())),
+                );
                 report.settled.extend(change.paths());
                 if !change.is_uncontested() {
                     report.again.extend(change.paths());
@@ -150,6 +163,9 @@ pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result
                 report.troubles.extend(from.map(|from| (from, Trouble::Changed)));
             }
         }
+    }
+    if let Err(error) = shared.carry_own_choices(&moved) {
+        report.fail([], error);
     }
     match failure {
         None => report.events.extend(items.into_iter().map(Event::Saved)),
@@ -174,6 +190,13 @@ impl Shared {
         self.state.lock().has_unlisted |= is_in_chain && saved.is_err();
         Ok(saved?)
     }
+}
+
+/// Joins the edits of a path that one file leaves and another takes.
+fn one_for_each_path(mut edits: Vec<Edit>) -> Vec<Edit> {
+    edits.sort_by(|a, b| (&a.path, a.new.is_none()).cmp(&(&b.path, b.new.is_none())));
+    edits.dedup_by(|later, first| later.path == first.path);
+    edits
 }
 
 /// Whether the write that carried these edits happened. On a full disk it may not have.

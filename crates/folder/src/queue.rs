@@ -164,10 +164,18 @@ impl Retry {
 pub struct Touches {
     /// When each was first and last touched.
     paths: BTreeMap<DocPath, (Duration, Duration)>,
+    /// The other ends of each one's renames.
+    renames: BTreeMap<DocPath, Vec<DocPath>>,
     pub deadline: Option<Duration>,
 }
 
 impl Touches {
+    /// Has both ends of a rename come due together, even if one of them stays busy.
+    pub fn tie(&mut self, from: DocPath, to: DocPath) {
+        self.renames.entry(from.clone()).or_default().push(to.clone());
+        self.renames.entry(to).or_default().push(from);
+    }
+
     pub fn add(&mut self, path: DocPath, now: Duration) {
         self.paths.entry(path).or_insert((now, now)).1 = now;
         // Half as long again, so that both ends of a rename come due together.
@@ -179,7 +187,12 @@ impl Touches {
         let is_due =
             |(first, last): (Duration, Duration)| (last + QUIET).min(first + POSTPONE_MAX) <= now;
         let due = self.paths.extract_if(.., |_, times| is_due(*times)).map(|(path, _)| path);
-        let due = due.collect();
+        let (mut due, mut next): (Vec<_>, _) = (due.collect(), 0);
+        while let Some(path) = due.get(next) {
+            let tied = self.renames.remove(path).into_iter().flatten();
+            due.extend(tied.inspect(|other| _ = self.paths.remove(other)));
+            next += 1;
+        }
         self.deadline = (!self.paths.is_empty()).then_some(now + QUIET);
         due
     }

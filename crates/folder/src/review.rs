@@ -5,12 +5,14 @@ use std::{
     ops::Bound,
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use cranny_format::DocPath;
 
 use crate::{
     Error, Event, Item, Result,
+    adoption::Adoption,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
@@ -128,7 +130,11 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
             }
         }
         let failures = shared.index.failures()?;
-        shared.state.lock().failures = failures;
+        let (is_adopting, former) = (shared.index.is_adopting()?, tally::former(&shared.root));
+        let mut state = shared.state.lock();
+        (state.failures, state.former) = (failures, former);
+        state.adoption = if is_adopting { Adoption::Going(Arc::default()) } else { Adoption::Over };
+        drop(state);
         let status = shared.space.status();
         if status.saved == status.written {
             tally::mend(&shared.root, &fingerprints);
@@ -144,7 +150,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
     state.ignores = Arc::new(ignores);
     state.surveyed_at = shared.runtime.now();
     state.survey_time = state.surveyed_at - started;
-    mark(&mut state, vec![(None, differences)]);
+    mark(&mut state, vec![(None, differences)], shared.runtime.now());
     Ok(())
 }
 
@@ -157,6 +163,7 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
     recall_changed(shared, tree, &found);
     let mut state = shared.state.lock();
     state.surveyed_at = shared.runtime.now();
+    state.shuffles.note(found.left, found.arrived, shared.runtime.now());
     let paths = count_changes(&mut state, found.changed, found.new);
     state.queue.mark_in_order(paths.0, paths.1);
     Ok(())
@@ -174,7 +181,7 @@ fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>)
     let found = scopes.into_iter().zip(found).map(|(scope, found)| Ok((Some(scope), found?)));
     let found: Vec<_> = found.collect::<Result<_>>()?;
     found.iter().for_each(|(_, differences)| recall_changed(shared, tree, differences));
-    mark(&mut shared.state.lock(), found);
+    mark(&mut shared.state.lock(), found, shared.runtime.now());
     Ok(())
 }
 
@@ -191,9 +198,12 @@ fn recall_changed(shared: &Shared, tree: &Tree, found: &Differences) {
 }
 
 /// Marks what surveys found, and whatever was amiss in their scopes before: it may be right again.
-fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>) {
+fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>, now: Duration) {
     let (mut recorded, mut others) = (Vec::new(), Vec::new());
-    for (scope, Differences { changed, new, stale, lacking, bad_names }) in found {
+    let (mut all_left, mut all_arrived) = (Vec::new(), Vec::new());
+    for (scope, Differences { changed, new, stale, lacking, left, arrived, bad_names }) in found {
+        all_left.extend(left);
+        all_arrived.extend(arrived);
         let prefix = scope.map_or("", DocPath::as_str);
         let range = (Bound::Included(prefix), Bound::Unbounded);
         let is_inside = |path: &&str| {
@@ -222,6 +232,7 @@ fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>) {
         recorded.extend(changed.into_iter().chain(stale));
         others.extend(new.into_iter().chain(lacking));
     }
+    state.shuffles.note(all_left, all_arrived, now);
     state.queue.mark_in_order(recorded, others);
 }
 

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use cranny_engine::LinkStage;
 use cranny_format::{DocId, DocPath, enrolment::Role};
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
     plan::{Step, Wish},
     pull::Incoming,
     push::Outgoing,
+    shuffles::guard_links,
     vanished::Arrival,
 };
 
@@ -47,7 +49,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     };
     let writable = status.role >= Role::Writer;
     let mut round = Round {
-        examiner: Examiner { shared, tree, selection, ignores, writable, acting },
+        examiner: Examiner { shared, tree, selection, ignores, writable, acting, retired: None },
         shared,
         saved: status.saved,
         room: (!acting).then(|| tree.room()).flatten(),
@@ -55,7 +57,8 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
         report: Report::default(),
         jobs: Vec::new(),
     };
-    let done = round.examine_all(paths).and_then(|cases| match acting {
+    let cases = round.examiner.prepare_adoption().and_then(|()| round.examine_all(paths));
+    let done = cases.and_then(|cases| match acting {
         true => round.act(cases, is_last),
         false => {
             round.count(cases);
@@ -93,9 +96,10 @@ impl Round<'_> {
         while !paths.is_empty() {
             let mut cases = self.examine(&std::mem::take(&mut paths))?;
             let mut state = self.shared.state.lock();
-            for (path, wanted) in
-                cases.iter_mut().flat_map(|case| std::mem::take(&mut case.related))
-            {
+            let partners = cases.iter().flat_map(|case| state.shuffles.partners(case));
+            let mut related: Vec<_> = partners.map(|path| (path.clone(), false)).collect();
+            related.extend(cases.iter_mut().flat_map(|case| std::mem::take(&mut case.related)));
+            for (path, wanted) in related {
                 if wanted && state.wishes.insert(path.clone(), Wish::Get).is_none() {
                     // If it was examined already, that was without the wish.
                     self.report.again.extend(self.claimed.get(&path).cloned());
@@ -161,6 +165,11 @@ impl Round<'_> {
 
     /// `is_last` says that no marked path is left for a later round.
     fn act(&mut self, cases: Vec<Box<Case>>, is_last: bool) -> Result<()> {
+        if self.shared.carry_choices(&cases, &self.examiner.selection)? {
+            self.report.again.extend(cases.into_iter().map(|case| case.path));
+            return Ok(());
+        }
+        let (cases, shuffled) = self.untangle(cases);
         let (mut saves, mut pulls) = (Vec::new(), Vec::new());
         for case in cases {
             match &case.step {
@@ -199,8 +208,16 @@ impl Round<'_> {
         let databases = saves.iter().chain(&pulls).filter_map(|case| case.database.clone());
         let databases: HashSet<_> = databases.collect();
         let is_bound = |case: &Case| case.database.is_some() || databases.contains(&case.path);
-        let pushes = self.find_moves_and_deletions(saves, is_last)?;
-        for (changes, bytes) in group_binding(pushes, Outgoing::size, |one| is_bound(&one.case)) {
+        let mut pushes = self.find_moves_and_deletions(saves, is_last)?;
+        pushes.extend(shuffled);
+        let linked =
+            self.shared.space.links().into_iter().filter(|it| it.stage != LinkStage::Ended);
+        guard_links(&mut pushes, &linked.map(|link| link.doc).collect());
+        let shared = pushes.iter().filter(|one| one.is_newcomer).map(|one| one.case.path.clone());
+        let shared: HashSet<_> = shared.collect();
+        let goes_with_others =
+            |one: &Outgoing| is_bound(&one.case) || one.paths().any(|path| shared.contains(&path));
+        for (changes, bytes) in group_binding(pushes, Outgoing::size, goes_with_others) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
@@ -212,6 +229,23 @@ impl Round<'_> {
             self.hand_over(Work::Pull(changes), paths, loans, bytes);
         }
         self.shared.index.commit(&self.report.edits, None)
+    }
+
+    /// Takes out the cases of files that moved into one another's places.
+    fn untangle(&mut self, cases: Vec<Box<Case>>) -> (Vec<Box<Case>>, Vec<Outgoing>) {
+        let state = &mut *self.shared.state.lock();
+        let is_busy = |path: &DocPath| state.queue.is_claimed(path) && !self.claimed.contains(path);
+        let sorted = state.shuffles.untangle(cases, is_busy, self.shared.runtime.now());
+        for case in sorted
+            .moves
+            .iter()
+            .flat_map(Outgoing::cases)
+            .chain(sorted.postponed.iter().map(|it| &**it))
+        {
+            state.vanished.remove(&case.path);
+            state.queue_change(case);
+        }
+        (sorted.plain, sorted.moves)
     }
 
     fn forget(&mut self, case: &Case) {
@@ -274,7 +308,7 @@ impl Round<'_> {
             };
             match arrival {
                 Arrival::Wait => {}
-                Arrival::Unrelated => pushes.push(Outgoing { case, moved_from: None }),
+                Arrival::Unrelated => pushes.push(Outgoing::new(case, None)),
                 Arrival::MovedFrom(from) => drop(moves.insert(from, case)),
             }
         }
@@ -300,12 +334,12 @@ impl Round<'_> {
             if case.step != Step::Vanish {
                 self.report.again.push(case.path);
             } else if let Some(to) = moves.remove(&case.path) {
-                pushes.push(Outgoing { case: to, moved_from: Some(case) });
+                pushes.push(Outgoing::new(to, Some(case)));
             } else if case.facts.outdated {
                 // An edit beats a deletion.
                 self.forget(&case);
             } else {
-                pushes.push(Outgoing { case, moved_from: None });
+                pushes.push(Outgoing::new(case, None));
             }
         }
         self.report.again.extend(moves.into_values().map(|case| case.path));

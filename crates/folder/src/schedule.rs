@@ -159,6 +159,7 @@ impl Shared {
         let deadlines = [
             state.touches.deadline,
             state.vanished.deadline().filter(|_| acting),
+            state.shuffles.deadline,
             state.outage.deadline,
             state.restless.deadline,
             state.troubled.deadline,
@@ -167,8 +168,13 @@ impl Shared {
             state.displaced.front().map(|(due, ..)| *due),
             (!caught_up && state.drivers > 0).then_some(now + CATCH_UP_POLL),
         ];
+        let adopted = acting.then(|| state.end_adoption()).flatten();
         drop(state);
         tally::toggle(&self.root, &untallied);
+        // If this is not stored, the next run judges the same files in the same way.
+        if adopted.is_some() && self.index.set_adopting(false).is_ok() && adopted == Some(false) {
+            tally::drop_former(&self.root);
+        }
         tasks.into_iter().for_each(|task| self.runtime.spawn(task));
         // What is due and has not started waits for a round, whose end wakes the caller.
         deadlines.into_iter().flatten().filter(|at| !is_due(at)).min().map(|at| at - now)
@@ -230,6 +236,7 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
         state.vanished.ripen(now);
         state.queue.mark(state.vanished.take_waiting());
     }
+    state.queue.mark(state.shuffles.take_due(now));
     state.retry(Some(now));
     if state.is_idle() {
         state.retries().into_iter().for_each(Retry::relax);

@@ -33,10 +33,16 @@ impl Selection {
 
     /// Whether a path is followed.
     pub fn contains(&self, path: &DocPath) -> bool {
+        self.rule_for(path).map_or(self.by_default, |(_, followed)| followed)
+    }
+
+    /// The rule that decides for a path, if there is one.
+    pub(crate) fn rule_for(&self, path: &DocPath) -> Option<(&DocPath, bool)> {
         let path = path.as_str();
         let above = path.rmatch_indices('/').map(|(end, _)| &path[..end]);
-        let nearest = std::iter::once(path).chain(above).find_map(|path| self.rules.get(path));
-        nearest.copied().unwrap_or(self.by_default)
+        let nearest =
+            std::iter::once(path).chain(above).find_map(|it| self.rules.get_key_value(it));
+        nearest.map(|(rule, followed)| (rule, *followed))
     }
 
     /// Whether paths that no rule covers are followed.

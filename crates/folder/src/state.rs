@@ -14,6 +14,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
+    adoption::Adoption,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
     examine::Case,
     holdings::Holdings,
@@ -24,6 +25,7 @@ use crate::{
     loans::Loans,
     plan::Wish,
     queue::{Queue, Retry, Touches},
+    shuffles::Shuffles,
     tally::{self, Fingerprint},
     vanished::Vanished,
 };
@@ -56,6 +58,10 @@ pub struct State {
     pub queue: Queue,
     pub loans: Loans,
     pub vanished: Vanished,
+    pub shuffles: Shuffles,
+    pub adoption: Adoption,
+    /// The tally that an earlier enrolment left in the folder.
+    pub former: HashSet<Fingerprint>,
     pub wishes: HashMap<DocPath, Wish>,
     /// Large files that jobs have hashed for the next round.
     pub hashes: HashMap<DocPath, (Stamp, Hash)>,
@@ -126,6 +132,9 @@ impl State {
             queue: Queue::default(),
             loans: Loans::default(),
             vanished: Vanished::default(),
+            shuffles: Shuffles::default(),
+            adoption: Adoption::default(),
+            former: HashSet::new(),
             wishes: HashMap::new(),
             hashes: HashMap::new(),
             disputed: BTreeMap::new(),
@@ -325,6 +334,7 @@ impl State {
         self.untallied.extend(stamps.map(|stamp| tally::fingerprint(path, &stamp)));
         if let Some(old) = old {
             self.holdings.remove(path, old);
+            self.shuffles.forget(old);
             if new.as_ref().is_none_or(|new| new.version != old.version) {
                 self.holdings.revived.remove(path);
             }

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 
 use crate::{
     Result, Selection, Skipped,
-    disk::{Local, Tree},
+    disk::{FileId, Local, Tree},
     ignores::Ignores,
     index::{Index, Record},
+    shuffles::Sighting,
 };
 
 /// What a survey compares.
@@ -42,6 +43,10 @@ pub struct Differences {
     pub stale: Vec<DocPath>,
     /// Followed paths that the index lacks.
     pub lacking: Vec<DocPath>,
+    /// The recorded files that are not at their paths.
+    pub left: Vec<Sighting>,
+    /// The files that are where no record has them.
+    pub arrived: Vec<Sighting>,
     pub bad_names: Vec<Skipped>,
 }
 
@@ -52,6 +57,19 @@ struct Known {
     remote: u64,
     local_agrees: AtomicBool,
     remote_agrees: AtomicBool,
+}
+
+impl Differences {
+    fn note_changed(&mut self, now: Option<FileId>, path: DocPath, record: &Record) {
+        let before = record.file.map(|copy| copy.stamp.id());
+        if before != now {
+            let is_shared = before.is_some() && now.is_some();
+            let sighting = |file| Sighting { file, path: path.clone(), is_shared };
+            self.left.extend(before.map(sighting));
+            self.arrived.extend(now.map(sighting));
+        }
+        self.changed.push((path, before.is_some()));
+    }
 }
 
 impl Survey<'_> {
@@ -72,7 +90,7 @@ impl Survey<'_> {
         })?;
         let find = |path: &DocPath| known.get(&hasher.hash_one(path));
 
-        let new = Mutex::new(Vec::new());
+        let (new, differing) = (Mutex::new(Vec::new()), Mutex::new(HashMap::new()));
         let bad_names = self.tree.walk(self.scope, self.ignores, &|path, local| {
             let stamp = match local {
                 Local::File(stamp) => Some(Some(stamp)),
@@ -83,13 +101,21 @@ impl Survey<'_> {
                 Some(known) => {
                     let agrees = stamp.is_some_and(|s| hasher.hash_one((true, s)) == known.local);
                     known.local_agrees.store(agrees, Relaxed);
+                    if let Some(stamp) = stamp.flatten().filter(|_| !agrees) {
+                        differing.lock().insert(path.clone(), stamp.id());
+                    }
                 }
                 None if local == (Local::Folder { empty: false }) => {}
-                None => new.lock().push(path.clone()),
+                None => new.lock().push((path.clone(), stamp.flatten().map(|stamp| stamp.id()))),
             }
         })?;
-        let mut differences =
-            Differences { new: new.into_inner(), bad_names, ..Default::default() };
+        let (mut differences, differing) =
+            (Differences { bad_names, ..Default::default() }, differing.into_inner());
+        for (path, file) in new.into_inner() {
+            let sighting = |file| Sighting { file, path: path.clone(), is_shared: false };
+            differences.arrived.extend(file.map(sighting));
+            differences.new.push(path);
+        }
 
         if let Some((space, selection)) = self.remote {
             for root in selection.roots() {
@@ -110,7 +136,9 @@ impl Survey<'_> {
         let agreement = |k: &Known| (k.local_agrees.load(Relaxed), k.remote_agrees.load(Relaxed));
         if known.values().any(|known| agreement(known) != (true, true)) {
             self.index.each(self.scope, |path, record| match find(&path).map(agreement) {
-                Some((false, _)) => differences.changed.push((path, record.file.is_some())),
+                Some((false, _)) => {
+                    differences.note_changed(differing.get(&path).copied(), path, &record)
+                }
                 Some((true, false)) => differences.stale.push(path),
                 _ => {}
             })?;

@@ -25,6 +25,9 @@ use crate::{
 /// Its name in the client's directory.
 const TALLY_FILE: &str = "tally";
 
+/// The name under which it is kept when the device joins the space again.
+const FORMER_FILE: &str = "former-tally";
+
 /// Stands for one path with one stamp.
 pub type Fingerprint = [u8; 8];
 
@@ -48,12 +51,27 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
 /// The fingerprints of the files that were saved.
 pub(crate) fn saved(root: &Path) -> HashSet<Fingerprint> {
     let mut saved = HashSet::new();
-    for fingerprint in read(root) {
+    for fingerprint in read(root, TALLY_FILE) {
         if !saved.remove(&fingerprint) {
             saved.insert(fingerprint);
         }
     }
     saved
+}
+
+/// The fingerprints that an earlier enrolment left.
+pub(crate) fn former(root: &Path) -> HashSet<Fingerprint> {
+    read(root, FORMER_FILE).into_iter().collect()
+}
+
+pub(crate) fn keep_as_former(root: &Path, fingerprints: HashSet<Fingerprint>) {
+    if !fingerprints.is_empty() {
+        let _ = append(root, FORMER_FILE, &Vec::from_iter(fingerprints));
+    }
+}
+
+pub(crate) fn drop_former(root: &Path) {
+    let _ = fs::remove_file(location(root, FORMER_FILE));
 }
 
 pub(crate) fn fingerprint(path: &DocPath, stamp: &Stamp) -> Fingerprint {
@@ -64,29 +82,29 @@ pub(crate) fn fingerprint(path: &DocPath, stamp: &Stamp) -> Fingerprint {
 /// Adds or cancels fingerprints.
 pub(crate) fn toggle(root: &Path, fingerprints: &[Fingerprint]) {
     if !fingerprints.is_empty() {
-        let _ = append(root, fingerprints);
+        let _ = append(root, TALLY_FILE, fingerprints);
     }
 }
 
 /// Rewrites the tally if it is wrong or mostly cancelled.
 pub(crate) fn mend(root: &Path, fingerprints: &[Fingerprint]) {
     let sum = |all: &[Fingerprint]| all.iter().fold(0, |sum, one| sum ^ u64::from_le_bytes(*one));
-    let present = read(root);
+    let present = read(root, TALLY_FILE);
     if sum(&present) != sum(fingerprints) || present.len() > 2 * fingerprints.len() {
-        let _ = fs::remove_file(location(root));
+        let _ = fs::remove_file(location(root, TALLY_FILE));
         toggle(root, fingerprints);
     }
 }
 
-fn append(root: &Path, fingerprints: &[Fingerprint]) -> io::Result<()> {
+fn append(root: &Path, name: &str, fingerprints: &[Fingerprint]) -> io::Result<()> {
     let client = Directory::open(root)?.enter(CLIENT_DIRECTORY)?;
-    client.append_to(TALLY_FILE)?.write_all(fingerprints.as_flattened())
+    client.append_to(name)?.write_all(fingerprints.as_flattened())
 }
 
-fn read(root: &Path) -> Vec<Fingerprint> {
-    fs::read(location(root)).unwrap_or_default().as_chunks().0.to_vec()
+fn read(root: &Path, name: &str) -> Vec<Fingerprint> {
+    fs::read(location(root, name)).unwrap_or_default().as_chunks().0.to_vec()
 }
 
-fn location(root: &Path) -> PathBuf {
-    root.join(CLIENT_DIRECTORY).join(TALLY_FILE)
+fn location(root: &Path, name: &str) -> PathBuf {
+    root.join(CLIENT_DIRECTORY).join(name)
 }

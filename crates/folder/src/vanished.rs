@@ -12,7 +12,7 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    disk::Stamp,
+    disk::{FileId, Stamp},
     examine::ancestors,
     limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, GRACE, POSTPONE_MAX},
 };
@@ -47,7 +47,7 @@ struct Gone {
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Clue {
     /// A rename keeps the inode and its time of birth, or at least the modification time.
-    Inode(u64, i64),
+    Inode(FileId),
     /// A copy that keeps the time, as between disks, usually keeps the name too.
     Looks(u64, i64, Box<str>),
 }
@@ -218,8 +218,7 @@ impl Vanished {
 
 fn clues(path: &DocPath, stamp: Option<Stamp>) -> impl Iterator<Item = Clue> {
     stamp.into_iter().flat_map(|stamp| {
-        let time = if stamp.born_ns == 0 { stamp.modified_ns } else { stamp.born_ns };
         let looks = Clue::Looks(stamp.size, stamp.modified_ns, path.file_name().into());
-        [Clue::Inode(stamp.inode, time), looks]
+        [Clue::Inode(stamp.id()), looks]
     })
 }

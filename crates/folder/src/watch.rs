@@ -104,6 +104,7 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
         Ok(event) => event,
         Err(error) => return fail(shared, &error),
     };
+    let mut touched = Vec::new();
     for path in event.paths.iter().filter_map(|path| path.strip_prefix(root).ok()) {
         if path.as_os_str().is_empty() && !event.kind.is_access() {
             // The folder itself may have been moved or unmounted, and be back before the next look.
@@ -114,10 +115,14 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
         }
         // A name that no document can have is found by a survey of the folder above it.
         match path.ancestors().find_map(|path| DocPath::new(path.to_str()?).ok()) {
-            Some(path) => shared.touch(path),
+            Some(path) => touched.push(path),
             None => shared.rescan(),
         }
     }
+    if let [from, to] = &touched[..] {
+        shared.state.lock().touches.tie(from.clone(), to.clone());
+    }
+    touched.into_iter().for_each(|path| shared.touch(path));
 }
 
 fn fail(shared: &Shared, error: &notify::Error) {

@@ -38,6 +38,17 @@ pub fn mark(root: &Path, owner: &str) -> Result<()> {
     write().map_err(|error| Error::io(&client, error))
 }
 
+/// Whose folder this is marked as, if anyone's.
+pub fn owner_of(root: &Path) -> Option<String> {
+    read_owner(&Directory::open(root).ok()?).ok().map(|(_, owner)| owner)
+}
+
+fn read_owner(top: &Directory) -> io::Result<(Directory, String)> {
+    let client = top.enter(CLIENT_DIRECTORY)?;
+    let file = client.open_file(OWNER_FILE)?;
+    Ok((client, io::read_to_string(file.take(1024))?))
+}
+
 /// Opens a folder and its client directory, if it belongs to `owner` (`None`: to anyone).
 pub fn open(root: &Path, owner: Option<&str>) -> Result<(Directory, Directory)> {
     let paused = |what: &str, error: io::Error| {
@@ -49,12 +60,8 @@ pub fn open(root: &Path, owner: Option<&str>) -> Result<(Directory, Directory)> 
         })
     };
     let top = Directory::open(root).map_err(|error| paused("the folder", error))?;
-    let read = || -> io::Result<(Directory, String)> {
-        let client = top.enter(CLIENT_DIRECTORY)?;
-        let file = client.open_file(OWNER_FILE)?;
-        Ok((client, io::read_to_string(file.take(1024))?))
-    };
-    let (client, found) = read().map_err(|error| paused("the folder's .cranny marker", error))?;
+    let (client, found) =
+        read_owner(&top).map_err(|error| paused("the folder's .cranny marker", error))?;
     if owner.is_some_and(|owner| owner != found) {
         return Err(Error::Paused("the folder belongs to another space or device".into()));
     }

@@ -14,11 +14,11 @@ mod stamp;
 mod tree;
 mod walk;
 
-pub use marker::{CLIENT_DIRECTORY, mark};
+pub use marker::{CLIENT_DIRECTORY, mark, owner_of};
 pub use source::FileSource;
 pub use staged::Staged;
 pub use staging::Displaced;
-pub use stamp::Stamp;
+pub use stamp::{FileId, Stamp};
 pub use tree::{Identity, Tree};
 
 use crate::{SkipReason, WaitReason};

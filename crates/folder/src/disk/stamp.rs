@@ -26,6 +26,9 @@ pub struct Stamp {
     pub mode: u16,
 }
 
+/// What a rename leaves of a stamp, and no other file has.
+pub type FileId = (u64, i64, u64);
+
 impl From<Node> for Stamp {
     fn from(Node { inode, born_ns, size, modified_ns, changed_ns, mode, .. }: Node) -> Self {
         Self { inode, born_ns, size, modified_ns, changed_ns, mode }
@@ -41,6 +44,14 @@ impl Stamp {
     /// Whether both stamps are of one file, whatever was written to it in between.
     pub fn is_same_file(&self, other: &Self) -> bool {
         (self.inode, self.born_ns) == (other.inode, other.born_ns)
+    }
+
+    /// Where a disk keeps no time of birth, this changes with every write.
+    pub fn id(&self) -> FileId {
+        match self.born_ns {
+            0 => (self.inode, self.modified_ns, self.size),
+            born_ns => (self.inode, born_ns, 0),
+        }
     }
 
     /// Whether at most a rename lies between the two stamps.

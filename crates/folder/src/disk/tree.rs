@@ -92,6 +92,17 @@ impl Tree {
         }
     }
 
+    /// The deepest folder above a path that is there.
+    pub fn nearest_folder(&self, path: &DocPath) -> Option<DocPath> {
+        let (text, mut directory, mut end) = (path.as_str(), Parent::Root(&self.root), None);
+        for (slash, _) in text.match_indices('/') {
+            let name = &text[end.map_or(0, |end| end + 1)..slash];
+            let Ok(below) = self.enter(&directory, name) else { break };
+            (directory, end) = (Parent::Below(below), Some(slash));
+        }
+        DocPath::new(&text[..end?]).ok()
+    }
+
     /// Opens a file for reading if it is still as stamped.
     pub fn open_file(&self, path: &DocPath, stamp: &Stamp) -> Result<File, Trouble> {
         let file = self.parent(path)?.open_file(path.file_name())?;
@@ -157,8 +168,11 @@ impl Tree {
         &self,
         paths: impl Iterator<Item = &'a DocPath>,
     ) -> Result<(), Trouble> {
-        let above = |path| ancestors(path).map(Some).chain([None]);
-        for folder in paths.flat_map(above).collect::<BTreeSet<_>>() {
+        let mut folders = BTreeSet::new();
+        for path in paths {
+            ancestors(path).map(Some).chain([None]).all(|folder| folders.insert(folder));
+        }
+        for folder in folders {
             // One that is gone has no names.
             if let Ok(directory) = self.descend(folder.as_ref(), false) {
                 directory.flush()?;

@@ -145,3 +145,69 @@ fn a_sync_of_one_folder_looks_only_there_and_obeys_new_ignore_rules() {
         assert!(a.space().entry(&path("desk/sources")).unwrap().is_none());
     });
 }
+
+#[test]
+fn choices_follow_a_renamed_folder() {
+    with_two(async |a, laptop| {
+        let stringer = a.invite(Role::Writer, Selection::only([path("city/desk")])).await;
+        let files = ["sources/names", "sources/open/a", "city/desk/draft", "city/desk/film/b", "c"];
+        files.iter().for_each(|name| a.write(name, name));
+        sync_all(&[a, laptop, &stringer]).await;
+        laptop.evict(&path("sources")).await.unwrap();
+        laptop.follow(Some(&path("sources/open"))).await.unwrap();
+        stringer.evict(&path("city/desk/film")).await.unwrap();
+
+        a.rename("sources", "interim");
+        a.sync().await;
+        a.rename("interim", "old/sources-2027");
+        a.rename("city", "town");
+        a.write("old/sources-2027/added", "secret");
+        let mut meter = laptop.meter();
+        sync_all(&[a, laptop, &stringer]).await;
+        assert_eq!(meter(), (0, 0));
+        a.write("town/desk/later", "later");
+        sync_all(&[a, laptop, &stringer]).await;
+        assert_eq!(stringer.names(), ["town/desk/draft", "town/desk/later"]);
+        assert_eq!(laptop.names()[..2], ["c", "old/sources-2027/open/a"]);
+
+        laptop.follow(Some(&path("old/sources-2027"))).await.unwrap();
+        stringer.rename("town/desk", "mine");
+        stringer.sync().await;
+        a.write("mine/last", "last");
+        sync_all(&[a, laptop, &stringer]).await;
+        assert_eq!(laptop.tree(), a.tree());
+        assert_eq!(stringer.read("mine/last").unwrap(), "last");
+    });
+}
+
+#[test]
+fn moving_one_file_changes_no_choice() {
+    with_two(async |a, laptop| {
+        let stringer = a.invite(Role::Writer, Selection::only([path("desk")])).await;
+        ["desk/a", "desk/b", "sources/c", "sources/d", "pub/e"]
+            .iter()
+            .for_each(|it| a.write(it, it));
+        sync_all(&[a, laptop, &stringer]).await;
+        laptop.evict(&path("sources")).await.unwrap();
+        a.rename("desk/a", "sources/a");
+        a.rename("sources/c", "pub/c");
+        sync_all(&[a, laptop, &stringer]).await;
+        assert_eq!(laptop.names(), ["desk/b", "pub/c", "pub/e"]);
+        assert_eq!(stringer.names(), ["desk/b"]);
+    });
+}
+
+#[test]
+fn a_fetched_file_is_not_replaced_by_one_that_takes_its_path() {
+    with_two(async |a, _| {
+        let names = a.invite(Role::Writer, Selection::names_only()).await;
+        a.write("current/notes", "fetched");
+        a.write("next/notes", "secret");
+        sync_all(&[a, &names]).await;
+        names.get(&path("current/notes")).await.unwrap();
+        a.rename("current", "published");
+        a.rename("next", "current");
+        sync_all(&[a, &names]).await;
+        assert_eq!(names.tree(), [("published/notes".into(), "fetched".into())].into());
+    });
+}

@@ -4,10 +4,12 @@ mod basics;
 mod choices;
 mod in_use;
 mod merging;
+mod moves;
 mod names;
 mod past;
 mod races;
 mod random;
+mod rejoining;
 mod traps;
 mod verdicts;
 

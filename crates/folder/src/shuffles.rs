@@ -1,0 +1,214 @@
+//! Files that move into one another's places. Nothing here does I/O.
+//!
+//! After `mv current published; mv next current`, the path `current` never looks empty. Taking
+//! that for an edit would give one document's history, and any link to it, to another. So a
+//! document follows its file, and moves that depend on each other are saved in one manifest.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    time::Duration,
+};
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    disk::FileId, examine::Case, index::Record, limits::GRACE, plan::Step, push::Outgoing,
+};
+
+/// What editors add to a name, or put for its extension, when they keep the old file beside the new.
+const BACKUP_ENDINGS: [&str; 5] = ["bak", "backup", "bk", "orig", "tmp"];
+
+/// One end of a move, as a survey saw it.
+#[derive(Clone, Debug)]
+pub struct Sighting {
+    pub file: FileId,
+    pub path: DocPath,
+    /// Whether the path had or now has another file.
+    pub is_shared: bool,
+}
+
+/// Where recorded files have gone.
+#[derive(Default)]
+pub struct Shuffles {
+    left: HashMap<FileId, Sighting>,
+    /// Each with when it was first seen away from its recorded path.
+    arrived: HashMap<FileId, (Sighting, Duration)>,
+    waiting: BTreeSet<DocPath>,
+    /// When those are to be looked at again.
+    pub deadline: Option<Duration>,
+}
+
+/// A round's cases, sorted.
+#[derive(Default)]
+#[allow(clippy::vec_box)]
+pub struct Untangled {
+    /// Those that have nothing to do with such moves.
+    pub plain: Vec<Box<Case>>,
+    pub moves: Vec<Outgoing>,
+    /// Those that will be marked again.
+    pub postponed: Vec<Box<Case>>,
+}
+
+impl Shuffles {
+    /// Takes in what surveys that ran together found.
+    pub fn note(&mut self, left: Vec<Sighting>, arrived: Vec<Sighting>, now: Duration) {
+        self.left.extend(left.into_iter().map(|sighting| (sighting.file, sighting)));
+        for sighting in arrived.into_iter().filter(|one| self.left.contains_key(&one.file)) {
+            let since = self.arrived.get(&sighting.file).map_or(now, |(_, since)| *since);
+            self.arrived.insert(sighting.file, (sighting, since));
+        }
+    }
+
+    /// Forgets a file whose record has changed.
+    pub fn forget(&mut self, record: &Record) {
+        if let Some(copy) = record.file {
+            self.left.remove(&copy.stamp.id());
+            self.arrived.remove(&copy.stamp.id());
+        }
+    }
+
+    /// The paths that have to be judged together with this one.
+    pub fn partners<'a>(&'a self, case: &'a Case) -> impl Iterator<Item = &'a DocPath> {
+        let files = [recorded(case), present(case)];
+        let files = files.into_iter().flatten().filter(move |_| files[0] != files[1]);
+        let moves = files.filter_map(|file| self.left.get(&file).zip(self.arrived.get(&file)));
+        moves
+            .filter(|(from, (to, _))| from.is_shared || to.is_shared)
+            .flat_map(|(from, (to, _))| [&from.path, &to.path])
+            .filter(|path| **path != case.path)
+    }
+
+    /// Takes the postponed paths, if their time has come.
+    pub fn take_due(&mut self, now: Duration) -> BTreeSet<DocPath> {
+        let is_due = self.deadline.take_if(|deadline| *deadline <= now).is_some();
+        if is_due { std::mem::take(&mut self.waiting) } else { BTreeSet::new() }
+    }
+
+    /// Finds the moves among a round's cases. They wait out the grace period, in which an editor may
+    /// finish saving or a user may finish swapping, and for any partner that `is_busy` with a job.
+    #[allow(clippy::vec_box)]
+    pub fn untangle(
+        &mut self,
+        cases: Vec<Box<Case>>,
+        is_busy: impl Fn(&DocPath) -> bool,
+        now: Duration,
+    ) -> Untangled {
+        if self.arrived.is_empty() {
+            return Untangled { plain: cases, ..Untangled::default() };
+        }
+        let moves = find_moves(&cases);
+        let is_recent = |case: &Case| {
+            let arrival = present(case).and_then(|file| self.arrived.get(&file));
+            arrival.is_some_and(|(_, since)| *since + GRACE > now)
+        };
+        let blocked = (0..cases.len()).filter(|at| self.partners(&cases[*at]).any(&is_busy));
+        let recent = moves.iter().map(|(_, to)| *to).filter(|to| is_recent(&cases[*to]));
+        let postponed = connected(blocked.chain(recent).collect(), &moves);
+
+        let (targets, sources): (HashMap<_, _>, HashSet<_>) =
+            moves.iter().map(|(from, to)| ((*to, *from), *from)).unzip();
+        let mut sorted = Untangled::default();
+        for (at, case) in cases.iter().enumerate().filter(|(at, _)| !postponed.contains(at)) {
+            let (from, has_left) = (targets.get(&at), sources.contains(&at));
+            if from.is_some() || has_left && present(case).is_some() {
+                let moved_from = from.map(|from| cases[*from].taking(Step::Vanish));
+                let case = case.taking(Step::Save);
+                sorted.moves.push(Outgoing { case, moved_from, is_newcomer: has_left });
+            }
+        }
+        for (at, case) in cases.into_iter().enumerate() {
+            if postponed.contains(&at) {
+                self.waiting.insert(case.path.clone());
+                self.deadline.get_or_insert(now + GRACE);
+                sorted.postponed.push(case);
+            } else if !targets.contains_key(&at) && !sources.contains(&at) {
+                sorted.plain.push(case);
+            }
+        }
+        sorted
+    }
+}
+
+/// Keeps the documents that have links from being continued by a file that replaced theirs and is no
+/// edit of it. Such a document is deleted instead, and the newcomer keeps or starts its own.
+pub fn guard_links(pushes: &mut Vec<Outgoing>, linked: &HashSet<DocId>) {
+    let mut deletions = Vec::new();
+    for push in pushes.iter_mut().filter(|push| !push.is_newcomer) {
+        let facts = &push.case.facts;
+        let (Some(record), Some(copy), Some(stamp)) = (&facts.record, facts.copy(), facts.stamp())
+        else {
+            continue;
+        };
+        let is_another = match push.moved_from.as_ref().and_then(|from| from.facts.record.as_ref())
+        {
+            Some(mover) => mover.version.doc != record.version.doc,
+            // An editor makes its new file after the old one was last written.
+            None => {
+                !stamp.is_same_file(&copy.stamp)
+                    && (1..copy.stamp.changed_ns).contains(&stamp.born_ns)
+            }
+        };
+        if is_another && linked.contains(&record.version.doc) {
+            push.is_newcomer = true;
+            deletions.push(Outgoing::new(push.case.taking(Step::Vanish), None));
+        }
+    }
+    pushes.append(&mut deletions);
+}
+
+/// The moves, as positions, of which one end had or has another file.
+fn find_moves(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
+    let is_free = |case: &Case| {
+        let is_stuck = matches!(case.step, Step::Skip(_) | Step::Wait(_) | Step::Forget);
+        case.facts.writable && !case.facts.ignored && !is_stuck && recorded(case) != present(case)
+    };
+    let free = || cases.iter().enumerate().filter(|(_, case)| is_free(case));
+    let mut left: HashMap<_, _> = free().filter_map(|(at, c)| Some((recorded(c)?, at))).collect();
+    // Some disks number their files afresh at each mount, so there only other bytes count.
+    let is_told_apart = |case: &Case| {
+        case.step == Step::Save || case.facts.stamp().is_some_and(|stamp| stamp.born_ns != 0)
+    };
+    let arrivals = free().filter(|(_, case)| is_told_apart(case));
+    let mut moves: Vec<_> =
+        arrivals.filter_map(|(to, case)| Some((left.remove(&present(case)?)?, to))).collect();
+    let targets: HashSet<_> = moves.iter().map(|(_, to)| *to).collect();
+    moves.retain(|(from, to)| {
+        let (old, new) = (&cases[*from], &cases[*to]);
+        match present(old) {
+            Some(_) => targets.contains(from) || !is_backup(&old.path, &new.path),
+            None => recorded(new).is_some(),
+        }
+    });
+    moves
+}
+
+/// These positions, and all that moves tie to them.
+fn connected(mut next: Vec<usize>, moves: &[(usize, usize)]) -> HashSet<usize> {
+    let onward: HashMap<_, _> = moves.iter().copied().collect();
+    let back: HashMap<_, _> = moves.iter().map(|(from, to)| (*to, *from)).collect();
+    let mut all = HashSet::new();
+    while let Some(at) = next.pop() {
+        if all.insert(at) {
+            next.extend(onward.get(&at).into_iter().chain(back.get(&at)));
+        }
+    }
+    all
+}
+
+/// Whether an editor that saves `path` would keep the old file as `other`.
+fn is_backup(path: &DocPath, other: &DocPath) -> bool {
+    let (name, other_name) = (path.file_name(), other.file_name());
+    let ending = other_name.rsplit_once('.').map(|(_, ending)| ending.to_lowercase());
+    // Blender keeps `scene.blend` as `scene.blend1`.
+    let is_numbered = name.ends_with(".blend") && other_name.starts_with(name);
+    path.parent() == other.parent()
+        && (is_numbered || ending.is_some_and(|ending| BACKUP_ENDINGS.contains(&&*ending)))
+}
+
+fn recorded(case: &Case) -> Option<FileId> {
+    case.facts.copy().map(|copy| copy.stamp.id())
+}
+
+fn present(case: &Case) -> Option<FileId> {
+    case.facts.stamp().map(|stamp| stamp.id())
+}

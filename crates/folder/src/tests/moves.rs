@@ -1,0 +1,113 @@
+//! Files that take one another's places, and the links to them.
+
+use super::*;
+
+/// Saves files that hold their own names, and returns their documents by name.
+async fn save_named(desk: &Desk, names: &[&str]) -> BTreeMap<String, DocId> {
+    names.iter().for_each(|name| desk.write(name, name));
+    desk.sync().await;
+    names.iter().map(|name| (name.to_string(), desk.doc(name))).collect()
+}
+
+/// Each file's document, by the file's content.
+fn docs(desk: &Desk) -> BTreeMap<String, DocId> {
+    desk.tree().into_iter().map(|(name, content)| (content, desk.doc(&name))).collect()
+}
+
+#[test]
+fn documents_follow_their_files_through_chains_and_swaps() {
+    let shuffles: [&[(&str, &str)]; 4] = [
+        &[("a", "published"), ("b", "a")],
+        &[("a", "t"), ("b", "a"), ("t", "b")],
+        &[("a", "t"), ("b", "a"), ("c", "b"), ("t", "c")],
+        &[("c/x", "c/x.bak"), ("a/x", "c/x")],
+    ];
+    for (shuffle, pause_ms) in
+        shuffles.into_iter().flat_map(|one| [0, 300, 650, 900].map(|ms| (one, ms)))
+    {
+        with_two(async |a, b| {
+            let before = save_named(a, &["a/x", "a/y", "b/x", "b/z", "c/x"]).await;
+            b.sync().await;
+            a.start(Watch::Nudges);
+            for (from, to) in shuffle {
+                a.rename(from, to);
+                [from, to].iter().for_each(|end| a.touch(&path(end)));
+                a.world.sleep(Duration::from_millis(pause_ms)).await;
+            }
+            let expected = a.tree();
+            sync_all(&[a, b]).await;
+            assert_eq!((a.tree(), b.tree()), (expected.clone(), expected));
+            assert_eq!(docs(b), before, "{shuffle:?} with pauses of {pause_ms} ms");
+            assert!(a.status().is_in_sync() && a.status().files == 5);
+        });
+    }
+}
+
+#[test]
+fn large_files_swap_too() {
+    with_two(async |a, _| {
+        [1, 2].iter().for_each(|seed| a.write(&seed.to_string(), noise(*seed, 5 << 20)));
+        a.sync().await;
+        let (before, mut meter) = ([a.doc("1"), a.doc("2")], a.meter());
+        [("1", "t"), ("2", "1"), ("t", "2")].iter().for_each(|(from, to)| a.rename(from, to));
+        assert!(a.sync().await.is_in_sync());
+        assert_eq!(([a.doc("2"), a.doc("1")], meter().0), (before, 0));
+    });
+}
+
+#[test]
+fn a_new_file_under_a_moved_files_name_is_a_new_document() {
+    with_two(async |a, b| {
+        let before = save_named(a, &["notes"]).await;
+        a.rename("notes", "notes-2026");
+        a.write("notes", "fresh");
+        sync_all(&[a, b]).await;
+        assert_eq!(b.doc("notes-2026"), before["notes"]);
+        assert_eq!((b.contents(), b.versions()), (vec!["fresh".into(), "notes".into()], 3));
+    });
+}
+
+#[test]
+fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
+    for newcomer in ["synced", "../older", "editor's"] {
+        with_two(async |a, _| {
+            a.write("../older", "../older");
+            std::thread::sleep(Duration::from_millis(20));
+            let before = save_named(a, &["shared", "synced"]).await;
+            a.space().share(before["shared"]).await.unwrap();
+            if newcomer == "editor's" {
+                a.write(newcomer, "edited");
+            }
+            a.rename(newcomer, "shared");
+            assert!(a.sync().await.is_in_sync());
+            let present = a.space().history(before["shared"]).unwrap().remove(0);
+            assert_eq!(present.path.is_some(), newcomer == "editor's", "{newcomer}");
+            assert!(a.status().conflicts.is_empty());
+        });
+    }
+}
+
+#[test]
+fn both_ends_of_a_rename_are_surveyed_together() {
+    let (mut touches, ms) = (crate::queue::Touches::default(), Duration::from_millis);
+    ["from", "to", "other"].iter().for_each(|name| touches.add(path(name), ms(0)));
+    touches.tie(path("from"), path("to"));
+    ["from", "other"].iter().for_each(|name| touches.add(path(name), ms(100)));
+    let due = std::collections::BTreeSet::from_iter(touches.take_due(ms(120)));
+    assert_eq!(due, [path("from"), path("to")].into());
+}
+
+#[test]
+fn a_vanished_file_leads_to_one_folder_however_deep_it_was() {
+    with_two(async |a, b| {
+        let deep = "d/".repeat(40);
+        a.write(&format!("{deep}file"), "1");
+        sync_all(&[a, b]).await;
+        a.remove(&"d/".repeat(20));
+        let tree = a.0.open_tree().unwrap();
+        let nearest = tree.nearest_folder(&path(&format!("{deep}file")));
+        assert_eq!(nearest.map(|folder| format!("{folder}/")), Some("d/".repeat(19)));
+        sync_all(&[a, b]).await;
+        assert_eq!(b.names(), ["d/".repeat(19)]);
+    });
+}
