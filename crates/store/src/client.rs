@@ -94,6 +94,10 @@ impl Client {
         &*self.backend
     }
 
+    pub fn logins(&self) -> &Logins {
+        &self.logins
+    }
+
     /// How often the store has asked for fewer requests.
     pub fn throttlings(&self) -> u32 {
         self.throttlings.load(Relaxed)

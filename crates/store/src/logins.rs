@@ -5,85 +5,107 @@
 
 use std::time::Duration;
 
-use cranny_engine::StoreError;
+use cranny_engine::{StoreError, StoreErrorKind};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::backend::Failure;
+use crate::{backend::Failure, trouble::timed_out};
 
-/// The pause after each refusal in a row, in seconds. The last is repeated. The first refusal is
-/// checked at once, since one proves little.
-const PASSWORD_PAUSES: &[u64] = &[0, 5, 30, 240, 1800];
+/// The pause after each try of a credential that has been refused, in seconds. The last is repeated.
+/// The first try comes at once, since one refusal proves little.
+const PASSWORD_PAUSES: &[u64] = &[15, 300, 1800];
 
 /// Nobody guesses tokens, so nothing is gained by missing the moment at which one works again.
-const TOKEN_PAUSES: &[u64] = &[0, 1, 2, 4, 8];
+const TOKEN_PAUSES: &[u64] = &[1, 2, 4, 8];
 
 pub(crate) struct Logins {
     pauses: &'static [u64],
-    refusals: Mutex<Option<Refusals>>,
+    refusal: Mutex<Option<Refusal>>,
 }
 
-struct Refusals {
-    count: usize,
-    latest: (Instant, StoreError),
-    next_try: Instant,
+struct Refusal {
+    error: StoreError,
+    /// How often the credential has been tried since, and when last.
+    tries: usize,
+    tried_at: Option<Instant>,
 }
 
 impl Logins {
     pub fn new(is_password: bool) -> Self {
         let pauses = if is_password { PASSWORD_PAUSES } else { TOKEN_PAUSES };
-        Self { pauses, refusals: Mutex::default() }
+        Self { pauses, refusal: Mutex::default() }
     }
 
     /// Gives the moment at which a request goes, or else repeats the store's refusal.
+    ///
+    /// A try counts from here, since a server may delay its refusal until the caller has gone.
     pub fn admit(&self) -> Result<Instant, StoreError> {
         let now = Instant::now();
-        let Some(refusals) = &mut *self.refusals.lock() else { return Ok(now) };
-        if now < refusals.next_try {
-            return Err(refusals.latest.1.clone());
+        let Some(refusal) = &mut *self.refusal.lock() else { return Ok(now) };
+        let pause = || Duration::from_secs(self.pauses[refusal.tries.min(self.pauses.len()) - 1]);
+        if refusal.tried_at.is_some_and(|at| now < at + pause()) {
+            return Err(refusal.error.clone());
         }
-        // Others wait for this one's answer, but not for long: its caller may go away.
-        refusals.next_try = now + self.pause(refusals.count.min(3));
+        (refusal.tries, refusal.tried_at) = (refusal.tries + 1, Some(now));
         Ok(now)
+    }
+
+    /// Lets the credential be tried at once.
+    pub fn forget(&self) {
+        *self.refusal.lock() = None;
     }
 
     /// Takes note of how a request that went at `sent` has ended.
     pub fn note(&self, sent: Instant, failure: Option<&Failure>) {
-        let (now, mut refusals) = (Instant::now(), self.refusals.lock());
-        let Some(failure) = failure else { return *refusals = None };
-        // Requests that were already on their way bring no news.
-        if failure.is_bad_login && refusals.as_ref().is_none_or(|it| it.latest.0 <= sent) {
-            let count = refusals.as_ref().map_or(1, |it| it.count + 1);
-            let (latest, next_try) = ((now, failure.error.clone()), now + self.pause(count));
-            *refusals = Some(Refusals { count, latest, next_try });
+        let mut refusal = self.refusal.lock();
+        match (failure, &mut *refusal) {
+            (None, _) => *refusal = None,
+            (Some(failure), None) if failure.is_bad_login => {
+                *refusal = Some(Refusal { error: failure.error.clone(), tries: 0, tried_at: None });
+            }
+            // A try that met an outage was no login, and must not make the device late after it.
+            (Some(failure), Some(refusal))
+                if refusal.tried_at == Some(sent)
+                    && failure.error.kind == StoreErrorKind::Unreachable
+                    && failure.error != timed_out() =>
+            {
+                (refusal.tries, refusal.tried_at) = (refusal.tries - 1, None);
+            }
+            _ => {}
         }
-    }
-
-    fn pause(&self, count: usize) -> Duration {
-        Duration::from_secs(self.pauses[count.min(self.pauses.len()) - 1])
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cranny_engine::StoreErrorKind;
-
     use super::*;
+    use crate::trouble::unreachable;
+
+    fn refused() -> Logins {
+        let error = StoreError { kind: StoreErrorKind::Refused, message: "no".into() };
+        let logins = Logins::new(true);
+        logins.note(Instant::now(), Some(&Failure { is_bad_login: true, ..Failure::last(error) }));
+        logins
+    }
 
     #[tokio::test(start_paused = true)]
-    async fn an_old_password_is_tried_seven_times_in_half_an_hour_and_a_success_ends_the_pauses() {
-        let error = StoreError { kind: StoreErrorKind::Refused, message: "no".into() };
-        let refusal = Failure { is_bad_login: true, ..Failure::last(error) };
-        let (logins, mut tries) = (Logins::new(true), 0);
+    async fn a_refused_password_is_tried_three_times_in_half_an_hour_until_it_works() {
+        let (logins, mut tries) = (refused(), 0);
         for _ in 0..1800 {
-            let sent = Vec::from_iter((0..2).filter_map(|_| logins.admit().ok()));
+            tries += (0..5).filter(|_| logins.admit().is_ok()).count();
             tokio::time::advance(Duration::from_secs(1)).await;
-            tries += sent.len();
-            sent.into_iter().for_each(|sent| logins.note(sent, Some(&refusal)));
         }
-        assert_eq!(tries, 7);
+        assert_eq!(tries, 3);
         tokio::time::advance(Duration::from_secs(1800)).await;
         logins.note(logins.admit().unwrap(), None);
         assert!(logins.admit().is_ok() && logins.admit().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_uses_up_no_tries() {
+        let logins = refused();
+        for _ in 0..10 {
+            logins.note(logins.admit().unwrap(), Some(&unreachable("no route").into()));
+        }
     }
 }

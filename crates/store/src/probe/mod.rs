@@ -106,6 +106,7 @@ pub async fn probe(
     };
     spec.staleness = cached;
     let client = connector.client(&spec).map_err(failed)?;
+    client.logins().forget();
     let seen = experiment::run(&client).await.map_err(failed)?;
     let Some(staleness_seen) = seen.staleness else {
         return Err(unfit("a minute after objects were replaced or deleted, it still serves them"));

@@ -5,27 +5,36 @@ use std::{
     os::unix::fs::MetadataExt,
     path::Path,
     process::{Child, Command},
+    sync::Arc,
 };
 
-use cranny_engine::{Connector as _, Traffic::Control};
+use cranny_engine::{Connector as _, Store, Traffic::Control};
 use cranny_store::{Connector, probe::probe, spec};
 use cranny_testkit::{has, proxy::Proxy, servers::Server};
 use tempfile::tempdir;
 
 use crate::support::{NAME, until};
 
+fn named_store() -> Arc<dyn Store> {
+    let url = env::var("CRANNY_TEST_REMOTE").unwrap_or("rclone:none:".into());
+    Connector::new().connect(&spec(&url, "").unwrap())
+}
+
 #[tokio::test]
 #[ignore = "another test runs it, with the variables that it needs"]
 async fn a_put_to_the_store_that_the_environment_names() {
-    let spec = spec(&env::var("CRANNY_TEST_PUT").unwrap_or("rclone:none:".into()), "").unwrap();
-    println!("{:?}", Connector::new().connect(&spec).put(NAME, "x".into(), Control).await);
+    println!("{:?}", named_store().put(NAME, "x".into(), Control).await);
 }
 
-/// What comes of a put in a process with no proxy variables but these.
 fn put(url: &str, vars: &[(&str, &str)]) -> String {
+    run("a_put_to", url, vars)
+}
+
+/// What one of the ignored tests prints in a process with no variables but these.
+fn run(name: &str, url: &str, vars: &[(&str, &str)]) -> String {
     let mut test = Command::new(env::current_exe().unwrap());
-    test.args(["--ignored", "--nocapture", "rclone::a_put_to_the_store"]).env_clear();
-    test.env("PATH", env::var_os("PATH").unwrap()).env("CRANNY_TEST_PUT", url);
+    test.args(["--ignored", "--nocapture", &format!("rclone::{name}")]).env_clear();
+    test.env("PATH", env::var_os("PATH").unwrap()).env("CRANNY_TEST_REMOTE", url);
     String::from_utf8(test.envs(vars.iter().copied()).output().unwrap().stdout).unwrap()
 }
 
@@ -101,5 +110,30 @@ async fn a_directory_on_a_caching_mount_is_refused_even_if_it_was_not_on_one_at_
         assert!(store.delete(NAME, Control).await.is_err());
         let error = probe(&Connector::direct(), spec, None).await.unwrap_err();
         assert!(error.to_string().contains("rclone:REMOTE:FOLDER") && !error.is_transient());
+    }
+}
+
+#[tokio::test]
+#[ignore = "another test runs it, with the variables that it needs"]
+async fn a_delete_from_the_store_that_the_environment_names() {
+    println!("{:?}", named_store().delete(NAME, Control).await);
+}
+
+#[test]
+fn a_delete_leaves_no_object_of_the_same_name() {
+    if has(&["rclone"]) {
+        // This remote deletes only the first copy that it finds, as Google Drive does.
+        let copies = [tempdir().unwrap(), tempdir().unwrap()];
+        let files = copies.each_ref().map(|dir| dir.path().join(NAME.to_string()));
+        files.iter().for_each(|file| fs::write(file, "x").unwrap());
+        let upstreams = copies.each_ref().map(|dir| dir.path().to_str().unwrap()).join(" ");
+        let remote = [
+            ("RCLONE_CONFIG", "/dev/null"),
+            ("RCLONE_CONFIG_BOTH_TYPE", "union"),
+            ("RCLONE_CONFIG_BOTH_ACTION_POLICY", "epff"),
+            ("RCLONE_CONFIG_BOTH_UPSTREAMS", &upstreams),
+        ];
+        let outcome = run("a_delete_from", "rclone:both:", &remote);
+        assert!(outcome.contains("Ok(())") && !files.iter().any(|it| it.exists()), "{outcome}");
     }
 }
