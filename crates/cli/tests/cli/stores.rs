@@ -227,3 +227,23 @@ fn a_revocation_finds_out_what_a_store_has_come_to_allow() {
         assert!(!tablet.ok("--json status").contains(r#""done""#));
     }
 }
+
+#[test]
+fn a_writer_reports_no_cut_off_once_a_home_store_has_come_to_undelete() {
+    let world = World::new();
+    let (store, _) = world.store("grows", Faults::default());
+    let [desk, tablet, _laptop] = space_on(&world, &store);
+    let phone = world.device("cy/phone");
+    let (desk_runs, tablet_runs) = (desk.daemon(), tablet.daemon());
+    phone.ok(&format!(
+        "join {} news",
+        tablet.json("invite news --mine")[0]["invite"].as_str().unwrap()
+    ));
+    drop(desk_runs);
+    store.set_faults(Faults { undelete: true, ..Faults::default() });
+    tablet.exits(75, "revoke phone --since now --until cut-off --timeout 1s");
+    until("the cause to show", || tablet.ok("--json status").contains("allows more than"));
+    assert!(!tablet.ok("--json status").contains("cut-off"));
+    drop(tablet_runs);
+    assert_eq!(revoke_until_stuck(&desk, "phone").0, ["pending"]);
+}

@@ -54,8 +54,7 @@ impl Tie {
 
     /// What the peer offers in its latest letter.
     async fn read_offers(&self, carrier: &Session, mailbox: &Mailbox) -> Result<Offers> {
-        carrier.space.hold_lease().await?;
-        let letters = mailbox.get::<Letter>(&self.inbox()).await?;
+        let letters = carrier.space.under_lease(mailbox.get::<Letter>(&self.inbox())).await?;
         Ok(letters.into_iter().max_by_key(|(number, _)| *number).unwrap_or_default().1)
     }
 
@@ -132,8 +131,8 @@ impl Device {
             replace(carrier, tie.peer, Some(&tie))?;
         }
         if !tie.posted {
-            carrier.space.hold_lease().await?;
-            mailbox.put(&tie.outbox(), &(tie.letters, &tie.offers)).await?;
+            let letter = (tie.letters, &tie.offers);
+            carrier.space.under_lease(mailbox.put(&tie.outbox(), &letter)).await?;
             tie.posted = true;
             replace(carrier, tie.peer, Some(&tie))?;
         }

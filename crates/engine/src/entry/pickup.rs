@@ -132,10 +132,10 @@ impl State {
 }
 
 impl Space {
-    /// Succeeds if this device holds a read lease, renewing it if need be. A caller that goes to
-    /// the stores by itself asks first, so that a cut-off stops it too.
-    pub async fn hold_lease(&self) -> Result<()> {
-        self.reach.hold_lease().await
+    /// Drives requests only while this device holds a read lease. A caller that goes to the stores by
+    /// itself does so through this, so that a cut-off stops it too.
+    pub async fn under_lease<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
+        self.reach.under_lease(requests).await
     }
 
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is

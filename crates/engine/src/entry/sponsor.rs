@@ -16,7 +16,7 @@ use super::create::enrolment;
 use crate::{
     Error, InviteTerms, Result, Space, Traffic,
     logs::Draft,
-    reach::{Cover, Need},
+    reach::Need,
     state::{State, Update},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
@@ -344,7 +344,9 @@ impl Space {
             let welcome = wrap(&request.wrap_key, place.name, &signed, &mut rng)?;
             let sealed = place
                 .seal(&Answer { sponsor: self.keys.identity(), admitted: to, welcome }, &mut rng);
-            self.reach.put_quorum(&Cover::READ_LEASE, &offered.homes(), place.name, sealed).await?;
+            self.reach
+                .put_quorum(&self.cover_grants(to), &offered.homes(), place.name, sealed)
+                .await?;
         }
         Ok(offered)
     }

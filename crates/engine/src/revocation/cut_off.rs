@@ -11,7 +11,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Result, Safeguard, Space, Traffic, Urgency,
+    Power, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Need},
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
@@ -102,6 +102,7 @@ impl Space {
             .filter_map(|(store, _)| self.reach.spec(*store))
             .map(|spec| spec.staleness);
         let staleness = stale.fold(self.staleness(), Duration::max);
+        let homes = deleted.iter().map(|(store, _)| *store).collect();
         let unseen = self.now()
             + if self.keeps(Safeguard::StalenessWait) { staleness } else { Duration::ZERO };
         self.clock().sleep_until(unseen).await;
@@ -134,7 +135,9 @@ impl Space {
         // A repair's put may have landed after the deletion, and given the device one more lease.
         let unseen = if announcements.and(gone)? { self.now() } else { unseen };
         let lease = leases?.into_iter().max();
-        self.clock().sleep_until(unseen + lease.unwrap_or_default()).await;
+        let lapsed = self.clock().sleep_until(unseen + lease.unwrap_or_default());
+        let for_good = self.confirm_powers(homes, &[Power::Undelete], Traffic::Control);
+        tokio::join!(biased; lapsed, for_good).1?;
         if self.with(|state| state.roster.devices[&device].pickups) > count {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }

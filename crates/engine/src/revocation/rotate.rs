@@ -267,8 +267,9 @@ impl Space {
         if self.is_overtaken(epoch) { Err(OVERTAKEN) } else { Ok(lease.until) }
     }
 
-    /// Covers a device's grants for as long as it is not revoked, since nobody deletes later ones.
-    fn cover_grants(&self, to: DeviceId) -> Cover {
+    /// Covers what gives a device keys for as long as it is not revoked, since nobody would delete
+    /// what came later.
+    pub(crate) fn cover_grants(&self, to: DeviceId) -> Cover {
         let space = self.clone();
         Cover::renewed(self.epoch_lease().map_or(Duration::ZERO, |lease| lease.until), move || {
             let space = space.clone();
