@@ -171,7 +171,9 @@ impl Space {
             self.move_pickup(anchor, confidants).await?;
         }
         self.waits.reset(Wait::Pickup, top.id());
-        Ok(Next::Idle)
+        // The share that was just served may have been a stale answer.
+        let is_whole = self.reach.discounted().is_empty();
+        Ok(if is_whole { Next::Idle } else { Next::After(self.reach.lease_length()) })
     }
 
     /// The part of this device's read lease that its log has announced.
