@@ -207,6 +207,7 @@ impl Device {
         let mut env = Env::new(runtime, connector, disk.clone());
         // A locked device has none, and opens no space either.
         env.own_credentials = self.own_credentials().unwrap_or_default();
+        env.whereabouts = self.home().whereabouts();
         (env, disk)
     }
 

@@ -12,8 +12,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cranny_format::{DeviceTag, enrolment::Profile};
-use cranny_platform::files;
+use cranny_format::{DeviceTag, Hash, encode, enrolment::Profile};
+use cranny_platform::{clock::boot_id, directory::Node, files};
 use parking_lot::Mutex;
 use rand::RngExt;
 
@@ -35,7 +35,7 @@ pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
 pub struct Home {
     dir: PathBuf,
     contents: Mutex<Contents>,
-    _lock: File,
+    lock: File,
 }
 
 /// What memory holds of the device file.
@@ -68,12 +68,19 @@ impl Home {
         if let Contents::Open(file, _) = &contents {
             remove_stray_databases(&dir, file);
         }
-        Ok(Self { dir, contents: Mutex::new(contents), _lock: lock })
+        Ok(Self { dir, contents: Mutex::new(contents), lock })
     }
 
     /// The directory, with no symbolic link in its path.
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// Differs once this home has been copied or restored, or moved to another disk. It also differs
+    /// after each boot, since an image of the whole disk shows in nothing else.
+    pub(crate) fn whereabouts(&self) -> Hash {
+        let lock = Node::of(&self.lock).ok().map(|node| (node.inode, node.born_ns));
+        Hash::of(&encode(&(boot_id(), lock)))
     }
 
     /// Names the device. Its spaces know it by that name, so it can change only while it has none.

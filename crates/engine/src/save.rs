@@ -60,7 +60,9 @@ impl Space {
             plans.push(plan);
         }
         let transfer = Transfer::new(self);
-        let stored = content::store(&self.runtime(), &self.content_key(), &transfer, items).await?;
+        let (runtime, key) = (self.runtime(), self.content_key());
+        let stored = content::store(&runtime, &key, &transfer, items);
+        let stored = tokio::join!(biased; stored, self.look_ahead()).0?;
 
         let uploaded = !stored.uploads.is_empty();
         let mut facts: Vec<_> = stored.uploads.into_iter().map(Fact::Upload).collect();

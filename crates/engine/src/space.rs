@@ -23,7 +23,7 @@ use crate::{
     credentials::CredentialTests,
     entry::Sponsor,
     links::Keeper,
-    logs::{Lookout, Reader, Writer},
+    logs::{Lookout, Reader, Seat, Writer},
     news::News,
     reach::Reach,
     revocation::Revoker,
@@ -108,7 +108,7 @@ impl Space {
         fresh: bool,
     ) -> Result<Self> {
         let state = State::load(&db, space, keys.id())?;
-        if state.local.cloned {
+        if Seat::load(&*db, reach.env.whereabouts, state.local.cloned)? == Seat::Left {
             return Err(Error::Cloned);
         }
         reach.describe(state.reachable_stores());
@@ -184,6 +184,10 @@ impl Space {
 
     /// Lets the last copies of acknowledged puts finish, then stops everything.
     pub async fn close(&self) {
+        if self.reach.check_running().is_ok() && self.has_twin() {
+            // If this is cut short, the next start finishes it.
+            self.clock().timeout(CLOSE_WAIT, Box::pin(self.yield_to_twin())).await;
+        }
         if self.reach.check_running().is_ok() {
             let finished = self.reach.trailing.wait_for(|bytes| *bytes == 0);
             self.clock().timeout(CLOSE_WAIT, finished).await;
@@ -205,6 +209,7 @@ impl Space {
             now: self.now(),
             wall: clocks.wall,
             settled: self.writer.knows_own_log(),
+            first_sequence: self.writer.first_sequence(),
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
             heads: BTreeMap::new(),
             versions: Vec::new(),

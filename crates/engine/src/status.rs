@@ -47,6 +47,13 @@ impl Space {
         if self.writer.stores_went_back() {
             warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
         }
+        let lost = self.lost_files().unwrap_or_default();
+        if let Some((path, _)) = lost.first() {
+            let others = if lost.len() > 1 { format!(" and {} more", lost.len() - 1) } else { String::new() };
+            warnings.push(format!("the stores have lost {path}{others}; run `cranny check --repair` on a device that has the files"));
+        } else if self.has_shortfalls() {
+            warnings.push("some saved changes have fewer copies than they should; this device makes the rest when every store answers".into());
+        }
         if self.has_lost_history(&state) {
             warnings.push("some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there".into());
         }

@@ -22,7 +22,10 @@ use crate::{
     logs::EpochLease,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
+    upkeep::{
+        litter::{Litter, When},
+        replenish::Shortfall,
+    },
 };
 
 /// Beyond this, a put waits for its last piece, so that a slow store cannot fill memory.
@@ -36,6 +39,7 @@ const ROTATION_WAIT: Duration = Duration::from_secs(20);
 /// of an upload. The few puts that need them again decrypt them.
 #[derive(Clone)]
 pub(crate) struct Sealed {
+    blob: BlobId,
     layout: Arc<Layout>,
     /// The ranks to use, best first.
     ranks: VecDeque<usize>,
@@ -182,7 +186,7 @@ impl Space {
         offload(&self.runtime(), move || {
             let first = &ranks[..ranks.len().min(layout.scheme.kept)];
             let pieces = layout.seal(&plain, first, &mut rng).into();
-            Sealed { layout: layout.into(), ranks: ranks.into(), pieces }
+            Sealed { blob, layout: layout.into(), ranks: ranks.into(), pieces }
         })
         .await
     }
@@ -204,8 +208,14 @@ impl Space {
         spread.until_stored(quorum).await?;
 
         let patience = PATIENCE.max(self.now() - start);
+        // The run may end before a store that is ailing has failed.
+        let (short, stores) = (Shortfall::Blob(spread.sealed.blob), &spread.sealed.layout.stores);
+        let is_noted = spread.awaited.iter().any(|rank| self.is_ailing(stores[*rank]));
+        self.note_shortfalls(is_noted.then_some(short))?;
         let rest = async move {
-            let _ = spread.until_stored(kept).await;
+            let is_whole = spread.until_stored(kept).await.is_ok();
+            // A failing disk is reported by the next write that has a caller.
+            let _ = spread.space.note_last_copy(short, is_noted, is_whole);
             // A put that was overtaken is seen through, in case it lands too late.
             while spread.flight.next().await.is_some() {}
         };

@@ -61,7 +61,12 @@ impl Space {
         let keys = DeviceKeys::new(reach.fetch_pickup().await?);
         let Some(invite) = &anchor.joining else {
             let db = env.disk.open(&keys.database_key())?;
-            return Self::assemble(reach, anchor.space, keys, db, false);
+            let space = Self::assemble(reach, anchor.space, keys, db, false)?;
+            if space.has_twin() {
+                let error = Box::pin(space.yield_to_twin()).await;
+                return Err(space.reach.stop(error));
+            }
+            return Ok(space);
         };
         reach.introduce(&invite.homes);
         let answer = read_answer(&reach, invite, &keys).await?;

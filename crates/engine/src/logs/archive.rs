@@ -142,7 +142,7 @@ impl Space {
     /// ancestors of `below`. The caller has drained them.
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
         // Settling reads closings, so it cannot be left to a put under the lock.
-        self.settle().await?;
+        self.settle_to_write().await?;
         let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {

@@ -9,12 +9,12 @@ use cranny_format::{
     Signed, VersionId,
     document::{Chunk, UploadId, Version},
     enrolment::Role,
-    manifest::{Fact, LogEntry, Manifest},
+    manifest::{Fact, Manifest},
 };
 
 use super::Draft;
 use crate::{
-    Error, Result, Safeguard, Space, VersionRef,
+    Result, Safeguard, Space, VersionRef,
     reach::Need,
     state::{
         State,
@@ -29,94 +29,16 @@ use crate::{
 
 /// The most bytes of manifests that one entry carries.
 const CARRIED_BYTES_MAX: usize = 8 << 20;
-/// How long after it must be visible an own entry is read back.
-const AUDIT_SLACK: Duration = Duration::from_secs(1);
-/// How often the entry before it is read back too, in case the stores have lost it since.
-const WHOLE_FOR: Duration = Duration::from_secs(20);
-
-/// An entry that was queued this long has sat out an outage, a pause or a restart.
-const QUEUED_LONG: Duration = Duration::from_secs(10);
-/// A device whose news is this old was not listening. One that is, even idly, is never so far behind.
-const NEWS_OLD: Duration = Duration::from_secs(30);
-
-/// An own log entry that was saved.
-pub(crate) struct Sent {
-    pub at: Duration,
-    pub verified: Verified,
-}
 
 impl Space {
-    pub(super) fn remember_sent(&self, sent: Sent) {
-        self.note_news([&sent.verified]);
-        let mut unaudited = self.writer.unaudited.lock();
-        unaudited.extend(Some(sent).filter(|_| self.is_resident()));
-        if unaudited.len() == 1 {
-            self.reach.wake_duties();
-        }
-    }
-
-    /// Reads this device's latest entries back. One that is gone is put again, and one that was
-    /// replaced shows up a clone.
-    pub(crate) async fn audit_own_log(&self) -> Result<Next> {
-        let wait = self.staleness() + AUDIT_SLACK;
-        loop {
-            let oldest =
-                self.writer.unaudited.lock().first().map(|sent| (sent.at, sent.verified.clone()));
-            let Some((at, mine)) = oldest else { return Ok(Next::Idle) };
-            self.clock().sleep_until(at + wait).await;
-            let Manifest { epoch, position, .. } = mine.manifest;
-            if self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < at) {
-                self.mend_own_log((epoch, position)).await?;
-                *self.writer.whole_at.lock() = Some(at);
-            }
-            let found = self.read_entry((epoch, self.me), position, Need::Quorum).await?;
-            if found.is_empty() {
-                self.put_entry_again(&mine).await?;
-            }
-            self.accept(found.into_iter().filter(|entry| *entry != mine).collect()).await?;
-            self.writer.unaudited.lock().remove(0);
-        }
-    }
-
-    /// Reads what an entry is about to overwrite, if this device has been away. A copy of it may have
-    /// saved there meanwhile.
-    pub(super) async fn look_for_twin(&self, entry: &LogEntry, manifest: &Manifest) -> Result<()> {
-        let queued_for = self.runtime().wall().saturating_sub(Duration::from_secs(manifest.time));
-        let heard = self.writer.quiet_at().max(self.reader.covered().unwrap_or_default());
-        if queued_for < QUEUED_LONG && self.now() < heard + self.staleness() + NEWS_OLD {
-            return Ok(());
-        }
-        let log = (manifest.epoch, self.me);
-        let mut found = self.read_entry(log, manifest.position, Need::Quorum).await?;
-        found.retain(|other| other.entry != *entry);
-        if found.is_empty() {
-            return Ok(());
-        }
-        self.reach.rare("a device that was away found its clone's entries");
-        // The copy's log continues all that this device has saved, so stopping loses none of it.
-        if found.iter().all(|other| other.manifest.previous == manifest.previous) {
-            self.edit_local(|local| local.cloned = true)?;
-            return Err(self.stop_as_clone().await);
-        }
-        // Once they are read, the entries are carried like any side of a fork.
-        let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
-        let queued = tables::rows(&self.db, Table::Outbox.key(())).count() as u64;
-        self.accept(found).await?;
-        self.look_for_closings().await?;
-        self.scan([log].into(), Need::Quorum).await?;
-        // Those that the outbox is about to overwrite may lie beyond the fork.
-        self.update(|state, update| {
-            let head = state.chains.get(self.me).head.sequence;
-            state.chains.note_fork(update, self.me, head.min(theirs.saturating_add(queued)));
-            Ok(())
-        })
-    }
-
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
         let lease = self.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
         if stratum.id == lost.manifest.epoch {
             self.reach.rare("an erased manifest was put again");
+            if lost.manifest.author == self.me {
+                self.doubt_uploads(&lost.manifest)?;
+            }
             let place = stratum.key.log(lost.manifest.author, lost.manifest.position);
             let put = self.put_leased(&lease, place.name, place.seal(&lost.entry, &mut self.rng()));
             self.announced(&lease, &lost.manifest, put).await?;
@@ -126,22 +48,17 @@ impl Space {
 
     /// Publishes the manifests that a closing missed, and both sides of any fork.
     pub(crate) async fn forward(&self) -> Result<Next> {
-        for (epoch, device, position) in self.with(|state| state.chains.reread.clone()) {
-            self.accept(self.read_entry((epoch, device), position, Need::Quorum).await?).await?;
-            self.state.lock().chains.reread.remove(&(epoch, device, position));
+        if self.has_twin() {
+            return Err(self.yield_to_twin().await);
         }
+        self.reread_forks().await?;
         self.rescue_strays().await?;
-        let cloned = self.with(|state| state.local.cloned);
-        if cloned {
-            // Readers have passed whatever its twin has written, and would not look there again.
-            self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
-            // A clone carries only once, and a put under way may be overwriting more.
-            drop(self.writer.putting.lock().await);
-        }
         let missed = self.missed_manifests()?;
-        if missed.is_empty() {
+        if self.has_twin() {
+            return Ok(Next::Again);
+        } else if missed.is_empty() {
             self.waits.reset_all(Wait::Forward);
-            return if cloned { Err(self.stop_as_clone().await) } else { Ok(Next::Idle) };
+            return Ok(Next::Idle);
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
         let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
@@ -149,9 +66,7 @@ impl Space {
         if let Some(wait) = self.wait_left(turn, Wait::Forward, self.top().id()) {
             return Ok(Next::After(wait));
         }
-        if !cloned
-            && self.with(|state| missed.iter().any(|(it, _)| !state.is_read_by_all(it.epoch)))
-        {
+        if self.with(|state| missed.iter().any(|(it, _)| !state.is_read_by_all(it.epoch))) {
             // A blob that a compactor has just freed may still be served, and would look rescued.
             self.refresh().await?;
         }
@@ -159,7 +74,7 @@ impl Space {
         let mut draft = Draft::default();
         let (mut old_copies, mut has_closing) = (Vec::new(), false);
         for (manifest, signed) in missed {
-            if self.with(|state| !state.is_read_by_all(manifest.epoch)) && !cloned {
+            if self.with(|state| !state.is_read_by_all(manifest.epoch)) {
                 self.rescue(&manifest, &mut draft.facts, &mut old_copies).await?;
                 has_closing |= manifest.closing.is_some();
             }
@@ -169,16 +84,21 @@ impl Space {
             state.discard_once_saved(update, old_copies);
             Ok(())
         };
-        let published = self.publish_with(|_| Ok(draft), then).await;
-        if cloned && !published.as_ref().is_err_and(Error::is_transient) {
-            return Err(self.stop_as_clone().await);
-        }
-        published?;
+        self.publish_with(|_| Ok(draft), then).await?;
         // Whoever erased a closing may have destroyed its pages too.
         if has_closing && self.with(State::is_acting_admin) {
             self.mend_archive().await?;
         }
         Ok(Next::Again)
+    }
+
+    /// Reads again where a chain has forked, to find its other side.
+    pub(super) async fn reread_forks(&self) -> Result<()> {
+        for (epoch, device, position) in self.with(|state| state.chains.reread.clone()) {
+            self.accept(self.read_entry((epoch, device), position, Need::Quorum).await?).await?;
+            self.state.lock().chains.reread.remove(&(epoch, device, position));
+        }
+        Ok(())
     }
 
     /// The applied manifests that no open log and no archive is known to hold.

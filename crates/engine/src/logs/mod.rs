@@ -2,6 +2,7 @@
 
 pub(crate) mod abandoned;
 mod archive;
+mod audit;
 mod forward;
 mod grants;
 mod introduction;
@@ -15,10 +16,12 @@ mod skipped;
 mod slow;
 mod spare;
 mod strays;
+mod twins;
 
 pub(crate) use self::{
     grants::{EpochLease, Lead, walk},
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,
+    twins::Seat,
 };

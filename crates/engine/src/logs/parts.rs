@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::epoch::EpochId;
 use parking_lot::Mutex;
 
-use super::{forward::Sent, pull::Log};
+use super::pull::Log;
 use crate::tasks::SingleFlight;
 
 /// The writer of this device's own log.
@@ -14,12 +14,16 @@ pub(crate) struct Writer {
     quiet_at: Duration,
     /// Whether this device has read its own log to the end.
     pub(super) knows_own_log: Mutex<bool>,
-    /// Whether this run has added to its log, or had no run before it.
-    pub(super) has_written: Mutex<bool>,
+    /// The sequence of this run's first manifest, once it has one. It is 0 if no run came before.
+    pub(super) first_sequence: Mutex<Option<u64>>,
     /// Entries are put one at a time, so that a log has no gaps.
     pub(super) putting: tokio::sync::Mutex<()>,
-    /// Saved entries that have not been read back yet.
-    pub(super) unaudited: Mutex<Vec<Sent>>,
+    /// When a look was last sent that found no other copy's entry at the end of the log.
+    pub(super) looked: Mutex<Option<(EpochId, Duration)>>,
+    /// When the manifest that claims the log for this disk was saved, until it has been read back.
+    pub(super) claimed_at: tokio::sync::Mutex<Option<Duration>>,
+    /// Held while this device stops for its twin.
+    pub(super) yielding: tokio::sync::Mutex<()>,
     /// When the stores last had the log with no gap at its end.
     pub(super) whole_at: Mutex<Option<Duration>>,
     /// Whether they were found to have lost some of it.
@@ -29,14 +33,17 @@ pub(crate) struct Writer {
 impl Writer {
     /// A `fresh` device has never written, so it need not look for its own manifests.
     pub fn new(quiet_at: Duration, fresh: bool) -> Self {
-        let (putting, unaudited, whole_at, stores_went_back) = Default::default();
-        let (knows_own_log, has_written) = (fresh.into(), fresh.into());
+        let (putting, looked, claimed_at, yielding, whole_at, stores_went_back) =
+            Default::default();
+        let (knows_own_log, first_sequence) = (fresh.into(), fresh.then_some(0).into());
         Self {
             quiet_at,
             knows_own_log,
-            has_written,
+            first_sequence,
             putting,
-            unaudited,
+            looked,
+            claimed_at,
+            yielding,
             whole_at,
             stores_went_back,
         }
@@ -48,6 +55,10 @@ impl Writer {
 
     pub fn knows_own_log(&self) -> bool {
         *self.knows_own_log.lock()
+    }
+
+    pub fn first_sequence(&self) -> Option<u64> {
+        *self.first_sequence.lock()
     }
 
     pub fn stores_went_back(&self) -> bool {

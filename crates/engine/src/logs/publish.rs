@@ -12,12 +12,13 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
 };
 
-use super::{abandoned::ABANDONED, forward::Sent};
+use super::{abandoned::ABANDONED, audit::Unaudited};
 use crate::{
     Error, Result, Space,
     reach::Need,
     state::{State, Update, chains::Verified, standing::FROZEN},
     tables::{self, Table},
+    upkeep::replenish::Shortfall,
 };
 
 /// The largest manifest. The rest of a record is room to carry it into a later epoch.
@@ -69,7 +70,16 @@ impl Space {
         draft: impl FnOnce(&State) -> Result<Draft>,
         then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
     ) -> Result<()> {
-        self.settle().await?;
+        self.settle_to_write().await?;
+        self.append(draft, then).await
+    }
+
+    /// [`Self::publish_with`], for a caller that has settled.
+    pub(super) async fn append(
+        &self,
+        draft: impl FnOnce(&State) -> Result<Draft>,
+        then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
+    ) -> Result<()> {
         // In an outage the caller keeps its work, instead of piling manifests up. One may be
         // composed while another is on its way, or a bulk save would idle for every round trip.
         let unsaved = |state: &State| {
@@ -79,21 +89,20 @@ impl Space {
             self.flush().await?;
         }
         self.hold_epoch().await?;
-        self.update(|state, update| {
-            let draft = draft(state)?;
+        let first = self.update(|state, update| {
+            let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
             if state.local.cloned && !draft.facts.is_empty() {
                 return Err(Error::Cloned);
             }
             // The disk may be a restored backup, and a put that it has forgotten may still land at the
             // next position. So that gets a manifest whose loss costs nothing.
-            let is_first = !*self.writer.has_written.lock();
-            if is_first && !draft.is_expendable() && !state.local.cloned {
+            if update.first_sequence.is_none() && !draft.is_expendable() && !state.local.cloned {
                 self.compose(state, update, Draft::default())?;
             }
             self.compose(state, update, draft)?;
-            then(state, update)
+            then(state, update).map(|()| next)
         })?;
-        *self.writer.has_written.lock() = true;
+        self.writer.first_sequence.lock().get_or_insert(first);
         let mut handover = Handover(Some(self));
         self.flush().await?;
         handover.0 = None;
@@ -112,7 +121,11 @@ impl Space {
             self.clock().sleep_until(self.writer.quiet_at()).await;
             self.recheck_epoch().await?;
             self.look_for_closings().await?;
-            self.scan_all(|state| state.logs_of([self.me]), Need::Quorum).await?;
+            let (epoch, sent) = (self.top().id(), self.now());
+            let rest = self.scan_all(|state| state.logs_of([self.me]), Need::Quorum);
+            let (rest, saved) = tokio::join!(biased; rest, self.read_own_back());
+            rest.and(saved)?;
+            self.note_scan(epoch, sent);
         }
         // This disk is known to have forgotten entries. If one home has lost the last of them too,
         // another has the only copy, which the next entry would replace.
@@ -134,6 +147,12 @@ impl Space {
         })?;
         *self.writer.knows_own_log.lock() = true;
         Ok(())
+    }
+
+    /// Settles, and makes sure that no other copy of this disk writes too.
+    pub(super) async fn settle_to_write(&self) -> Result<()> {
+        self.settle().await?;
+        Box::pin(self.take_seat()).await
     }
 
     /// Whether some manifest of this device's is not saved yet.
@@ -184,18 +203,29 @@ impl Space {
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
-            let put = self.put_leased(&lease, place.name, bytes);
+            let object = Shortfall::Entry(manifest.epoch, manifest.position);
+            let put = self.put_leased_as(Some(object), &lease, place.name, bytes);
             match self.announced(&lease, &manifest, put).await {
                 Err(_) if self.top().id() != stratum.id => continue,
                 result => result?,
             }
             if self.landed_in_time(&lease).await? {
-                self.update(|state, update| {
-                    state.chains.set_saved(&mut update.tx, manifest.sequence);
-                    Ok(())
-                })?;
-                self.remember_sent(Sent { at: self.now(), verified: Verified { entry, manifest } });
+                self.note_saved(&Verified { entry, manifest })?;
             }
+        }
+        Ok(())
+    }
+
+    fn note_saved(&self, saved: &Verified) -> Result<()> {
+        let audit_is_idle = self.next_read_back()?.is_none();
+        self.update(|state, update| {
+            state.chains.set_saved(&mut update.tx, saved.manifest.sequence);
+            Unaudited::record(update, saved, self.clock().wall());
+            Ok(())
+        })?;
+        self.note_news([saved]);
+        if audit_is_idle && self.is_resident() {
+            self.reach.wake_duties();
         }
         Ok(())
     }

@@ -127,7 +127,11 @@ impl Space {
         } else {
             self.look_for_closings().await?;
         }
-        self.scan_all(State::open_logs, Need::Quorum).await?;
+        let (epoch, sent) = (self.top().id(), self.now());
+        let logs = self.scan_all(State::open_logs, Need::Quorum);
+        let (logs, saved) = tokio::join!(biased; logs, self.read_back_unless_settled());
+        logs.and(saved)?;
+        self.note_scan(epoch, sent);
         self.read_spare_closings().await?;
         self.mark_covered(began.saturating_sub(self.staleness()))?;
         *self.reader.read_all_from.lock() = Some(began);

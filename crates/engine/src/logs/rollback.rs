@@ -29,6 +29,9 @@ use crate::{
 /// The first and the longest pause between looks at the logs that lead an admin to a revocation. An
 /// admin that is online has rotated well within the first.
 const TRAIL_PAUSES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
+/// The least time between such looks at this device's own log. In a large space the bell never rests.
+const OWN_LOG_PAUSE: Duration = Duration::from_secs(20);
+const OWN_LOG_PAUSE_PER_DEVICE: Duration = Duration::from_millis(250);
 const ENTRIES_AT_ONCE: usize = 32;
 
 /// Only the newest epoch may be put in. What an older one lacks is carried once it has closed.
@@ -67,10 +70,13 @@ impl Space {
             return Ok(());
         }
         let mut first_gone = length;
-        while first_gone > 0
-            && self.top().id() == epoch
-            && self.read_entry((epoch, self.me), first_gone - 1, Need::Quorum).await?.is_empty()
-        {
+        while first_gone > 0 && self.top().id() == epoch {
+            let found = self.read_entry((epoch, self.me), first_gone - 1, Need::Quorum).await?;
+            if !found.is_empty() {
+                // A copy of this device that was paused may have put it long after it was audited.
+                self.take_in_own(&found).await?;
+                break;
+            }
             first_gone -= 1;
         }
         // In an epoch that has been followed, the entries may have been deleted on purpose.
@@ -92,6 +98,23 @@ impl Space {
             self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))?;
         }
         Ok(())
+    }
+
+    /// Puts back what is gone from the end of this device's log: at each start, and whenever the bell
+    /// has changed, as it does when the stores go back to before a save.
+    pub(crate) async fn watch_own_log(&self) -> Result<Next> {
+        let mut checked = None;
+        while self.is_resident() {
+            let (bell, own_log) = (self.news.bell_changes(), self.own_log());
+            self.clock().sleep(self.staleness()).await;
+            if checked != Some(bell) {
+                self.mend_own_log(own_log).await?;
+                checked = Some(bell);
+            }
+            let devices = self.with(|state| state.roster.devices.len()) as u32;
+            self.clock().sleep(OWN_LOG_PAUSE + OWN_LOG_PAUSE_PER_DEVICE * devices).await;
+        }
+        Ok(Next::Idle)
     }
 
     /// Looks after the trail of a revocation for as long as no admin has taken it up. Its target holds
@@ -171,7 +194,7 @@ impl Space {
         Ok(try_concurrently(ENTRIES_AT_ONCE, reads).await?.into_iter().flatten().collect())
     }
 
-    async fn put_entries_again(&self, entries: Vec<&Verified>) -> Result<()> {
+    pub(super) async fn put_entries_again(&self, entries: Vec<&Verified>) -> Result<()> {
         let puts = entries.into_iter().map(|entry| self.put_entry_again(entry));
         try_concurrently(ENTRIES_AT_ONCE, puts).await.map(drop)
     }
@@ -190,7 +213,11 @@ impl Space {
     }
 
     /// The entries of a device's log in an epoch, by position, as far as this one has their parts.
-    fn entries_of(&self, epoch: EpochId, device: DeviceId) -> Result<BTreeMap<u64, Verified>> {
+    pub(super) fn entries_of(
+        &self,
+        epoch: EpochId,
+        device: DeviceId,
+    ) -> Result<BTreeMap<u64, Verified>> {
         let mut kept = BTreeMap::new();
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
             let signed = row?.signed;

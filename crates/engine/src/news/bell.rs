@@ -163,6 +163,7 @@ impl Space {
             self.hold_epoch().await?;
         }
         if changed {
+            self.news.with(|tidings| tidings.bell_changes += 1);
             listener.watch(now, self.staleness());
             listener.named.retain(|_, at| *at + HOT_FOR[0] > now);
             listener.named.extend(rings.iter().map(|ring| (ring.writer, now)));

@@ -55,6 +55,11 @@ impl News {
         self.with(|tidings| tidings.relaying)
     }
 
+    /// How often this run has found the bell changed.
+    pub fn bell_changes(&self) -> u64 {
+        self.with(|tidings| tidings.bell_changes)
+    }
+
     /// Whether an epoch's bell has just said that another follows it, or lies beside it.
     pub fn is_superseded(&self, epoch: EpochId) -> bool {
         self.with(|tidings| tidings.superseded) == Some(epoch)
@@ -71,6 +76,7 @@ struct Tidings {
     /// The latest ring that this device knows to have reached a quorum: its epoch, and a moment
     /// no later than when it was sent.
     rang: Option<(EpochId, Duration)>,
+    bell_changes: u64,
     /// When this device last rang the bell itself.
     rang_myself: Option<Duration>,
     /// The epoch whose ancestors' bells this device has seen to.

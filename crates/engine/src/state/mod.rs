@@ -67,6 +67,8 @@ pub(crate) struct Update {
     /// Whether this device has read its own log to the end in this run. From then on, a manifest
     /// of its own that it did not write is a clone's.
     pub settled: bool,
+    /// That of this run's first manifest. A put that a restored disk has forgotten may land there.
+    pub first_sequence: Option<u64>,
     /// False only in a test of the checkers.
     pub keeps_high_water: bool,
     pub heads: BTreeMap<DeviceId, u64>,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cranny_format::{Name, StoreId, epoch::EpochId};
 use serde::{Deserialize, Serialize};
 
-use super::Next;
+use super::{Next, replenish::Shortfall};
 use crate::{
     Result, Space, Traffic,
     logs::EpochLease,
@@ -94,14 +94,35 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
+        self.put_leased_as(None, lease, name, bytes).await
+    }
+
+    /// [`Self::put_leased`], for an object whose last copy is to be made later if it fails now.
+    pub(crate) async fn put_leased_as(
+        &self,
+        object: Option<Shortfall>,
+        lease: &EpochLease,
+        name: Name,
+        bytes: Bytes,
+    ) -> Result<()> {
         let cover = self.cover(lease);
         let put = self.reach.put_quorum(&cover, &lease.epoch.stratum.homes, name, bytes).await;
-        self.sweep_rest_if_late(lease, name, put.map(Some)).await
+        self.see_rest_through(object, lease, name, put.map(Some)).await
     }
 
     /// [`Self::sweep_if_late`] for a put on the home stores, when its last copy has landed or failed.
     pub(crate) async fn sweep_rest_if_late(
         &self,
+        lease: &EpochLease,
+        name: Name,
+        put: Result<Option<Rest>>,
+    ) -> Result<()> {
+        self.see_rest_through(None, lease, name, put).await
+    }
+
+    async fn see_rest_through(
+        &self,
+        object: Option<Shortfall>,
         lease: &EpochLease,
         name: Name,
         put: Result<Option<Rest>>,
@@ -115,12 +136,17 @@ impl Space {
                 return self.sweep_if_late(lease, name, homes).await.and(Err(error));
             }
         };
+        // The run may end before a store that is ailing has failed.
+        let is_ailing = self.reach.existing(&homes).into_iter().any(|home| self.is_ailing(home));
+        self.note_shortfalls(object.filter(|_| is_ailing))?;
         let (space, lease) = (self.clone(), lease.clone());
         self.reach.trail(1, async move {
-            if !rest.landed().await {
+            let is_whole = rest.landed().await;
+            if !is_whole {
                 space.note_failed_put(&lease, name, homes.clone());
             }
             // A failing disk is reported by the next write that has a caller.
+            let _ = object.map(|object| space.note_last_copy(object, is_ailing, is_whole));
             let _ = space.sweep_if_late(&lease, name, homes).await;
         });
         Ok(())

@@ -5,6 +5,7 @@ mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
 mod repair;
+pub(crate) mod replenish;
 mod views;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -42,6 +43,8 @@ pub(crate) enum Duty {
     LinkAudit,
     Pickup,
     Repair,
+    OwnLog,
+    Replenish,
     Compact,
 }
 
@@ -80,7 +83,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 21] = [
+    const ALL: [Self; 23] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -101,6 +104,8 @@ impl Duty {
         Self::LinkAudit,
         Self::Pickup,
         Self::Repair,
+        Self::OwnLog,
+        Self::Replenish,
         Self::Compact,
     ];
 
@@ -121,6 +126,8 @@ impl Duty {
             | Self::LinkAudit
             | Self::Pickup
             | Self::Repair
+            | Self::OwnLog
+            | Self::Replenish
             | Self::Compact => Urgency::Upkeep,
         }
     }
@@ -147,6 +154,8 @@ impl Duty {
             Self::LinkAudit => Box::pin(space.audit_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
             Self::Repair => Box::pin(space.watch_stores()),
+            Self::OwnLog => Box::pin(space.watch_own_log()),
+            Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
         }
     }

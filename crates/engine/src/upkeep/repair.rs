@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, Name, Signed, StoreId,
-    document::Chunk,
+    DeviceId, DocPath, Name, Signed, StoreId,
+    document::{BlobId, Chunk},
     epoch::{Epoch, EpochId, Stratum},
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::Next;
 use crate::{
-    Check, Error, Result, Space, Traffic,
+    Check, Error, Result, Space, Traffic, VersionRef,
     revocation::Search,
     state::{State, chains::Verified, uploads},
     tables::Table,
@@ -166,23 +166,28 @@ impl Space {
         if repair {
             check.repaired += self.restore_blobs(&mut lost).await?;
         }
+        Ok(Check { damaged: self.note_damage(&lost)?, ..check })
+    }
+
+    /// Keeps the uploads of lost blobs from being reused, and returns the versions that need those.
+    pub(super) fn note_damage(
+        &self,
+        lost: &BTreeSet<BlobId>,
+    ) -> Result<Vec<(DocPath, VersionRef)>> {
         self.claims.note_damaged(lost.iter().map(|blob| blob.upload));
+        let mut damaged = Vec::new();
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
             let (version, row) = row?;
-            let mut needs = row
-                .content()
-                .into_iter()
-                .flat_map(|content| &content.chunks)
-                .flat_map(Chunk::blobs);
-            if needs.any(|blob| lost.contains(&blob)) {
-                check.damaged.extend(row.path().map(|path| (path.clone(), version)));
+            let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
+            if chunks.flat_map(Chunk::blobs).any(|blob| lost.contains(&blob)) {
+                damaged.extend(row.path().map(|path| (path.clone(), version)));
             }
         }
-        Ok(check)
+        Ok(damaged)
     }
 
     /// Checks a log entry, or the commit, on every home store.
-    async fn check_control(
+    pub(super) async fn check_control(
         &self,
         epoch: Arc<Epoch>,
         entry: Option<(DeviceId, u64)>,

@@ -8,7 +8,7 @@ use crate::script::*;
 
 #[test]
 fn a_running_device_finds_a_closing_that_a_clone_overwrote() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [laptop, writer, sleeper]) = team(cluster, [Writer; 3]).await;
         sleeper.crash();
         writer.write("plan", "secret").await.unwrap();

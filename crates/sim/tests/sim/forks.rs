@@ -64,7 +64,7 @@ fn a_sleepers_side_of_a_fork_survives_a_rewritten_archive() {
 
 #[test]
 fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
         let clone = twins(cluster, &writer).await;
         admin.machine().pause();
@@ -86,7 +86,7 @@ fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
 
 #[test]
 fn concurrent_closings_that_hold_different_sides_are_both_read() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         let (clone, log) = (twins(cluster, &writer).await, log_of(&writer));
         ben.machine().pause();
@@ -120,7 +120,7 @@ fn concurrent_closings_that_hold_different_sides_are_both_read() {
 
 #[test]
 fn a_joiner_keeps_a_side_that_was_carried_after_the_closing() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [writer, sleeper]) = team(cluster, [Writer, Admin]).await;
         let clone = twins(cluster, &writer).await;
         admin.machine().pause();
@@ -139,7 +139,7 @@ fn a_joiner_keeps_a_side_that_was_carried_after_the_closing() {
 
 #[test]
 fn the_kit_finds_a_closing_that_a_clone_overwrote() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         admin.write("plan", "secret").await.unwrap();
         let clone = clone_before_closing(cluster, &admin, &laptop).await;
@@ -240,7 +240,7 @@ fn an_admin_merges_the_epoch_that_its_clone_issued_under_the_same_number() {
 
 #[test]
 fn a_side_is_carried_again_if_its_carrier_is_forked_too() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [writer, carrier, reader]) = team(cluster, [Writer; 3]).await;
         let (clone, carriers_clone) =
             (twins(cluster, &writer).await, twins(cluster, &carrier).await);

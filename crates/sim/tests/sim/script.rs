@@ -37,6 +37,12 @@ pub fn setup() -> Setup {
     Setup { profile, narrate, history: Duration::ZERO, ..Setup::default() }
 }
 
+/// As [`setup`], with devices that put without looking first. That stands for a clone whose put lands
+/// long after its look, so that a script can choose which entries are overwritten.
+pub fn blind_setup() -> Setup {
+    Setup { adapt: Arc::new(|env| env.sabotage = Some(Safeguard::LookForTwin)), ..setup() }
+}
+
 /// Runs a script on a new cluster, which then has to settle.
 pub fn play(setup: Setup, script: impl AsyncFn(&Cluster)) {
     for seed in SEEDS {

@@ -13,6 +13,7 @@ use cranny_format::{
 use super::{ManifestRow, Verified};
 use crate::{
     Result,
+    logs::Seat,
     state::{State, Update, archive::keep_proof, facts::Origin},
     tables::Table,
 };
@@ -211,9 +212,13 @@ impl State {
 
     /// Deals with a manifest that this device's keys signed, and this disk does not remember.
     pub(in crate::state) fn note_foreign_self(&mut self, update: &mut Update, sequence: u64) {
-        if update.settled {
-            self.edit_local(update, |local| local.cloned = true);
-        } else if sequence > self.chains.get(self.me).head.sequence {
+        if update.settled && update.first_sequence != Some(sequence) {
+            return self.edit_local(update, |local| local.cloned = true);
+        }
+        if !self.local.cloned {
+            update.tx.put(Table::Seat.key(()), &Seat::Contested);
+        }
+        if sequence > self.chains.get(self.me).head.sequence {
             update.rare.push("a restored disk read its own later manifests");
             self.chains.set_saved(&mut update.tx, sequence);
             self.doubts.edit(update, |doubts| doubts.is_restored = true);

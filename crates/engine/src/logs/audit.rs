@@ -1,0 +1,138 @@
+//! Reading back each entry that this device has saved, in this run or a later one.
+//!
+//! One that is gone is put again. One that was replaced shows up a copy of this device, and only
+//! this disk may still hold it.
+
+use std::time::Duration;
+
+use cranny_format::{Hash, epoch::EpochId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Result, Space,
+    reach::Need,
+    state::{Update, chains::Verified},
+    tables::{self, Table},
+    tasks::try_concurrently,
+    upkeep::Next,
+};
+
+/// How often the entries before those are read back too, in case the stores have lost them since.
+const WHOLE_FOR: Duration = Duration::from_secs(20);
+const ENTRIES_AT_ONCE: usize = 16;
+
+/// A saved entry that a copy of this device could still have overwritten when it was last read.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unaudited {
+    sequence: u64,
+    epoch: EpochId,
+    position: u64,
+    hash: Hash,
+    /// When it was saved, by the wall clock. A wrong one only makes the reading early.
+    saved_at: Duration,
+}
+
+impl Unaudited {
+    pub fn record(update: &mut Update, saved: &Verified, saved_at: Duration) {
+        let Verified { entry, manifest } = saved;
+        let (sequence, epoch, position) = (manifest.sequence, manifest.epoch, manifest.position);
+        let row = Self { sequence, epoch, position, hash: entry.manifest.hash(), saved_at };
+        update.tx.put(Table::Unaudited.key(sequence), &row);
+    }
+}
+
+impl Space {
+    /// Reads each entry back as soon as it can no longer be overwritten unseen.
+    pub(crate) async fn audit_own_log(&self) -> Result<Next> {
+        while let Some(wait) = self.next_read_back()? {
+            self.settle().await?;
+            self.clock().sleep(wait).await;
+            let (began, rows) = (self.now(), self.unaudited()?);
+            let due = Vec::from_iter(rows.into_iter().filter(|row| self.wait_for(row).is_zero()));
+            if let Some(first) = due.first()
+                && self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < began)
+            {
+                self.mend_own_log((first.epoch, first.position)).await?;
+                *self.writer.whole_at.lock() = Some(began);
+            }
+            self.read_back_these(due).await?;
+        }
+        Ok(Next::Idle)
+    }
+
+    /// Reads back every entry that is not audited yet, and says whether none was replaced.
+    pub(super) async fn read_own_back(&self) -> Result<bool> {
+        self.read_back_these(self.unaudited()?).await
+    }
+
+    /// Reads back what earlier runs saved, as part of reading this device's own log to its end.
+    pub(super) async fn read_back_unless_settled(&self) -> Result<()> {
+        if self.writer.knows_own_log() {
+            Ok(())
+        } else {
+            Box::pin(self.read_own_back()).await.map(drop)
+        }
+    }
+
+    /// How long it is until the oldest such entry can be audited, if there is one.
+    pub(super) fn next_read_back(&self) -> Result<Option<Duration>> {
+        let oldest = tables::values(&self.db, Table::Unaudited.key(())).next().transpose()?;
+        Ok(oldest.map(|row| self.wait_for(&row)))
+    }
+
+    /// Takes in entries of this device's own log. It reads no archive, whose lock may be the caller's.
+    pub(super) async fn take_in_own(&self, entries: &[Verified]) -> Result<()> {
+        let mut is_news = false;
+        for Verified { entry, manifest } in entries {
+            let key = Table::Manifest.key((self.me, manifest.sequence, entry.manifest.hash()));
+            is_news |= self.db.get(&key.0)?.is_none()
+                && manifest.sequence > self.with(|state| state.chains.get(self.me).archived);
+        }
+        if !is_news {
+            return Ok(());
+        }
+        self.hold_epoch().await?;
+        self.update(|state, update| {
+            entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
+        })
+    }
+
+    fn unaudited(&self) -> Result<Vec<Unaudited>> {
+        tables::values(&self.db, Table::Unaudited.key(())).collect()
+    }
+
+    fn wait_for(&self, row: &Unaudited) -> Duration {
+        self.contest_time().saturating_sub(self.clock().wall().abs_diff(row.saved_at))
+    }
+
+    async fn read_back_these(&self, rows: Vec<Unaudited>) -> Result<bool> {
+        let reads = rows.into_iter().map(|row| async move {
+            let is_due = self.wait_for(&row).is_zero();
+            let mut found =
+                self.read_entry((row.epoch, self.me), row.position, Need::Quorum).await?;
+            let is_gone = is_due && found.is_empty();
+            found.retain(|other| other.entry.manifest.hash() != row.hash);
+            Ok((row, is_due, is_gone, found))
+        });
+        let (mut audited, mut gone, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for (row, is_due, is_gone, found) in try_concurrently(ENTRIES_AT_ONCE, reads).await? {
+            audited.extend(is_due.then_some(row.sequence));
+            gone.extend((is_gone && row.epoch == self.top().id()).then_some(row));
+            others.extend(found);
+        }
+        others.sort_by_key(|other| other.manifest.sequence);
+        self.take_in_own(&others).await?;
+        if let Some(epoch) = gone.first().map(|row| row.epoch) {
+            let kept = self.entries_of(epoch, self.me)?;
+            self.put_entries_again(gone.iter().filter_map(|row| kept.get(&row.position)).collect())
+                .await?;
+        }
+        // If a crash takes this back, they are only read once more.
+        let removals = audited.into_iter().map(|sequence| (Table::Unaudited.key(sequence).0, None));
+        let removals = crate::Batch::from_iter(removals);
+        if !removals.is_empty() {
+            self.db.write(removals, false)?;
+        }
+        Ok(others.is_empty())
+    }
+}

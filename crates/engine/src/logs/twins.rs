@@ -1,0 +1,218 @@
+//! Keeping two copies of one device from overwriting each other's log.
+//!
+//! No disk can tell whether it was moved, restored or copied, so the one that writes last keeps the
+//! log and any other stops. A device looks at its next position shortly before each put. So an entry
+//! that is still there after [`Space::contest_time`] has been seen by any copy that writes later.
+
+use std::time::Duration;
+
+use cranny_format::{
+    DeviceId, Hash,
+    epoch::EpochId,
+    manifest::{Fact, LogEntry, Manifest},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use crate::{
+    Batch, Db, Error, Result, Safeguard, Space,
+    reach::Need,
+    state::facts::ViewRow,
+    tables::{self, Table},
+};
+
+/// How long a look at the next position covers this device's puts.
+const LOOK_LASTS: Duration = Duration::from_secs(2);
+/// The time allowed for a put to land.
+const PUT_SLACK: Duration = Duration::from_secs(1);
+/// How often a copy that is stopping publishes the fork, if the other keeps overwriting that.
+const CARRIES_MAX: usize = 4;
+
+/// Whether this disk has the device's log to itself.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum Seat {
+    /// It did, when it had these [whereabouts](crate::Env::whereabouts).
+    Held(Hash),
+    /// Another copy, or a later self that it has forgotten, has written since.
+    Contested,
+    /// It has stopped for good, and has published all that only it held.
+    Left,
+}
+
+impl Seat {
+    /// Reads the seat. A database that has none takes it where it is, unless it has stopped.
+    pub fn load(db: &dyn Db, whereabouts: Hash, has_stopped: bool) -> Result<Self> {
+        if let Some(seat) = tables::get(db, &Table::Seat.key(()))? {
+            return Ok(seat);
+        }
+        let seat = if has_stopped { Self::Left } else { Self::Held(whereabouts) };
+        let row = (Table::Seat.key(()).0, Some(cranny_format::encode(&seat)));
+        db.write(Batch::from([row]), false)?;
+        Ok(seat)
+    }
+}
+
+impl Space {
+    /// How long after its put an entry may be overwritten by a copy that looked first, and not show
+    /// that yet.
+    pub(super) fn contest_time(&self) -> Duration {
+        2 * self.staleness() + LOOK_LASTS + PUT_SLACK
+    }
+
+    /// Whether this device has found that it has a running copy.
+    pub(crate) fn has_twin(&self) -> bool {
+        self.with(|state| state.local.cloned)
+    }
+
+    /// Returns once any other copy of this disk will stop before it writes. A disk that may be a
+    /// copy first puts a manifest whose loss costs nothing, and sees that it stays.
+    pub(super) async fn take_seat(&self) -> Result<()> {
+        let held = Seat::Held(self.reach.env.whereabouts);
+        let mut claimed_at = self.writer.claimed_at.lock().await;
+        while !self.has_twin()
+            && tables::get(&*self.db, &Table::Seat.key(()))?.is_some_and(|seat: Seat| seat != held)
+        {
+            if claimed_at.is_none() {
+                self.reach.rare("a disk that may be a copy claimed its log");
+                self.append(|_| self.draft_claim(), |_, _| Ok(())).await?;
+            }
+            let visible = *claimed_at.get_or_insert(self.now()) + self.contest_time();
+            self.clock().sleep_until(visible).await;
+            let is_intact = self.read_own_back().await?;
+            let (epoch, next) = self.own_log();
+            let later = self.read_entry((epoch, self.me), next, Need::Quorum).await?;
+            self.take_in_own(&later).await?;
+            *claimed_at = None;
+            if is_intact && later.is_empty() {
+                self.update(|_, update| {
+                    update.tx.put(Table::Seat.key(()), &held);
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A manifest that says nothing new, and that no twin can write too: this device's view once more,
+    /// with none of the manifests of a device that does not exist.
+    fn draft_claim(&self) -> Result<Draft> {
+        let ViewRow { base, mut beyond, .. } =
+            tables::get(&*self.db, &Table::View.key(self.me))?.unwrap_or_default();
+        beyond.retain(|_, seen| *seen > 0);
+        beyond.insert(DeviceId::random(&mut self.rng()), 0);
+        Ok(Draft::from(vec![Fact::View { base, beyond }]))
+    }
+
+    /// Looks at this device's next position while a save has other things to wait for.
+    pub(crate) async fn look_ahead(&self) {
+        let (sent, (epoch, next)) = (self.now(), self.own_log());
+        if !self.has_looked(epoch, LOOK_LASTS / 2)
+            && self.read_entry((epoch, self.me), next, Need::Quorum).await == Ok(Vec::new())
+        {
+            self.note_look(epoch, sent);
+        }
+    }
+
+    /// Notes that no copy had continued the log in `epoch`, by a request that was sent at `sent`. A
+    /// scan begins beyond the entries that are queued, and so says nothing of their positions.
+    pub(super) fn note_scan(&self, epoch: EpochId, sent: Duration) {
+        if !self.has_unsaved() {
+            self.note_look(epoch, sent);
+        }
+    }
+
+    fn note_look(&self, epoch: EpochId, sent: Duration) {
+        *self.writer.looked.lock() = Some((epoch, sent));
+    }
+
+    fn has_looked(&self, epoch: EpochId, within: Duration) -> bool {
+        let looked = *self.writer.looked.lock();
+        looked.is_some_and(|(looked_in, at)| looked_in == epoch && self.now() < at + within)
+    }
+
+    /// Reads what an entry is about to overwrite. A copy of this device may have saved there.
+    pub(super) async fn look_for_twin(&self, entry: &LogEntry, manifest: &Manifest) -> Result<()> {
+        let is_contested = self.has_twin() && !entry.carried.is_empty();
+        if self.has_looked(manifest.epoch, LOOK_LASTS) && !self.has_twin()
+            || !self.keeps(Safeguard::LookForTwin)
+        {
+            return Ok(());
+        }
+        let (log, sent) = ((manifest.epoch, self.me), self.now());
+        let mut found = self.read_entry(log, manifest.position, Need::Quorum).await?;
+        if found.is_empty() {
+            self.note_look(manifest.epoch, sent);
+        }
+        // A twin can have written the very same, and then gone on.
+        found.retain(|other| other.entry != *entry);
+        if found.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a device that was away found its clone's entries");
+        // The copy's log continues all that this device has saved, so stopping loses none of it.
+        let continues = |other: &Manifest| {
+            other.previous == manifest.previous && other.carried.is_empty() && !is_contested
+        };
+        if found.iter().all(|other| continues(&other.manifest)) {
+            self.edit_local(|local| local.cloned = true)?;
+            return Err(self.leave_seat().await);
+        }
+        // Once they are read, the entries are carried like any side of a fork.
+        let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
+        let queued = tables::rows(&self.db, Table::Outbox.key(())).count() as u64;
+        self.accept(found).await?;
+        self.look_for_closings().await?;
+        self.scan([log].into(), Need::Quorum).await?;
+        // Those that the outbox is about to overwrite may lie beyond the fork.
+        self.update(|state, update| {
+            let head = state.chains.get(self.me).head.sequence;
+            state.chains.note_fork(update, self.me, head.min(theirs.saturating_add(queued)));
+            Ok(())
+        })
+    }
+
+    /// Stops this device, which has a twin, once the stores hold all that it has of either side.
+    /// After a transient error it is still running, and another call goes on from there.
+    pub(crate) async fn yield_to_twin(&self) -> Error {
+        let _alone = self.writer.yielding.lock().await;
+        match self.publish_fork().await {
+            Err(error) if error.is_transient() || error.is_fatal() => error,
+            _ => self.leave_seat().await,
+        }
+    }
+
+    async fn publish_fork(&self) -> Result<()> {
+        self.reach.check_running()?;
+        self.catch_up_once().await?;
+        self.settle().await?;
+        for _ in 0..CARRIES_MAX {
+            // Readers have passed whatever its twin has written, and would not look there again.
+            self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
+            // What is queued, or on its way, may be overwriting more.
+            self.flush().await?;
+            self.reread_forks().await?;
+            self.read_own_back().await?;
+            let missed = self.missed_manifests()?;
+            if !missed.is_empty() {
+                self.reach.rare("a manifest was forwarded");
+                let carried = missed.into_iter().map(|(_, signed)| signed).collect();
+                self.append(|_| Ok(Draft { carried, ..Draft::default() }), |_, _| Ok(())).await?;
+            } else if self.next_read_back()?.is_none() {
+                break;
+            }
+            // The twin may be doing the very same, so the two must not keep in step.
+            let wait = self.contest_time();
+            self.clock().sleep(wait + self.clock().jitter(wait / 2)).await;
+        }
+        Ok(())
+    }
+
+    async fn leave_seat(&self) -> Error {
+        // If this fails, the next start only finds nothing left to publish.
+        let _ = self.update(|_, update| {
+            update.tx.put(Table::Seat.key(()), &Seat::Left);
+            Ok(())
+        });
+        self.stop_as_clone().await
+    }
+}

@@ -1,0 +1,228 @@
+//! Making the copies that this device's saves still lack: those that a store missed while it was
+//! out, and those that the stores have lost since.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cranny_format::{
+    DocPath, Hash, StoreId,
+    document::BlobId,
+    encode,
+    epoch::EpochId,
+    manifest::{Fact, Manifest},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Next;
+use crate::{
+    Batch, Check, Result, Space, Traffic, VersionRef,
+    state::{State, uploads::UploadRow},
+    tables::{self, Key, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+/// How often a store that is out is asked whether it is back.
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+/// How often content that no store has is looked for again. Another device may have put it back.
+const LOST_PAUSE: Duration = Duration::from_secs(600);
+const OBJECTS_AT_ONCE: usize = 8;
+
+/// An object that may have too few copies.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Shortfall {
+    Blob(BlobId),
+    /// A position of this device's log.
+    Entry(EpochId, u64),
+}
+
+/// What became of a [`Shortfall`].
+enum Outcome {
+    /// It has every copy, or needs none from this device.
+    Settled,
+    /// A store is still out, or its upload or a move is under way.
+    Later,
+    Lost(BlobId),
+}
+
+impl Shortfall {
+    fn key(self) -> Key {
+        Table::Shortfall.key(Hash::of(&encode(&self)))
+    }
+}
+
+impl Space {
+    /// Remembers that objects may lack copies. A power cut can only cost that reminder.
+    pub(crate) fn note_shortfalls(&self, all: impl IntoIterator<Item = Shortfall>) -> Result<()> {
+        let rows = Batch::from_iter(all.into_iter().map(|it| (it.key().0, Some(encode(&it)))));
+        if !rows.is_empty() {
+            let is_first = !self.has_shortfalls();
+            self.db.write(rows, false)?;
+            is_first.then(|| self.reach.announce_change());
+        }
+        Ok(())
+    }
+
+    /// Notes how a put has ended, whose shortfall may have been noted in advance.
+    pub(crate) fn note_last_copy(
+        &self,
+        object: Shortfall,
+        is_noted: bool,
+        is_whole: bool,
+    ) -> Result<()> {
+        match (is_noted, is_whole) {
+            (true, true) => Ok(self.db.write(Batch::from([(object.key().0, None)]), false)?),
+            (false, false) => self.note_shortfalls([object]),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a put that this store has not acknowledged yet is likely to fail.
+    pub(crate) fn is_ailing(&self, store: StoreId) -> bool {
+        self.reach.trouble(store).is_some() || self.reach.is_shunned(store)
+    }
+
+    /// Has the content of a manifest checked. Stores that have lost the one may have lost the other.
+    pub(crate) fn doubt_uploads(&self, manifest: &Manifest) -> Result<()> {
+        self.note_shortfalls(manifest.facts.iter().flat_map(|fact| {
+            let upload = if let Fact::Upload(upload) = fact { Some(upload) } else { None };
+            upload.into_iter().flat_map(|it| UploadRow::of(it).blobs().map(Shortfall::Blob))
+        }))
+    }
+
+    /// Whether some of what this device has saved may have fewer copies than it should.
+    pub(crate) fn has_shortfalls(&self) -> bool {
+        tables::any(&*self.db, &Table::Shortfall.key(())) == Ok(true)
+    }
+
+    /// The files whose saved content no store holds any more, and that could not be made again.
+    /// Saving them anew mends that.
+    pub fn lost_files(&self) -> Result<Vec<(DocPath, VersionRef)>> {
+        let noted: Vec<(DocPath, VersionRef)> =
+            tables::get(&*self.db, &Table::LostFiles.key(()))?.unwrap_or_default();
+        let mut lost = Vec::new();
+        for (path, version) in noted {
+            lost.extend(self.version_row(version)?.is_live().then_some((path, version)));
+        }
+        Ok(lost)
+    }
+
+    /// Makes every missing copy whose store answers now. The rest wait for another call.
+    pub async fn replenish(&self) -> Result<()> {
+        self.replenish_once().await.map(drop)
+    }
+
+    pub(crate) async fn replenish_while_running(&self) -> Result<Next> {
+        while self.is_resident() && self.is_caught_up() && self.has_shortfalls() {
+            self.clock().sleep(RETRY_PAUSE).await;
+            if !self.replenish_once().await? && self.has_shortfalls() {
+                return Ok(Next::After(LOST_PAUSE));
+            }
+        }
+        Ok(Next::Idle)
+    }
+
+    /// Returns whether any copy is left that only has to wait.
+    async fn replenish_once(&self) -> Result<bool> {
+        let all: Vec<Shortfall> =
+            tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<_>>()?;
+        if all.is_empty() {
+            return Ok(false);
+        }
+        let visible = self.now() + self.staleness();
+        let out = &self.stores_that_are_out().await?;
+        let work = all
+            .iter()
+            .map(|it| async move { Ok((it.key(), self.make_copies(*it, out, visible).await?)) });
+        let (mut batch, mut lost, mut waits) = (Batch::new(), BTreeSet::new(), false);
+        for (key, outcome) in try_concurrently(OBJECTS_AT_ONCE, work).await? {
+            match outcome {
+                Outcome::Later => waits = true,
+                Outcome::Settled => drop(batch.insert(key.0, None)),
+                Outcome::Lost(blob) => {
+                    batch.insert(key.0, None);
+                    lost.insert(blob);
+                }
+            }
+        }
+        self.restore_blobs(&mut lost).await?;
+        let mut files = Vec::new();
+        for (path, version) in self.note_damage(&lost)? {
+            files.extend(self.version_row(version)?.is_live().then_some((path, version)));
+        }
+        if !files.is_empty() {
+            lost.into_iter().for_each(|blob| drop(batch.remove(&Shortfall::Blob(blob).key().0)));
+        }
+        let before = self.lost_files()?;
+        // A loss that could not be looked into this time stays on show.
+        if !waits || !files.is_empty() {
+            batch.insert(Table::LostFiles.key(()).0, (!files.is_empty()).then(|| encode(&files)));
+        }
+        if !batch.is_empty() {
+            self.db.write(batch, true)?;
+        }
+        if !self.has_shortfalls() || self.lost_files()? != before {
+            self.reach.announce_change();
+        }
+        Ok(waits)
+    }
+
+    async fn stores_that_are_out(&self) -> Result<BTreeSet<StoreId>> {
+        self.reach.hold_lease().await?;
+        let top = self.top();
+        let (marker, stores) =
+            (top.stratum.key.marker().name, self.reach.existing(&top.stratum.stores));
+        let looks = stores.iter().map(|store| async move {
+            let look = self.reach.holds(*store, marker, Traffic::Control);
+            let answer = self.clock().timeout(self.reach.lease_length(), look).await;
+            answer.is_none_or(|answer| answer.is_err()).then_some(*store)
+        });
+        Ok(concurrently(stores.len().max(1), looks).await.into_iter().flatten().collect())
+    }
+
+    /// The copies that were made already must have come to show by `visible`.
+    async fn make_copies(
+        &self,
+        shortfall: Shortfall,
+        out: &BTreeSet<StoreId>,
+        visible: Duration,
+    ) -> Result<Outcome> {
+        let top = self.top();
+        let judge = |check: Check| match check.unchecked == 0 && check.repaired >= check.bad_copies
+        {
+            true => Outcome::Settled,
+            false => Outcome::Later,
+        };
+        let blob = match shortfall {
+            Shortfall::Blob(blob) => blob,
+            // A closing stands in for an older log.
+            Shortfall::Entry(epoch, _) if epoch != top.id() => return Ok(Outcome::Settled),
+            Shortfall::Entry(..) if top.stratum.homes.iter().any(|home| out.contains(home)) => {
+                return Ok(Outcome::Later);
+            }
+            Shortfall::Entry(_, position) => {
+                self.clock().sleep_until(visible).await;
+                return Ok(judge(self.check_control(top, Some((self.me, position)), true).await?));
+            }
+        };
+        let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+        let Some(row) = row.filter(|row| row.is_wanted(blob.index)) else {
+            return Ok(Outcome::Settled);
+        };
+        if row.complete.is_none() {
+            let is_coming = self.claims.holds(row.id);
+            return Ok(if is_coming { Outcome::Later } else { Outcome::Settled });
+        }
+        let is_blocked = |epoch| {
+            self.blob_sites(&self.stratum(epoch), blob).1.iter().any(|store| out.contains(store))
+        };
+        let (holders, is_moving) =
+            self.with(|state| (state.holders(&row), State::owes_move(state)));
+        if is_moving || holders.into_iter().any(is_blocked) {
+            return Ok(Outcome::Later);
+        }
+        self.clock().sleep_until(visible).await;
+        Ok(match self.check_blob(Arc::new(row), blob, None, true).await? {
+            (_, Some(lost)) => Outcome::Lost(lost),
+            (check, None) => judge(check),
+        })
+    }
+}

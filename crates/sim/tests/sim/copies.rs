@@ -1,0 +1,161 @@
+//! Two copies of one disk. One stops before it writes, or what it overwrote is published again.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use cranny_engine::{Env, Error, StoreErrorKind::Unreachable};
+use cranny_format::{Hash, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+
+use crate::script::*;
+
+/// Every disk is somewhere new at each start, as after a reboot or a copy of its files. Without this
+/// a clone is an image of a running machine, which nothing gives away.
+fn on_the_move() -> Setup {
+    let starts = AtomicU64::new(0);
+    let adapt = move |env: &mut Env| {
+        env.whereabouts = Hash::of(&starts.fetch_add(1, Relaxed).to_be_bytes());
+    };
+    Setup { adapt: Arc::new(adapt), ..setup() }
+}
+
+/// A running copy of a device, which has read its log to the end.
+async fn copy_of(cluster: &Cluster, device: &Node) -> Node {
+    let copy = cluster.clone_from(device.snapshot());
+    copy.opened().await.unwrap();
+    copy.call(async |space| space.refresh().await).await.unwrap();
+    copy.call(async |space| space.save(Vec::new(), |_| Default::default()).await).await.unwrap();
+    copy
+}
+
+async fn all_see(cluster: &Cluster, readers: &[Node], paths: &[String]) {
+    for reader in readers {
+        reader.revive();
+        for path in paths {
+            sees(cluster, reader, path).await;
+        }
+    }
+}
+
+#[test]
+fn a_copied_home_takes_over_and_the_original_stops_before_it_writes() {
+    play(on_the_move(), async |cluster| {
+        let (admin, [original]) = team(cluster, [Writer]).await;
+        admin.crash();
+        let copy = copy_of(cluster, &original).await;
+        let deaf = on(cluster, Action::Fail(Unreachable), (&original, Verb::Get), {
+            named([epoch_key(&original).bell().name])
+        });
+        all_stale(cluster);
+        copy.write("moved", "").await.unwrap();
+        copy.go_away();
+        assert_eq!(original.write("left behind", "").await, Err(Error::Cloned));
+        deaf.release();
+        all_see(cluster, &[admin], &["moved".into()]).await;
+    });
+}
+
+#[test]
+fn a_home_that_moves_back_and_forth_keeps_working() {
+    play(on_the_move(), async |cluster| {
+        let (admin, [first]) = team(cluster, [Writer]).await;
+        first.crash();
+        let second = cluster.clone_from(first.snapshot());
+        let mut paths = Vec::new();
+        for node in [&second, &first, &second] {
+            node.start();
+            node.opened().await.unwrap();
+            paths.push(format!("trip {}", paths.len()));
+            node.write(&paths[paths.len() - 1], "").await.unwrap();
+            node.crash();
+        }
+        first.go_away();
+        all_see(cluster, &[admin, second], &paths).await;
+    });
+}
+
+#[test]
+fn an_image_that_was_switched_off_publishes_again_what_its_twin_overwrote() {
+    play(setup(), async |cluster| {
+        let (admin, [one]) = team(cluster, [Writer]).await;
+        admin.crash();
+        one.start();
+        one.opened().await.unwrap();
+        let two = copy_of(cluster, &one).await;
+        all_stale(cluster);
+        one.write("one", "").await.unwrap();
+        one.crash();
+        two.write("two", "").await.unwrap();
+        cluster.world().sleep(secs(1)).await;
+        two.go_away();
+        cluster.world().sleep(secs(60)).await;
+        one.start();
+        all_see(cluster, &[admin], &["one".into(), "two".into()]).await;
+    });
+}
+
+#[test]
+fn two_busy_images_lose_nothing_that_they_called_saved() {
+    for pause_ms in [300, 1100, 2500] {
+        play(setup(), async |cluster| {
+            let (admin, [one, reader]) = team(cluster, [Writer, Writer]).await;
+            let two = copy_of(cluster, &one).await;
+            all_stale(cluster);
+            let work = async |node: &Node| {
+                let mut saved = Vec::new();
+                for path in (0..20).map(|number| format!("{node} {number}")) {
+                    saved.extend(node.write(&path, "").await.map(|_| path));
+                    cluster.world().sleep(std::time::Duration::from_millis(pause_ms)).await;
+                }
+                saved
+            };
+            let (ones, twos) = tokio::join!(biased; work(&one), work(&two));
+            until(cluster, "one stops", || one.fate().or(two.fate()) == Some(Error::Cloned)).await;
+            let newcomer = cluster.join(&admin, Writer).await;
+            all_see(cluster, &[admin, reader, newcomer], &[ones, twos].concat()).await;
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_crashes_as_it_notices_its_twin_still_publishes_its_side() {
+    play(setup(), async |cluster| {
+        let (admin, [one]) = team(cluster, [Writer]).await;
+        admin.crash();
+        one.start();
+        one.opened().await.unwrap();
+        let two = copy_of(cluster, &one).await;
+        all_stale(cluster);
+        one.write("one", "").await.unwrap();
+        let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), named(log_of(&one)));
+        two.write("two", "").await.unwrap();
+        two.go_away();
+        until(cluster, "it notices", || one.entry("two").is_some()).await;
+        one.crash();
+        mute.release();
+        one.start();
+        until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;
+        all_see(cluster, &[admin], &["one".into(), "two".into()]).await;
+    });
+}
+
+#[test]
+fn a_put_that_a_restored_disk_has_forgotten_does_not_stop_it() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let backup = writer.snapshot();
+        let late = on(cluster, Action::Late, (&writer, Verb::Put), named(log_of(&writer)));
+        writer.write("queued", "").await.unwrap_err();
+        late.disarm();
+        writer.restore(backup);
+        writer.start();
+        writer.opened().await.unwrap();
+        writer.write("saved", "").await.unwrap();
+        late.release();
+        cluster.world().sleep(secs(60)).await;
+        writer.write("later", "").await.unwrap();
+        all_see(cluster, &[admin], &["saved".into(), "later".into()]).await;
+    });
+}

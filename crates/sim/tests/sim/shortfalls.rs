@@ -1,0 +1,101 @@
+//! Copies that a store missed or has lost are made again, and the status says so until they are.
+
+use std::io;
+
+use cranny_engine::{LocalFiles, Source};
+use cranny_format::{DocPath, enrolment::Role::*};
+use cranny_sim::{Cluster, Node, simulate};
+
+use crate::script::*;
+
+/// A folder in which every file has these bytes.
+struct Folder(Vec<u8>);
+
+impl LocalFiles for Folder {
+    fn has(&self, _: &DocPath, size: u64) -> bool {
+        size == self.0.size()
+    }
+
+    fn read_at(&self, _: &DocPath, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+}
+
+fn warns_of(node: &Node, what: &str) -> bool {
+    node.space().status().warnings.iter().any(|warning| warning.contains(what))
+}
+
+async fn restart(node: &Node) {
+    node.start();
+    node.opened().await.unwrap();
+}
+
+/// Saves a file, and then takes every store back to before that.
+async fn save_and_roll_back(cluster: &Cluster, node: &Node) {
+    node.write("old", "old").await.unwrap();
+    cluster.world().sleep(secs(60)).await;
+    let stores = cluster.world().stores();
+    let backups = Vec::from_iter(stores.iter().map(|store| store.backup()));
+    node.write("new", "saved after the backup").await.unwrap();
+    cluster.world().sleep(secs(60)).await;
+    stores.iter().zip(backups).for_each(|(store, backup)| store.restore(backup));
+}
+
+#[test]
+fn what_is_saved_while_a_store_is_out_reaches_it_when_it_returns() {
+    for restarts in [false, true] {
+        play(setup(), async |cluster| {
+            let (_, [writer]) = team(cluster, [Writer]).await;
+            cluster.store(1).stop();
+            writer.write("film", noise(3 << 20)).await.unwrap();
+            cluster.world().sleep(secs(60)).await;
+            if restarts {
+                restart(&writer).await;
+            }
+            assert!(warns_of(&writer, "fewer copies"));
+            cluster.store(1).start();
+            until(cluster, "the warning goes", || !warns_of(&writer, "fewer copies")).await;
+            let check = writer.call(async |space| space.check(false).await).await.unwrap();
+            assert_eq!((check.bad_copies, check.unchecked), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn a_device_that_saves_nothing_more_puts_back_a_file_that_the_stores_have_lost() {
+    for restarts in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            admin.crash();
+            save_and_roll_back(cluster, &writer).await;
+            if restarts {
+                restart(&writer).await;
+            }
+            let files = || Some(std::sync::Arc::new(Folder(b"saved after the backup".into())) as _);
+            writer.space().use_local_files(files);
+            cluster.world().sleep(secs(120)).await;
+            restart(&admin).await;
+            sees(cluster, &admin, "new").await;
+            let version = admin.entry("new").unwrap().version;
+            let read = admin.call(async |space| space.read(version).await).await;
+            assert_eq!(read.unwrap(), b"saved after the backup");
+        });
+    }
+}
+
+#[test]
+fn a_loss_that_cannot_be_put_back_stays_on_show_until_the_file_is_saved_again() {
+    // The checkers would rightly miss the version that is lost.
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let admin = cluster.node(0);
+        save_and_roll_back(cluster, &admin).await;
+        until(cluster, "it warns", || warns_of(&admin, "have lost new")).await;
+        restart(&admin).await;
+        admin.sync().await.unwrap();
+        cluster.world().sleep(secs(3600)).await;
+        assert!(warns_of(&admin, "have lost new"));
+        admin.write("new", "saved again").await.unwrap();
+        assert!(!warns_of(&admin, "have lost new"));
+    });
+}
