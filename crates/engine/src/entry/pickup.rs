@@ -156,7 +156,11 @@ impl Space {
             (true, _) => SPREAD_AFTER_LOSS,
             (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
             _ if self.has_slow_lease() => return Ok(Next::After(anchor.ticket.lease)),
-            _ => return Ok(Next::Idle),
+            _ => {
+                // A share that only seemed lost must not shorten the wait for one that is.
+                self.waits.reset(Wait::Pickup, top.id());
+                return Ok(Next::Idle);
+            }
         };
         // While an older epoch is open, a revoker may not hold the key to this one, and would miss
         // the announcement.
