@@ -49,7 +49,11 @@ impl Space {
         }
         let lost = self.lost_files().unwrap_or_default();
         if let Some((path, _)) = lost.first() {
-            let others = if lost.len() > 1 { format!(" and {} more", lost.len() - 1) } else { String::new() };
+            let others = if lost.len() > 1 {
+                format!(" and {} more", lost.len() - 1)
+            } else {
+                String::new()
+            };
             warnings.push(format!("the stores have lost {path}{others}; run `cranny check --repair` on a device that has the files"));
         } else if self.has_shortfalls() {
             warnings.push("some saved changes have fewer copies than they should; this device makes the rest when every store answers".into());

@@ -175,6 +175,8 @@ fn a_cut_off_waits_for_the_store_that_may_fill_a_gap_in_its_targets_log() {
         disk.retain(|name, _| !log.contains(name));
         cluster.store(2).restore(disk);
         missed.release();
+        // The laptop would put its entries back as it starts, and leave no gap.
+        let unmended = on(cluster, Action::Fail(Unreachable), (&laptop, Verb::Put), named(log));
         cluster.store(1).fail_with(Unreachable);
         cluster.world().sleep(2 * STALENESS).await;
         admin.start();
@@ -185,6 +187,7 @@ fn a_cut_off_waits_for_the_store_that_may_fill_a_gap_in_its_targets_log() {
         laptop.opened().await.unwrap();
         until(cluster, "the laptop follows", || epoch(&laptop) != old).await;
         laptop.write("later", "").await.unwrap();
+        unmended.release();
 
         admin.revoke(&laptop).await.unwrap();
         cluster.world().sleep(secs(25)).await;
