@@ -37,3 +37,18 @@ together failed 2 of 1,500 seeds.
 Reading the code found one more. An archive's facts rest on the closing admin's signature, so a
 stolen admin could have recorded a link of its own as an honest member's, and had it renewed after
 `done`. A link's record now keeps its sharer's signature, as an enrolment does.
+
+## A link stays in its folder
+
+A link followed its document into `private/`, and held all three home stores' credentials. It now goes
+on one store. Every keeper must also know which moves it may follow, and the record has no field for that.
+
+| option | why not |
+|---|---|
+| The sharer's device ends the link when it sees a move | An admin's device may publish the next edit first. |
+| Keepers compare with the folder of the version that the link shows | A holder can delete that head, compaction drops that version, and there is no way to choose otherwise. |
+| A further object under the link's ticket | The first release would not delete it, so it would outlast `done`. |
+| **Two ids that no device has, in the record's list of devices** | Chosen. They are signed, archived with the record, and ignored by the first release, whose keepers go on following moves. The next format should give this a field. |
+
+A link that is left behind keeps its last version rather than ending, since tidying up a folder should
+not cut a lawyer off, and its holder could have had those bytes already.

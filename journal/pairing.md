@@ -51,3 +51,29 @@ for a lock fails the second need. Starting a daemon unasked would leave keys in 
 does not know of. So whichever command comes first serves the others, and its own command is a client
 too. When it ends, long commands start over under the next one. They were already safe to repeat,
 since they must survive a crash.
+
+## Each direction needs its own yes
+
+At first only the device that showed the code asked anything, and the tie then worked both ways. So a
+stranger's code, once typed, sent them every space with admin rights. The words were no defence: they
+prove that two screens belong to one meeting, and not that both devices belong to one person.
+
+| option | what goes wrong |
+|---|---|
+| pairing is one-way | A space founded on the laptop never reaches the desktop, which is where it could be revoked from. |
+| ask before sending the hello | The other device has no name yet, and "no" leaves the user with nothing. |
+| ask for each later space | `run` has nobody to ask. |
+| **ask once, after entering, for present and later spaces** | Chosen. "No" still pairs, one way. |
+
+A tie from before this has no answer on record. The side that typed the code therefore stops giving.
+
+The new device gets `writer`. The same default in the other direction would leave a space that was
+founded on the laptop with the laptop as its only admin, so that direction keeps `admin`.
+
+## A passphrase moves the pickup
+
+Sealing the device file by rename left the unsealed one in freed blocks, where it still opened the
+pickup. Overwriting it first would reach one of its many earlier versions, on some file systems, and no
+snapshot. So the device moves its pickup and destroys the earlier ones, as travel does. The debt is
+written in the same replacement as the seal, so a crash or an outage cannot lose it. The price is that
+backups of the home from before the passphrase no longer open.

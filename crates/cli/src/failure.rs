@@ -114,7 +114,7 @@ impl From<&EngineError> for Failure {
                 .hint("Your files stay. Join again with a new invite, or run `cranny forget FOLDER`."),
             EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
             EngineError::Disk(_) => failure.hint(format!(
-                "Check the disk, and that it has room. If this stays: {JOIN_AGAIN}"
+                "Check the disk, and that it has room. If this stays, run `cranny forget FOLDER --force`. {JOIN_AGAIN}"
             )),
             EngineError::Missing => {
                 failure.hint("Run `cranny check --repair` where a copy exists.")

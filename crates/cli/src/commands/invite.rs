@@ -36,6 +36,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Args { mine: true, .. } => session.space.status().role,
         _ => Role::Writer,
     };
+    let is_admin_unasked = role == Role::Admin && !args.admin;
     let invite =
         session.space.invite(InviteTerms { role, mine: args.mine, valid_for: args.valid_for })?;
     cx.explain("On the new device, run `cranny init DEVICE`, and then:\n");
@@ -45,6 +46,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     );
     let (role, span) = (words::role(role), words::span(args.valid_for));
     cx.explain(format!("\nIt lets in one device ({role}) within {span}. Send it privately."));
+    if is_admin_unasked {
+        cx.explain("Keep admin rights off a device that travels: `cranny pair` makes it a writer.");
+    }
     if !cx.is_running() {
         cx.explain("The new device waits until `cranny run` or `cranny sync` here lets it in.");
     }

@@ -170,12 +170,10 @@ async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<Paired> 
 
 /// Lets this device's spaces go to the one that showed the code, if the user says so.
 async fn give_back(paired: &Paired, role: Role, cx: &Context) -> Result<()> {
-    let has_peer = |session: Session| {
-        session.space.devices().iter().any(|device| device.profile.tag == paired.peer.tag)
-    };
     let mut own = cx.slots(None)?;
     own.retain(|slot| slot.anchor().is_some());
-    own.retain(|slot| !cx.device().open_session(slot.id).is_some_and(has_peer));
+    // Which of the others it is in already would rest on its own word for who it is.
+    own.retain(|slot| paired.entered.iter().all(|session| session.slot != slot.id));
     let list: String = own.iter().map(|it| format!("  {}\n", words::path(it.folder()))).collect();
     let name = words::safe(format_args!("{}/{}", paired.peer.member, paired.peer.device));
     let question = format!(

@@ -123,7 +123,8 @@ fn a_device_whose_own_files_are_damaged_is_told_the_way_back_and_it_works() {
         let databases = files(&laptop.home().join("spaces"));
         damage(databases.iter().find(|it| it.extension().unwrap() == "db").unwrap(), keep);
         let told = laptop.exits(1, "sync").err;
-        assert!(told.contains("cranny join"), "{told}");
+        assert!(told.contains("cranny forget") && told.contains("cranny join"), "{told}");
+        laptop.ok("forget news --force");
         desk.admit(&laptop, "news", "", "");
     }
 

@@ -54,7 +54,21 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     if reached {
         return Ok(());
     }
+    name_leavers(&jobs, plan, cx);
     Err(shortfall(goal, &jobs, &who).into())
+}
+
+/// Everyone who goes. Those who were found only after the question are named now.
+fn name_leavers(jobs: &[Job<'_>], plan: &Plan, cx: &Context) -> Vec<Leaver> {
+    let leavers: Vec<_> = jobs.iter().flat_map(|job| job.leavers(None)).collect();
+    let is_new = |it: &&Leaver| plan.known.iter().all(|known| known.device.id != it.device.id);
+    for leaver in leavers.iter().filter(is_new) {
+        let (name, folder) = (words::device(&leaver.device), &leaver.folder);
+        let why =
+            leaver.let_in_by.as_ref().map(|by| format!(", which {by} let in")).unwrap_or_default();
+        cx.explain_once(&format!("  In {folder} this revokes {name}{why}."));
+    }
+    leavers
 }
 
 /// Says each state as it becomes true. Returns whether the goal was reached.
@@ -67,7 +81,6 @@ async fn narrate(
 ) -> Result<bool> {
     let (mut last, mut changed_at) = (Vec::new(), Instant::now());
     let (mut announced, mut told) = (Stage::Pending, BTreeSet::new());
-    let mut named: BTreeSet<_> = plan.known.iter().map(|leaver| leaver.device.id).collect();
     loop {
         let now = standings(jobs);
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
@@ -79,11 +92,7 @@ async fn narrate(
         }
         for stage in [Stage::CutOff, Stage::Done] {
             if stage > announced && stage <= slowest.stage.min(goal) {
-                let leavers: Vec<_> = jobs.iter().flat_map(|job| job.leavers(None)).collect();
-                for leaver in leavers.iter().filter(|leaver| named.insert(leaver.device.id)) {
-                    cx.explain(format!("This also revokes:\n{}", leaver.in_words()));
-                }
-                announce(stage, who, &now, &leavers, cx);
+                announce(stage, who, &now, &name_leavers(jobs, plan, cx), cx);
                 announced = stage;
             }
         }
