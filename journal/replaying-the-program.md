@@ -1,0 +1,54 @@
+# Replaying the real program
+
+**The problem.** Tried from outside, the first release said `SAFE` over unsaved edits, took a minute to
+place files while one store was silent, and put a blob again after `done`. The replay passed on the
+same code. It was blind in three ways:
+
+| it | so it could not see |
+|---|---|
+| drove the library, and never asked `status` | anything that the program tells a user |
+| ended the 30 s at the catalogue | a file that came long after its name |
+| failed a store by killing it, which refuses at once, or by freezing it for 9 s | time-outs that stack, retries, and rate limits |
+
+## How to know that an edit was unsaved
+
+| option | catch |
+|---|---|
+| Compare `status` with the `saved` lines of `run`. | Both are the program's word. |
+| Kill the device after each `SAFE`, and see what arrives. | One sample for each kill. |
+| Add a member that runs the library and reports what it reads. | It sees a save seconds later, and it would relay and move for the build under test. |
+| Keep the encrypted records in the stores' logs, and decrypt them afterwards with a member's keys. Chosen. | It knows the stored format, in one file (`replay/tap.rs`). |
+
+The logs date the second copy of each manifest to the microsecond, and give the history that the
+checker already used. So the checks of loss, chunks, links and revocations serve both kinds of replay.
+The program needed no new hook, so any build of format version 1 can be judged. It does not tell its
+heads, so catalogues and sequences are judged throughout only with the library.
+
+A device goes offline by having the stores hang up on its label. A proxy for each device would have
+changed how the program connects. `create` picks home stores by probing them, so stores are flawless
+until it has, or one chance throttle would have moved a home out from under the trace's faults.
+
+## Each check, on the first release
+
+`cranny-lab trace NAME --seed 1 | cranny-lab replay - --program OLD`, where `OLD` is the `cranny` of
+2dfd085. One run each, on a busy 32-core machine.
+
+| check or fault | trace | result |
+|---|---|---|
+| `status` | `faults` | 25 edits called saved too early, in 1,930 answers. The library's replay of this trace had always held. |
+| | `same-files` | 15, by up to 20 s |
+| files; a silent store | `silent-stores` | 83 files late, the longest after 66 s. 53 false `SAFE`, some over edits that never reached a store. |
+| 503 with `Retry-After` | `busy-stores` | 25 files late, the longest after 75 s |
+| | `retried-puts` | After `done` the thief opened a document, put again 2.7 s after the claim. |
+| no rate | `rationed-store` | Saves took up to 128 s, 5 files were late, and `cut off` took 74 s. |
+| no room | `full-stores` | `cut off` took 58 s. 9 files saved just before came 60 to 70 s later, since no relay could put its board. |
+| the kit | `recovery --seed 76757` | The new admin was locked out, as with the library. |
+
+Three checks found nothing there: bytes that nobody wrote, a folder that goes back, and damage after a
+compaction. Only doctored records (`check/tests.rs`) show that they can fail.
+
+**Wrong guesses.** It took five tries to make the old program repeat a put. A `Retry-After` of 60 s was
+past its patience, so it gave up. Then the first 503 went to a get or to a ring of the bell, which
+paused the store before the upload. The user's own `get` of an unfollowed name delayed the write past
+the throttling. And a put that came again after 14 s was removed by the move's read-back. The trace now
+throttles only the upload, for 23 to 28 s.
