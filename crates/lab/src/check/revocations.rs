@@ -241,7 +241,9 @@ fn measure(cases: &BTreeMap<DeviceNo, Case>, timeline: &Timeline, report: &mut R
         }
         if case.done.is_none() {
             report.pending += 1;
-            if stores_up && admin_up && case.revokers.iter().any(able) {
+            // By the cut-off the request has left the revoker, and any admin must finish the job.
+            let is_known = case.cut_off.is_some() || case.revokers.iter().any(able);
+            if stores_up && admin_up && is_known {
                 report.breach(Breach::Stuck, || format!("revoking device {device} never got done"));
             }
         }

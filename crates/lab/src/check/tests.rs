@@ -553,3 +553,11 @@ fn programs_get_after_the_cut_off_counts_unless_a_freeze_held_it() {
     story.add(9, Fact::Fault { fault, on: true }).add(18, Fact::Fault { fault, on: false });
     story.shows(&[]);
 }
+
+#[test]
+fn another_admin_must_finish_what_a_dead_revoker_began() {
+    let mut story = honest();
+    story.clear(10).add(10, Fact::Revoking { by: 2, device: 3 }).clear(40);
+    story.add(70, Fact::Fault { fault: Fault::Killed(2), on: true }).shows(&[Breach::Stuck]);
+    story.clear(15).shows(&[]);
+}

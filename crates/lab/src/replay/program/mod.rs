@@ -168,7 +168,7 @@ impl Answer {
     /// The first value that a line gives for `key`.
     fn field(&self, key: &str) -> Result<&Value> {
         let found = self.lines.iter().find_map(|line| line.get(key));
-        found.with_context(|| format!("the command printed no {key}"))
+        found.with_context(|| format!("the command printed no {key}: {}", self.errors.trim()))
     }
 }
 

@@ -45,6 +45,7 @@ impl Rig {
                 0 => _ = self.read_status(&daemon).await,
                 _ => _ = self.ask_status(&daemon).await,
             }
+            _ = self.ask_devices(&daemon).await;
         }
     }
 
@@ -85,7 +86,7 @@ impl Rig {
     pub(super) fn told(&self, by: DeviceNo, device: DeviceNo, state: &Value) {
         let stage = match state.as_str() {
             Some("cut-off") => Stage::CutOff,
-            Some("done") => Stage::Done,
+            Some("done" | "revoked") => Stage::Done,
             _ => return,
         };
         if self.notes.borrow().stages.get(&device) < Some(&stage) {
@@ -149,6 +150,21 @@ impl Rig {
             self.for_script(daemon, &["deletions", FOLDER, "--confirm", LIMIT]).await?;
         }
         Ok(line)
+    }
+
+    /// `status` drops another device's revocation once it is done, so an admin looks it up.
+    async fn ask_devices(&self, daemon: &Daemon) -> Result<()> {
+        let mut open: Vec<_> = self.revoked.lock().keys().copied().collect();
+        open.retain(|device| self.notes.borrow().stages.get(device) != Some(&Stage::Done));
+        if self.trace.setup.is_admin(daemon.device) && !open.is_empty() {
+            for line in self.for_script(daemon, &["devices", LIMIT]).await?.lines {
+                let device = line["device"].as_str().and_then(device_number);
+                if let Some(device) = device.filter(|device| open.contains(device)) {
+                    self.told(daemon.device, device, &line["state"]);
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn begin_status(&self, device: DeviceNo) -> Status {
