@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
+use cranny_format::{
+    DeviceId,
+    enrolment::{Profile, Role},
+    epoch::StoreState,
+    manifest::JOB_PIECES,
+};
 
 use crate::{
-    DeviceInfo, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
+    DeviceInfo, Error, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
     state::{
         State,
         archive::GivenUp,
@@ -41,6 +46,17 @@ impl Space {
         }
         if self.writer.stores_went_back() {
             warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
+        }
+        let lost = self.lost_files().unwrap_or_default();
+        if let Some((path, _)) = lost.first() {
+            let others = if lost.len() > 1 {
+                format!(" and {} more", lost.len() - 1)
+            } else {
+                String::new()
+            };
+            warnings.push(format!("the stores have lost {path}{others}; run `cranny check --repair` on a device that has the files"));
+        } else if self.has_shortfalls() {
+            warnings.push("some saved changes have fewer copies than they should; this device makes the rest when every store answers".into());
         }
         if self.has_lost_history(&state) {
             warnings.push("some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there".into());
@@ -149,7 +165,7 @@ impl Space {
             bytes_left: state.totals.bytes / u64::from(JOB_PIECES) * u64::from(left),
             time_left: (self.now() - since)
                 .checked_div(watched)
-                .filter(|_| !since.is_zero())
+                .filter(|_| !since.is_zero() && !self.duties.troubles().contains_key(&Duty::Clear))
                 .map(|each| each * left),
             helpers: job.helpers.len(),
         })
@@ -170,7 +186,10 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
     let intent = state.local.intents.get(&device);
     // A device that took no part relies on the admin, which clears the pickups before it says done.
     let owed = state.cuts_owed();
-    let answers_for = |id: &&DeviceId| owed.contains(id) || !state.is_locked_out(**id);
+    // The admin also waits for its own cut-off before it closes the epochs that the device held.
+    let is_bystander = intent.is_none() && state.role(state.me) < Role::Admin;
+    let is_vouched = |id| state.is_locked_out(id) || is_bystander && state.is_gone(id);
+    let answers_for = |id: &&DeviceId| owed.contains(id) || !is_vouched(**id);
     let cut_off =
         devices.iter().filter(answers_for).all(|id| state.cut_reaches(*id, |cut| cut.quorum));
     let knows_a_link = devices.iter().any(|id| state.knows_a_link(*id));
@@ -198,7 +217,9 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
     let steps = [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
     let trouble =
         cut_trouble.or_else(|| steps.iter().find_map(|duty| duties.get(duty)).filter(|_| cut_off));
-    let step = if !cut_off {
+    let step = if !cut_off && is_bystander {
+        "an admin's device to confirm the cut-off, which may hold already"
+    } else if !cut_off {
         "the device's keys to be gone from the home stores"
     } else if state.authority.is_forked {
         "an admin to settle keys that were changed side by side; if two admins have revoked each other, a third or the recovery kit must decide"
@@ -224,5 +245,7 @@ fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
         Some(credential) if done || cut_off && !allows(Stage::CutOff) => Some(credential.step()),
         _ => (!done).then_some(waiting_for),
     };
-    Revocation { device, stage, waiting_for, undecided }
+    let is_failure = |trouble: &&Error| !done && !matches!(trouble, Error::Waiting(_));
+    let hindrance = trouble.filter(is_failure).map(ToString::to_string);
+    Revocation { device, stage, waiting_for, hindrance, undecided }
 }

@@ -122,6 +122,8 @@ pub enum Table {
     Doubts,
     /// Manifest hash: the facts of it that its author, since demoted, may state no longer.
     Withheld,
+    /// Path: one that this device has said it keeps, in a manifest that may not be saved yet.
+    UnconfirmedHolding,
     /// No key: the chain that this device follows. `true`: what it notes about that.
     Authority,
     /// Hash of its papers: that hash, and a device that the chain has not admitted yet.

@@ -123,7 +123,8 @@ fn a_device_whose_own_files_are_damaged_is_told_the_way_back_and_it_works() {
         let databases = files(&laptop.home().join("spaces"));
         damage(databases.iter().find(|it| it.extension().unwrap() == "db").unwrap(), keep);
         let told = laptop.exits(1, "sync").err;
-        assert!(told.contains("cranny join"), "{told}");
+        assert!(told.contains("cranny forget") && told.contains("cranny join"), "{told}");
+        laptop.ok("forget news --force");
         desk.admit(&laptop, "news", "", "");
     }
 
@@ -165,8 +166,9 @@ fn a_new_passphrase_makes_every_earlier_device_file_worthless() {
     assert!(desk.exits(75, "passphrase --timeout 5s").err.contains("STILL OPEN"));
     world.set_outage(false);
     desk.env = vec![("CRANNY_PASSPHRASE", "much stronger")];
-    let _daemon = desk.daemon();
-    crate::harness::until("the old file to be worthless", || is_worthless(&weak));
+    assert!(desk.ok("status").contains("without the passphrase"));
+    desk.ok("sync");
+    assert!(is_worthless(&weak) && !desk.ok("status").contains("without the passphrase"));
     desk.write("news/later.txt", "still a member");
     desk.ok("sync");
 }

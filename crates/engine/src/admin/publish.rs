@@ -204,14 +204,18 @@ impl Space {
         });
         // A device whose key does not work has only itself to blame, and must not stop the rest.
         let Some((name, bytes)) = wrapped.await else { return Ok(Vec::new()) };
-        // Nobody deletes a grant that is put after its device's revocation.
-        let cover = self.cover_while(move |state| state.authority.roster().is_in(to)).await?;
+        let cover = self.cover_grants(to).await?;
         let mut rests = Vec::new();
         for homes in places {
             let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
             rests.push(self.reach.put_until(&cover, homes, name, bytes.clone(), needed).await?);
         }
         Ok(rests)
+    }
+
+    /// Covers what gives a device keys for as long as it is in, since nobody would delete what came later.
+    pub(crate) async fn cover_grants(&self, to: DeviceId) -> Result<Cover> {
+        self.cover_while(move |state| state.authority.roster().is_in(to)).await
     }
 
     /// Covers a put for as long as each look for grants leaves a condition true.

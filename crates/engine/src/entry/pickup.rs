@@ -132,10 +132,10 @@ impl State {
 }
 
 impl Space {
-    /// Succeeds if this device holds a read lease, renewing it if need be. A caller that goes to
-    /// the stores by itself asks first, so that a cut-off stops it too.
-    pub async fn hold_lease(&self) -> Result<()> {
-        self.reach.hold_lease().await
+    /// Drives requests only while this device holds a read lease. A caller that goes to the stores by
+    /// itself does so through this, so that a cut-off stops it too.
+    pub async fn under_lease<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
+        self.reach.under_lease(requests).await
     }
 
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is
@@ -156,7 +156,11 @@ impl Space {
             (true, _) => SPREAD_AFTER_LOSS,
             (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
             _ if self.has_slow_lease() => return Ok(Next::After(anchor.ticket.lease)),
-            _ => return Ok(Next::Idle),
+            _ => {
+                // A share that only seemed lost must not shorten the wait for one that is.
+                self.waits.reset(Wait::Pickup, top.id());
+                return Ok(Next::Idle);
+            }
         };
         // While an older epoch is open, a revoker may not hold the key to this one, and would miss
         // the announcement.
@@ -171,7 +175,9 @@ impl Space {
             self.move_pickup(anchor, confidants).await?;
         }
         self.waits.reset(Wait::Pickup, top.id());
-        Ok(Next::Idle)
+        // The share that was just served may have been a stale answer.
+        let is_whole = self.reach.discounted().is_empty();
+        Ok(if is_whole { Next::Idle } else { Next::After(self.reach.lease_length()) })
     }
 
     /// The part of this device's read lease that its log has announced.

@@ -2,6 +2,7 @@
 
 pub(crate) mod abandoned;
 mod archive;
+mod audit;
 mod forward;
 mod grants;
 
@@ -15,10 +16,12 @@ mod rollback;
 mod slow;
 mod spare;
 mod strays;
+mod twins;
 
 pub(crate) use self::{
     grants::{EpochLease, Lead, read_commit, walk},
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,
+    twins::Seat,
 };

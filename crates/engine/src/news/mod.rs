@@ -55,6 +55,11 @@ impl News {
         self.with(|tidings| tidings.relaying)
     }
 
+    /// How often this run has found the bell changed.
+    pub fn bell_changes(&self) -> u64 {
+        self.with(|tidings| tidings.bell_changes)
+    }
+
     fn with<T>(&self, edit: impl FnOnce(&mut Tidings) -> T) -> T {
         edit(&mut self.tidings.lock())
     }
@@ -66,6 +71,7 @@ struct Tidings {
     /// The latest ring that this device knows to have reached a quorum: its epoch, and a moment
     /// no later than when it was sent.
     rang: Option<(EpochId, Duration)>,
+    bell_changes: u64,
     /// When this device last rang the bell itself.
     rang_myself: Option<Duration>,
     /// The epoch whose ancestors' bells this device has seen to.

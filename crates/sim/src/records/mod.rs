@@ -1,16 +1,21 @@
 //! The stored formats, as the simulator knows them. Checkers and scenarios reach records only through
 //! this module, so a new format changes nothing else.
 //!
-//! [`Records`] decodes all that honest machines ever put, with every key in hand.
+//! [`Records`] decodes all that honest machines ever put, with every key in hand. [`Forger`] signs
+//! what they never would.
+
+mod forge;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     time::Duration,
 };
 
 use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, Hash, Name, Signed,
+    chain::Commit,
     code::Kit,
     document::{BlobId, UploadId},
     envelope::{Place, unwrap},
@@ -22,13 +27,24 @@ use cranny_format::{
     news::{DIGEST_SLOTS, LANES},
     pickup::{Anchor, Share},
 };
+pub use forge::Trick;
+pub(crate) use forge::{Forger, Forgery};
 
 use crate::{Ledger, MachineId, Mark};
 
 /// How many unused numbers in a row end a series of names.
 const LOOKAHEAD: usize = 4;
 
-/// Every epoch and log entry.
+/// What leads to every key.
+pub(crate) struct Sources {
+    pub kit: Kit,
+    pub anchors: Vec<Anchor>,
+    /// The keys that thieves have enrolled.
+    pub puppets: Vec<DeviceKeys>,
+    pub thieves: BTreeSet<MachineId>,
+}
+
+/// Every epoch, and every log entry that an honest machine put.
 #[derive(Default)]
 pub(crate) struct Records {
     pub rotations: Vec<Rotation>,
@@ -36,7 +52,7 @@ pub(crate) struct Records {
     pub entries: Vec<Entry>,
 }
 
-/// One epoch that was drafted.
+/// One epoch whose commit was sent.
 pub(crate) struct Rotation {
     pub id: EpochId,
     pub issuer: DeviceId,
@@ -94,23 +110,22 @@ pub(crate) struct Archive {
     pub blobs: Vec<BlobId>,
 }
 
+impl Sources {
+    pub fn is_honest(&self, machine: MachineId) -> bool {
+        !self.thieves.contains(&machine)
+    }
+}
+
 impl Records {
-    /// Reads the puts that `is_honest` accepts. `anchors` lead to the keys of every device.
-    pub fn read<'a>(
-        ledger: &Ledger,
-        kit: &Kit,
-        anchors: impl Iterator<Item = &'a Anchor>,
-        is_honest: impl Fn(MachineId) -> bool,
-    ) -> Self {
-        let reader = Reader { ledger, is_honest: &is_honest };
-        let kit_keys = DeviceKeys::new(kit.secret.clone());
-        let keys = anchors.filter_map(|anchor| reader.keys(anchor)).chain([kit_keys.clone()]);
-        let keys: BTreeMap<_, _> = keys.map(|keys| (keys.id(), keys)).collect();
-        let drafts = keys.values().flat_map(|keys| reader.series(|at| keys.draft(at as u32)));
-        let epochs: Vec<_> = reader.founding(kit, &kit_keys).into_iter().chain(drafts).collect();
+    pub fn read(ledger: &Ledger, sources: &Sources) -> Self {
+        let reader = Reader { ledger, ignored: &sources.thieves };
+        let keys = reader.all_keys(sources);
         let mut records = Self::default();
-        for (mark, epoch) in &epochs {
-            records.rotations.push(Rotation::of(epoch, mark.request.from, &keys));
+        // Honest devices write in a thief's epochs too.
+        for (mark, Commit { epoch, .. }, number) in
+            &(Reader { ledger, ignored: &BTreeSet::new() }).commits(sources, &keys)
+        {
+            records.rotations.push(Rotation::of(epoch, *number, mark.request.from, &keys));
             for device in keys.keys() {
                 let log = reader.series(|at| epoch.stratum.key.log(*device, at));
                 records.entries.extend(log.iter().filter_map(|(mark, it)| Entry::of(mark, it)));
@@ -133,16 +148,62 @@ impl Records {
     }
 }
 
+impl fmt::Display for Records {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let short = |epoch: &EpochId| format!("{}/{:02x}", epoch.depth, epoch.tag[0]);
+        for Rotation { id, issuer, number, from, ancestors, .. } in &self.rotations {
+            let (id, after) = (short(id), Vec::from_iter(ancestors.iter().map(short)).join(" "));
+            writeln!(f, "epoch {id}: number {number} of {issuer:?} on node {from}, after {after}")?;
+        }
+        for (entry, Statement { hash, author, sequence, claims, archive, .. }) in self.statements()
+        {
+            let (at, epoch) = (entry.at.as_secs_f64(), short(&entry.epoch));
+            let how = if *hash == entry.own.hash { "puts" } else { "carries" };
+            let claims = Vec::from_iter(claims.iter().map(Claim::to_string)).join(", ");
+            let closes = archive.as_ref().map(|it| (short(&it.below), &it.heads));
+            write!(
+                f,
+                "entry {at:.3}: node {} in {epoch} at {} {how} ",
+                entry.from, entry.position
+            )?;
+            writeln!(f, "{author:?} #{sequence} {hash:?} [{claims}] {closes:?}")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let short = |upload: &UploadId| format!("{:02x}{:02x}", upload.nonce[0], upload.nonce[1]);
+        match self {
+            Self::Version { version, parents, .. } => {
+                write!(
+                    f,
+                    "version {:?} of {:?}",
+                    version.id,
+                    Vec::from_iter(parents.iter().map(|it| it.id))
+                )
+            }
+            Self::Upload { upload, .. } => write!(f, "upload {}", short(upload)),
+            Self::Release(upload) => write!(f, "release {}", short(upload)),
+            Self::Free(upload) => write!(f, "free {}", short(upload)),
+            Self::Drop(version) => write!(f, "drop {:?}", version.id),
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
 impl Rotation {
-    fn of(epoch: &Epoch, from: MachineId, keys: &BTreeMap<DeviceId, DeviceKeys>) -> Self {
+    fn of(
+        epoch: &Epoch,
+        number: u32,
+        from: MachineId,
+        keys: &BTreeMap<DeviceId, DeviceKeys>,
+    ) -> Self {
         let (issuer, key) = (epoch.issuer, epoch.stratum.key.clone());
-        let number = epoch.rotations.get(&issuer).copied().unwrap_or(0);
+
         let grant = |to: &DeviceKeys| {
-            Some(keys.get(&issuer)?.pair(&to.identity()).grant(
-                epoch.settings.space,
-                issuer,
-                number,
-            ))
+            Some(keys.get(&issuer)?.pair(&to.identity()).grant(issuer, to.id(), number))
         };
         Self {
             id: epoch.id(),
@@ -167,7 +228,7 @@ impl Rotation {
         let lanes = (0..LANES).flat_map(|lane| {
             (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
         });
-        let hints = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];
+        let hints = [key.bell(), key.slow_flag(), key.spare_closing()];
         let mut places = [key.commit(), key.marker()].into_iter().chain(hints).chain(lanes);
         places.any(|place| place.name == name)
     }
@@ -243,14 +304,17 @@ fn claims(fact: &Fact) -> Vec<Claim> {
 
 struct Reader<'a> {
     ledger: &'a Ledger,
-    is_honest: &'a dyn Fn(MachineId) -> bool,
+    /// The machines whose puts it passes over.
+    ignored: &'a BTreeSet<MachineId>,
 }
 
 impl<'a> Reader<'a> {
     /// Each different record that was put at a place, with its first put.
     fn open<T: PartialEq + serde::de::DeserializeOwned>(&self, at: &Place) -> Vec<(&'a Mark, T)> {
         let mut found: Vec<(&Mark, T)> = Vec::new();
-        for mark in self.ledger.of(at.name).iter().filter(|it| (self.is_honest)(it.request.from)) {
+        for mark in
+            self.ledger.of(at.name).iter().filter(|it| !self.ignored.contains(&it.request.from))
+        {
             let is_new = |bytes: &_| found.iter().all(|(it, _)| it.record.as_ref() != Some(bytes));
             let record = mark.record.clone().filter(is_new).and_then(|it| at.open(it).ok());
             let record = record.filter(|record| found.iter().all(|(_, known)| known != record));
@@ -276,19 +340,51 @@ impl<'a> Reader<'a> {
         found
     }
 
+    fn all_keys(&self, sources: &Sources) -> BTreeMap<DeviceId, DeviceKeys> {
+        let devices = sources.anchors.iter().filter_map(|anchor| self.keys(anchor));
+        let others =
+            sources.puppets.iter().cloned().chain([DeviceKeys::new(sources.kit.secret.clone())]);
+        devices.chain(others).map(|keys| (keys.id(), keys)).collect()
+    }
+
+    /// Every epoch whose commit was sent, with the number of its first grant. The kit gets each.
+    fn commits(
+        &self,
+        sources: &Sources,
+        keys: &BTreeMap<DeviceId, DeviceKeys>,
+    ) -> Vec<(&'a Mark, Commit, u32)> {
+        let (kit, mut commits) = (DeviceKeys::new(sources.kit.secret.clone()), Vec::new());
+        for issuer in keys.values() {
+            let (pair, mut unused) = (kit.pair(&issuer.identity()), 0);
+            for number in 1.. {
+                let name = pair.grant(issuer.id(), kit.id(), number);
+                let puts = self.ledger.of(name);
+                unused = if puts.is_empty() { unused + 1 } else { 0 };
+                if unused == LOOKAHEAD {
+                    break;
+                }
+                for wrapped in BTreeSet::from_iter(puts.iter().filter_map(|it| it.record.as_ref()))
+                {
+                    let grant =
+                        unwrap::<Signed<Grant>>(&kit, name, wrapped).and_then(|it| it.unverified());
+                    let found = grant.ok().and_then(|it| {
+                        self.open::<Commit>(&it.offer.key.commit()).into_iter().next()
+                    });
+                    if let Some((mark, commit)) = found {
+                        commits
+                            .retain(|(_, known, _): &(_, Commit, _)| known.epoch != commit.epoch);
+                        commits.push((mark, commit, number));
+                    }
+                }
+            }
+        }
+        commits
+    }
+
     fn keys(&self, Anchor { ticket, unwrap_key, .. }: &Anchor) -> Option<DeviceKeys> {
         let homes = ticket.homes.len();
         let shares = (0..homes).flat_map(|at| self.open::<Share>(&ticket.share(at, unwrap_key)));
         let shares: Vec<_> = shares.map(|(_, share)| share).collect();
         Share::combine(&shares, homes).ok().map(DeviceKeys::new)
-    }
-
-    /// The first epoch, which has no draft.
-    fn founding(&self, Kit { signpost, .. }: &Kit, kit: &DeviceKeys) -> Option<(&'a Mark, Epoch)> {
-        let name = kit.pair(&signpost.issuer).grant(signpost.space, signpost.issuer.id(), 1);
-        let wrapped = self.ledger.of(name).first()?.record.as_ref()?;
-        let offer = unwrap::<Signed<Grant>>(kit, name, wrapped).ok()?.unverified().ok()?.offer?;
-        let (mark, epoch) = self.open::<Signed<Epoch>>(&offer.key.commit()).pop()?;
-        Some((mark, epoch.unverified().ok()?))
     }
 }

@@ -9,14 +9,14 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{
+    as_since,
     job::{Job, RETRY_EVERY, Standing},
-    plan::{NOTHING_REVOKED, Plan},
+    plan::{Leaver, NOTHING_REVOKED, Plan, confirm_list},
 };
 use crate::{
     context::Context,
     failure::{Failure, Kind},
-    when::{self, When},
-    words,
+    when, words,
 };
 
 /// Looking touches no store, and every moment of delay is added to the time to `cut off`.
@@ -28,6 +28,9 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(30);
 /// With no `--timeout`, how long to stay while nothing advances for any other reason, such as no
 /// admin being online. It outlasts the fixed waits of a space with very stale stores.
 const STALL_PATIENCE: Duration = Duration::from_secs(600);
+
+/// A failure that passes sooner than this is not worth a line.
+const HICCUP: Duration = Duration::from_secs(3);
 
 pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     let jobs: Vec<_> = plan.slots.iter().map(Job::new).collect();
@@ -43,19 +46,39 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
     };
     let who =
         words::safe(plan.requests.iter().map(|r| &r.label[..]).collect::<Vec<_>>().join(", "));
-    announce(Stage::Pending, &who, &standings(&jobs), cx);
+    announce(Stage::Pending, &who, &standings(&jobs), &plan.known, cx);
     let reached = tokio::select! {
         never = work => never,
-        reached = cx.within(narrate(goal, &jobs, &who, cx)) => reached.unwrap_or(Ok(false))?,
+        reached = cx.within(narrate(goal, &jobs, plan, &who, cx)) => reached.unwrap_or(Ok(false))?,
     };
     if reached {
         return Ok(());
     }
+    name_leavers(&jobs, plan, cx);
     Err(shortfall(goal, &jobs, &who).into())
 }
 
+/// Everyone who goes. Those who were found only after the question are named now.
+fn name_leavers(jobs: &[Job<'_>], plan: &Plan, cx: &Context) -> Vec<Leaver> {
+    let leavers: Vec<_> = jobs.iter().flat_map(|job| job.leavers(None)).collect();
+    let is_new = |it: &&Leaver| plan.known.iter().all(|known| known.device.id != it.device.id);
+    for leaver in leavers.iter().filter(is_new) {
+        let (name, folder) = (words::device(&leaver.device), &leaver.folder);
+        let why =
+            leaver.let_in_by.as_ref().map(|by| format!(", which {by} let in")).unwrap_or_default();
+        cx.explain_once(&format!("  In {folder} this revokes {name}{why}."));
+    }
+    leavers
+}
+
 /// Says each state as it becomes true. Returns whether the goal was reached.
-async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Result<bool> {
+async fn narrate(
+    goal: Stage,
+    jobs: &[Job<'_>],
+    plan: &Plan,
+    who: &str,
+    cx: &Context,
+) -> Result<bool> {
     let (mut last, mut changed_at) = (Vec::new(), Instant::now());
     let (mut announced, mut told) = (Stage::Pending, BTreeSet::new());
     loop {
@@ -69,7 +92,7 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
         }
         for stage in [Stage::CutOff, Stage::Done] {
             if stage > announced && stage <= slowest.stage.min(goal) {
-                announce(stage, who, &now, cx);
+                announce(stage, who, &now, &name_leavers(jobs, plan, cx), cx);
                 announced = stage;
             }
         }
@@ -79,6 +102,11 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
             }
         }
         let mut short = now.iter().filter(|space| space.stage < goal);
+        for space in short.clone().filter(|_| changed_at.elapsed() > HICCUP) {
+            if let Some(why) = space.hindrance.as_ref().filter(|why| told.insert((*why).clone())) {
+                cx.warn(format!("Held up in {}: {why}.", space.folder));
+            }
+        }
         if short.clone().all(|space| space.stuck) {
             return Ok(short.next().is_none());
         }
@@ -110,7 +138,7 @@ async fn narrate(goal: Stage, jobs: &[Job<'_>], who: &str, cx: &Context) -> Resu
     }
 }
 
-fn announce(stage: Stage, who: &str, spaces: &[Standing], cx: &Context) {
+fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx: &Context) {
     let text = match stage {
         Stage::Pending => {
             format!("pending: {who} may still fetch documents. Keep this device online.")
@@ -132,7 +160,11 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], cx: &Context) {
         json!({"folder": space.folder, "stage": words::stage(space.stage), "waiting_for": space.waiting_for})
     });
     let state = words::stage(stage);
-    cx.say_once(state, json!({"state": state, "spaces": spaces.collect::<Value>()}), text);
+    let devices = leavers.iter().map(|Leaver { device, folder, let_in_by }| {
+        json!({"device": words::device(device), "folder": folder, "let_in_by": let_in_by})
+    });
+    let (spaces, devices): (Value, Value) = (spaces.collect(), devices.collect());
+    cx.say_once(state, json!({"state": state, "spaces": spaces, "devices": devices}), text);
 }
 
 /// Settles what becomes of devices that the lost one let in lately.
@@ -146,12 +178,16 @@ async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], who: &str, cx: &Contex
     let since = loop {
         let answer = cx.prompt(&prompt).await?;
         match when::moment(&answer) {
-            Ok(When::Now) => break u64::MAX,
-            Ok(When::At(moment)) => break moment,
+            Ok(when) => break as_since(when),
             Err(_) if answer.is_empty() => return Err(shortfall(Stage::Done, jobs, who).into()),
             Err(how) => prompt = format!("{answer:?} is not a time: {how}:"),
         }
     };
+    let leavers = jobs.iter().flat_map(|job| job.leavers(Some(since)));
+    let more: Vec<_> = leavers.filter(|it| !it.device.revoked).map(|it| it.in_words()).collect();
+    if !more.is_empty() && confirm_list(&more, cx).await.is_err() {
+        return Err(shortfall(Stage::Done, jobs, who).into());
+    }
     jobs.iter().try_for_each(|job| job.set_since(since))
 }
 
