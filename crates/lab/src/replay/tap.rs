@@ -14,7 +14,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cranny_crack::{Loot, Reach, StolenHome};
 use cranny_format::{
-    DeviceId, Name, Signed,
+    DeviceId, Name,
+    chain::Commit,
     enrolment::Enrolment,
     envelope::Place,
     epoch::Epoch,
@@ -142,8 +143,8 @@ impl Tap {
     }
 
     fn epochs(&self, keys: &[EpochKey]) -> impl Iterator<Item = Epoch> {
-        let commits = keys.iter().flat_map(|key| self.open::<Signed<Epoch>>(key.commit()));
-        commits.filter_map(|(_, signed)| signed.unverified().ok())
+        let commits = keys.iter().flat_map(|key| self.open::<Commit>(key.commit()));
+        commits.map(|(_, commit)| commit.epoch)
     }
 
     /// Every log entry that was put for a device, in any epoch.

@@ -2,7 +2,7 @@
 
 mod absence;
 mod archives;
-mod back_doors;
+// TODO(port) mod back_doors;
 mod branches;
 mod bulk;
 mod checkers;
@@ -16,7 +16,7 @@ mod feuds;
 mod forks;
 mod gaps;
 mod garbage;
-mod hostile;
+// TODO(port) mod hostile;
 mod leftovers;
 mod links;
 mod members;

@@ -184,7 +184,7 @@ pub fn log_end(cluster: &Cluster, node: &Node) -> usize {
 pub fn grants(admin: &Node, to: &Node) -> Vec<Name> {
     let keys = |node: &Node| node.steal_keys().unwrap().device_keys().unwrap();
     let pair = keys(admin).pair(&keys(to).identity());
-    (1..20).map(|number| pair.grant(admin.space().id(), admin.id(), number)).collect()
+    (1..20).map(|number| pair.grant(admin.id(), to.id(), number)).collect()
 }
 
 /// Has an admin `begin` a rotation, and holds its grant to one device. Also returns the new key.
@@ -268,3 +268,15 @@ pub async fn clone_before_closing(cluster: &Cluster, admin: &Node, target: &Node
     admin.reach(target, Stage::Done).await;
     clone
 }
+
+/// TODO(port): stands in for names that no longer exist, so that the other tests compile.
+pub trait Unported {
+    fn draft(&self, _: u32) -> cranny_format::envelope::Place {
+        panic!("UNPORTED")
+    }
+    fn rivals(&self) -> cranny_format::envelope::Place {
+        panic!("UNPORTED")
+    }
+}
+impl Unported for EpochKey {}
+impl Unported for cranny_format::keys::DeviceKeys {}

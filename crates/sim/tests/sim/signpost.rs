@@ -24,9 +24,9 @@ fn a_signpost_leads_the_kit_past_grants_that_a_stolen_founder_deleted() {
         let (kit, signpost) = (cluster.kit(), deputy.space().signpost().unwrap());
         deputy.crash();
 
-        let (space, issuer) = (kit.signpost.space, kit.signpost.issuer);
-        let pair = DeviceKeys::new(kit.secret.clone()).pair(&issuer);
-        for name in (1..4).map(|number| pair.grant(space, issuer.id(), number)) {
+        let (kit_keys, issuer) = (DeviceKeys::new(kit.secret.clone()), kit.signpost.issuer);
+        let pair = kit_keys.pair(&issuer);
+        for name in (1..4).map(|number| pair.grant(issuer.id(), kit_keys.id(), number)) {
             world.stores().iter().for_each(|store| store.poke(name, None));
         }
         world.sleep(secs(5)).await;
