@@ -77,7 +77,7 @@ impl Space {
                     Target::Folder(path) => Some(Node { path, body: Body::Folder }),
                     Target::Deleted => None,
                 };
-                Ok(plan.write(node, &mut facts, &mut rng))
+                Ok(plan.write(self.me, node, &mut facts, &mut rng))
             }));
         }
         if facts.is_empty() {
@@ -215,18 +215,19 @@ impl Plan {
     /// Adds the new version, and a deletion for each other document that it replaces.
     fn write(
         self,
+        author: DeviceId,
         mut node: Option<Node>,
         facts: &mut Vec<Fact>,
         rng: &mut rand::rngs::StdRng,
     ) -> Written {
         let written = Written {
-            version: VersionRef { doc: self.doc, id: VersionId::random(rng) },
+            version: VersionRef { doc: self.doc, id: VersionId::drawn_by(author, rng) },
             file: node.as_ref().and_then(file_info),
         };
         for (doc, parents) in self.parents {
             let (id, node) = match doc == self.doc {
                 true => (written.version.id, node.take()),
-                false => (VersionId::random(rng), None),
+                false => (VersionId::drawn_by(author, rng), None),
             };
             facts.push(Fact::Version(Version {
                 doc,

@@ -1,6 +1,6 @@
 //! Fixed-size identifiers.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use rand::CryptoRng;
@@ -87,6 +87,26 @@ id!(
     /// The name of an object in a store. It displays as lower-case hex.
     Name, 20
 );
+
+/// How many bytes of a version's id are drawn. The rest are the start of its author's id.
+const VERSION_DRAWN_BYTES: usize = 6;
+
+impl VersionId {
+    /// Draws an id that names the device which writes the version.
+    pub fn drawn_by(author: DeviceId, rng: &mut impl CryptoRng) -> Self {
+        let mut id = Self::random(rng);
+        id.0[VERSION_DRAWN_BYTES..].iter_mut().zip(author.0).for_each(|(to, from)| *to = from);
+        id
+    }
+
+    /// The devices that it names. Ids from the first release are random, and name none that exists.
+    pub fn authors(self) -> RangeInclusive<DeviceId> {
+        let start = &self.0[VERSION_DRAWN_BYTES..];
+        let padded =
+            |pad| DeviceId(std::array::from_fn(|at| start.get(at).copied().unwrap_or(pad)));
+        padded(u8::MIN)..=padded(u8::MAX)
+    }
+}
 
 impl Hash {
     /// Hashes bytes without a key.

@@ -202,7 +202,7 @@ impl Space {
         self.reach.rare("a version with no chunks was undone");
         Ok(row(*parent)?.and_then(|row| row.body).map(|parent| Version {
             doc: lost.doc,
-            id: VersionId::random(&mut self.rng()),
+            id: VersionId::drawn_by(self.me, &mut self.rng()),
             parents: vec![lost.id],
             generation: lost.generation.saturating_add(1),
             node: parent.node,

@@ -254,11 +254,16 @@ impl State {
         std::iter::successors(Some(device), sponsor).take(self.roster.devices.len()).collect()
     }
 
-    /// `lost`, and the devices that are revoked only because it enrolled them.
+    /// `lost`, and the devices that its revocation puts out, whether or not they are named as well.
     pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
         let standing = &self.standing;
+        let is_unspared = |pair: &[DeviceId]| {
+            pair[1] == lost
+                && standing.revocations.get(&lost).is_some_and(|it| !it.contains(&pair[0]))
+        };
         let is_implied = |id: &DeviceId| {
             !standing.revocations.contains_key(id)
+                || self.forebears(*id).windows(2).any(is_unspared)
                 || standing.descendants.get(&lost).is_some_and(|it| it.named.contains(id))
         };
         let implied = standing.revoked.iter().copied().filter(|id| *id != lost && is_implied(id));

@@ -85,8 +85,16 @@ pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
 pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> Result<()> {
     let this = VersionRef { doc: version.doc, id: version.id };
     let mut row = read(update, this)?;
-    if row.body.is_some() {
-        return Ok(());
+    if let Some(first) = &row.body {
+        // A thief's version can take the id of an author whose enrolment has not been read yet.
+        let is_author = |device| version.id.authors().contains(&device);
+        if !is_author(origin.author) || is_author(first.origin.author) {
+            return Ok(());
+        }
+        if row.is_live() {
+            unlist(update, this, &row);
+        }
+        count_replaced(update, &row, u64::saturating_sub)?;
     }
     if !row.dropped {
         let generation = version.generation;

@@ -49,6 +49,10 @@ impl State {
     pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, fact: &Fact) -> Result<()> {
         let Origin { author, sequence, .. } = origin;
         match fact {
+            Fact::Version(version) if self.roster.is_anothers(version.id, author) => {
+                update.rare.push("ignored a version under another device's id");
+                return Ok(());
+            }
             Fact::Version(version) => {
                 if !version.parents.is_empty() && sequence > self.chains.get(author).wrote {
                     self.chains.edit(&mut update.tx, author, |chain| chain.wrote = sequence);
@@ -97,7 +101,7 @@ impl State {
             }
             Fact::Share(shared) => self.links.add(update, author, shared),
             Fact::Unshare { link, finished } => self.links.end(update, *link, *finished),
-            Fact::Clear(job) => self.jobs.start(update, author, job),
+            Fact::Clear(job) => self.jobs.start(update, author, &self.completed(job)),
             Fact::Progress { below, moves, pieces } => {
                 self.jobs.edit(update, (*below, *moves), |job| {
                     job.finished.extend(pieces);

@@ -105,6 +105,17 @@ impl State {
         })
     }
 
+    /// A job over every epoch that its end will call cleared. A stolen admin could leave one out of
+    /// its plan, or add one that keeps the job from ever starting.
+    pub(super) fn completed(&self, job: &Job) -> Job {
+        let done = if job.moves { &self.standing.emptied } else { &self.standing.purged };
+        let mut from = self.epochs.ancestors(job.below);
+        from.retain(|epoch| job.from.contains(epoch) || !done.contains(epoch));
+        // An archive can tell of a job before its reader has found that epoch.
+        let from = if from.is_empty() { job.from.clone() } else { from.into_iter().collect() };
+        Job { from, ..job.clone() }
+    }
+
     /// The job that an admin should start now.
     pub fn due_job(&self) -> Option<Job> {
         self.next_job(self.archive.latest()?.1.below)

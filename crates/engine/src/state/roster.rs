@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, MemberId,
+    DeviceId, MemberId, VersionId,
     enrolment::{Enrolment, Profile, Role},
     epoch::{Epoch, EpochId, Revocations, Stratum},
     keys::Identity,
@@ -176,6 +176,13 @@ impl Roster {
         }
         revoked.extend(children.into_values().flatten());
         revoked
+    }
+
+    /// Whether a version's id names a device other than the one that signed it. Readers would keep
+    /// whichever of the two versions they read first.
+    pub fn is_anothers(&self, version: VersionId, signer: DeviceId) -> bool {
+        let authors = version.authors();
+        !authors.contains(&signer) && self.devices.range(authors).next().is_some()
     }
 
     /// The devices that `sponsor` enrolled.

@@ -63,6 +63,10 @@ impl State {
         let (standing, top) = (&self.standing, &self.standing.top);
         let revocations = self.revocations_to_issue();
         let excluded = self.roster.revoked_by(&revocations);
+        // Readers refuse such an epoch, so nobody would ever delete its commit.
+        if excluded.contains(&self.me) {
+            return Err(Error::Waiting("this device is being revoked"));
+        }
         let recipients: BTreeSet<_> =
             self.roster.devices.keys().filter(|id| !excluded.contains(id)).copied().collect();
 

@@ -10,7 +10,7 @@ use std::{
 use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
-    DeviceId, DocId, DocPath, Name,
+    DeviceId, DocId, DocPath, MemberId, Name,
     code::Kit,
     keys::DeviceKeys,
     link::{Link, LinkId},
@@ -39,6 +39,7 @@ pub(crate) struct History {
     pub sponsors: BTreeMap<MachineId, DeviceId>,
     /// The device that each machine runs.
     pub devices: BTreeMap<MachineId, DeviceId>,
+    pub owners: BTreeMap<DeviceId, MemberId>,
     /// The devices whose disks were restored or cloned.
     pub copied: BTreeSet<DeviceId>,
     /// Those of them that have run on two machines.
@@ -267,9 +268,14 @@ impl History {
 
     /// Whether a thief has revoked this device or one that vouched for it, and had the right to.
     pub fn is_accused(&self, device: DeviceId) -> bool {
-        let accuses =
-            |it: &Claim| matches!(it, Claim::Revoke(id) if self.descends_from(device, *id));
-        self.signed.iter().any(accuses)
+        self.signed.iter().any(|claim| match claim {
+            Claim::Revoke(target) => self.descends_from(device, *target),
+            Claim::RevokeOwn(target) => {
+                self.descends_from(device, *target)
+                    && self.owners.get(&device) == self.owners.get(target)
+            }
+            _ => false,
+        })
     }
 
     /// Whether a machine is a thief's own.

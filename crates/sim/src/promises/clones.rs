@@ -20,9 +20,9 @@ impl Cluster {
         let deadline = self.world().now() + NOTICE_TIME_MAX;
         while let Some(why) = self.nodes().iter().find_map(|node| why_it_must_stop(self, node)) {
             demand!(Progress, self.world().now() < deadline, "{why}");
-            let copies = self.nodes().into_iter().filter(is_running_copy);
+            let copies = Vec::from_iter(self.nodes().into_iter().filter(is_running_copy));
             // A failure shows in the next round.
-            drop(timeout(SYNC_EVERY, join_all(copies.map(async |copy| copy.sync().await))).await);
+            drop(timeout(SYNC_EVERY, join_all(copies.iter().map(Node::sync))).await);
             self.world().sleep(SYNC_EVERY).await;
         }
     }

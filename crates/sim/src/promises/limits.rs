@@ -39,6 +39,7 @@ pub(super) fn take_census(cluster: &Cluster) {
             |it: &String| it.contains("no admin's device") || it.contains("becomes an admin when");
         node.state().is_admin = is_admin && !space.status().warnings.iter().any(is_unnamed);
         let mut history = cluster.history();
+        history.owners.extend(devices.iter().map(|it| (it.id, it.member)));
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));
         if is_admin && space.is_caught_up() && !history.is_leaving(space.device()) {
             let entered = history.devices.values().copied();

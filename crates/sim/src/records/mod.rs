@@ -90,13 +90,22 @@ pub(crate) struct Statement {
 /// What a manifest tells its readers of.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Claim {
-    Version { version: VersionRef, parents: Vec<VersionRef>, blobs: Vec<BlobId> },
-    Upload { upload: UploadId, blobs: u32 },
+    Version {
+        version: VersionRef,
+        parents: Vec<VersionRef>,
+        blobs: Vec<BlobId>,
+    },
+    Upload {
+        upload: UploadId,
+        blobs: u32,
+    },
     Release(UploadId),
     Drop(VersionRef),
     Free(UploadId),
     Enrol(DeviceId),
     Revoke(DeviceId),
+    /// The same by a device that is no admin, which puts out only its owner's devices.
+    RevokeOwn(DeviceId),
     Pickup,
     Link(LinkId),
 }

@@ -52,7 +52,8 @@ impl Run {
         let stolen = self.pick(|node| {
             let is_other = |id| id != admin.id() && known.iter().any(|device| device.id == id);
             is_ready(node, Role::Writer) && !node.is_leaving() && is_other(node.id())
-        })?;
+        });
+        let stolen = stolen.filter(|node| self.can_be_stolen(node, Role::Writer))?;
         stolen.mark_stolen();
         let (count, entries) = (self.rng.random_range(1..=THIEF_CHANGES_MAX), stolen.entries());
         let mut changes = Vec::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cranny_format::enrolment::Role;
 use rand::RngExt;
 
-use super::{Run, is_ready, plan::one_of};
+use super::{Run, plan::one_of};
 use crate::Trick::{self, *};
 
 const TRICKS_MAX: usize = 6;
@@ -41,8 +41,8 @@ impl Run {
     /// Steals a device, and starts the thief's story. `None` means that it does not apply just now.
     pub(super) fn forge(&mut self) -> Option<String> {
         let admin = self.pick_honest(Role::Admin)?;
-        let stolen = self.pick_target(&admin);
-        let stolen = stolen.filter(|node| is_ready(node, Role::ReadOnly) && !node.is_leaving())?;
+        let stolen =
+            self.pick_target(&admin).filter(|it| self.can_be_stolen(it, Role::ReadOnly))?;
         let acts = self.draw_acts(stolen.space().status().role);
         let detail = format!("{stolen}, with {admin} as its admin: {acts:?}");
         stolen.mark_stolen();

@@ -103,6 +103,7 @@ impl Run {
         let targets: Vec<_> = self.targets_of(&by).sample(&mut self.rng, count).cloned().collect();
         let names: Vec<_> = targets.iter().map(Node::to_string).collect();
         let devices: Vec<_> = targets.iter().map(Node::id).collect();
+        self.chosen.extend(&devices);
         let since =
             self.cluster.history().since(&devices, one_of(&mut self.rng, &[NOW, NOW, None]));
         let detail =
@@ -113,9 +114,8 @@ impl Run {
 
     fn steal(&mut self) -> Option<String> {
         let admin = self.pick_honest(Role::Admin).filter(|_| self.has_room())?;
-        let stolen = self
-            .pick_target(&admin)
-            .filter(|node| is_ready(node, Role::ReadOnly) && !node.is_leaving())?;
+        let stolen =
+            self.pick_target(&admin).filter(|it| self.can_be_stolen(it, Role::ReadOnly))?;
         let (cluster, role) = (self.cluster.clone(), stolen.space().status().role);
         let head_start = self.draw_span().min(Duration::from_secs(20)) / 2;
         let detail = format!("{stolen}, revoked by {admin} after {head_start:?}");

@@ -8,13 +8,13 @@ mod plan;
 mod workload;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
 use cranny_engine::Entry;
-use cranny_format::enrolment::Role;
+use cranny_format::{DeviceId, enrolment::Role};
 use plan::{Plan, Step};
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -100,6 +100,8 @@ struct Run {
     snapshots: BTreeMap<MachineId, Snapshot>,
     /// A backup of [`Plan::fragile_store`].
     backup: Option<Backup>,
+    /// The devices that a user has chosen to revoke. The request may not have been made yet.
+    chosen: BTreeSet<DeviceId>,
     /// The devices that have set out on a journey, with the roles that they had.
     travellers: Vec<(Node, Role)>,
 }
@@ -107,8 +109,8 @@ struct Run {
 impl Run {
     fn new(cluster: Cluster, plan: Plan, rng: SimRng) -> Self {
         let world = cluster.world().clone();
-        let (opened, snapshots, backup, travellers) = Default::default();
-        Self { cluster, world, plan, rng, opened, snapshots, backup, travellers }
+        let (opened, snapshots, backup, chosen, travellers) = Default::default();
+        Self { cluster, world, plan, rng, opened, snapshots, backup, chosen, travellers }
     }
 
     /// Enrols the first devices, before any fault.
@@ -157,6 +159,11 @@ impl Run {
     /// Picks a device at which a user can act, with at least this role.
     fn pick_ready(&mut self, role: Role) -> Option<Node> {
         self.pick(|node| is_ready(node, role))
+    }
+
+    /// Whether a thief can take a device unnoticed: nobody has chosen what its revocation spares.
+    fn can_be_stolen(&self, node: &Node, role: Role) -> bool {
+        is_ready(node, role) && !node.is_leaving() && !self.chosen.contains(&node.id())
     }
 
     /// Draws how long a fault lasts: mostly seconds, sometimes past every lease and drain, and

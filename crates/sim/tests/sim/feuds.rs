@@ -2,7 +2,7 @@
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, NOW, Node, Rule, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Rule, Setup, Threat, Verb};
 
 use crate::script::*;
 
@@ -145,5 +145,32 @@ fn a_frozen_device_puts_nothing_in_either_sides_log() {
         assert!(refusal.to_string().contains("revoked each other"), "{refusal}");
         cluster.world().sleep(PAST_THE_PROMISE).await;
         assert_eq!(log_end(cluster, &writer), 0);
+    });
+}
+
+#[test]
+fn an_admin_that_hears_of_its_revocation_as_it_rotates_leaves_no_commit() {
+    play(Setup { threat: Some(Threat::Faults), ..setup() }, async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let drafts = |admin: &Node| {
+            let keys = admin.steal_keys().unwrap().device_keys().unwrap();
+            named((1..9).map(move |number| keys.draft(number).name))
+        };
+        let (is_draft, notice) = (drafts(&ana), anchor(&ben).ticket.notice().name);
+        let waits = [
+            on(cluster, Action::Fail(Unreachable), (&ana, Verb::Delete), |_| true),
+            on(cluster, Action::Fail(Unreachable), (&ana, Verb::Put), move |it| {
+                is_draft(it) || it.name == notice
+            }),
+        ];
+        let look = on(cluster, Action::HoldReply, (&ben, Verb::Get), drafts(&ben));
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        caught(cluster, &look, 1).await;
+        ana.revoke(&ben).await.unwrap();
+        until(cluster, "Ben hears of it", || ben.space().revocation(ben.id()).is_some()).await;
+        look.release();
+        cluster.world().sleep(STALENESS).await;
+        waits.iter().for_each(Rule::release);
+        ana.reach(&ben, Stage::Done).await;
     });
 }

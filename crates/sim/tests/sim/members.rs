@@ -90,3 +90,19 @@ fn while_a_full_store_stops_the_move_the_revoker_says_so_and_a_member_says_cut_o
         member.reach(&laptop, Stage::Done).await;
     });
 }
+
+#[test]
+fn done_waits_for_a_thiefs_device_that_was_also_revoked_by_name() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.write("plan", "secret").await.unwrap();
+        let thiefs = cluster.join_mine(&laptop, Writer).await;
+        revoke(&admin, &laptop).await;
+        let stalled = on(cluster, Action::Fail(StoreErrorKind::Full), (&admin, Verb::Put), is_move);
+        admin.revoke(&thiefs).await.unwrap();
+        admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(admin.stage(&laptop), Some(Stage::CutOff));
+        stalled.release();
+    });
+}

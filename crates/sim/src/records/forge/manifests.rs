@@ -147,7 +147,7 @@ impl Forger {
         let is_new = |it: &&Manifest| self.manifests.iter().all(|(known, _)| known != *it);
         let facts = inner.iter().filter(is_new).chain([&manifest]).flat_map(|it| &it.facts);
         let facts = facts.filter(|fact| fact.is_valid() && fact.role_needed() <= self.power);
-        let rightful = facts.flat_map(claims).filter(|claim| self.may_claim(claim)).collect();
+        let rightful = facts.flat_map(claims).filter_map(|claim| self.within_role(claim)).collect();
         let manifest = Signed::new(&manifest, self.space, &self.signer);
         let (key, entry) =
             (self.top.stratum.key.clone(), LogEntry { manifest, carried: carried.into() });
@@ -158,9 +158,13 @@ impl Forger {
     }
 
     /// A device that is no admin revokes only its owner's.
-    fn may_claim(&self, claim: &Claim) -> bool {
-        let owner = |device| self.enrolments.get(device).map(|it| it.member);
-        let Claim::Revoke(target) = claim else { return true };
-        self.power == Role::Admin || owner(target) == owner(&self.stolen)
+    fn within_role(&self, claim: Claim) -> Option<Claim> {
+        let owner = |device| self.enrolments.get(&device).map(|it| it.member);
+        match claim {
+            Claim::Revoke(target) if self.power < Role::Admin => {
+                (owner(target) == owner(self.stolen)).then_some(Claim::RevokeOwn(target))
+            }
+            other => Some(other),
+        }
     }
 }

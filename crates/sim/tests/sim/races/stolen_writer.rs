@@ -3,11 +3,12 @@
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
-    document::UploadId,
-    enrolment::Role::Writer,
+    document::{UploadId, Version},
+    enrolment::Role::{Admin, Writer},
     epoch::{StoreSpec, StoreState},
     limits::UPLOAD_BLOBS_MAX,
-    manifest::{Fact, LogEntry, Manifest, Vector},
+    manifest::{Fact, Job, LogEntry, Manifest, Vector},
+    names::EpochKey,
 };
 use cranny_sim::{Cluster, Node};
 use rand::{SeedableRng, rngs::StdRng};
@@ -20,25 +21,30 @@ fn last_manifest(cluster: &Cluster, node: &Node) -> Signed<Manifest> {
     place.open::<LogEntry>(stored.unwrap()).unwrap().manifest
 }
 
+/// Signs a manifest with a device's keys, and puts it in that device's log.
+fn plant(cluster: &Cluster, stolen: &Node, key: &EpochKey, manifest: &Manifest) {
+    let loot = stolen.steal_keys().unwrap();
+    let signed = Signed::new(manifest, loot.anchor().space, &loot.device_keys().unwrap());
+    let place = key.log(stolen.id(), manifest.position);
+    let entry = LogEntry { manifest: signed, carried: Vec::new() };
+    let bytes = place.seal(&entry, &mut StdRng::seed_from_u64(1));
+    cluster.world().stores().iter().for_each(|store| store.poke(place.name, Some(bytes.clone())));
+}
+
 /// Stops a device, adds a manifest to its log, and says whether `reader` accepted it.
 async fn forge(cluster: &Cluster, stolen: &Node, reader: &Node, facts: Vec<Fact>) -> bool {
     stolen.write("before", "").await.unwrap();
     cluster.settle().await;
-    let (space, key) = (stolen.space().id(), epoch_key(stolen));
-    let keys = stolen.steal_keys().unwrap().device_keys().unwrap();
-    let last = last_manifest(cluster, stolen);
+    let (key, last) = (epoch_key(stolen), last_manifest(cluster, stolen));
     stolen.go_away();
 
     let before: Manifest = last.unverified().unwrap();
     let (sequence, position) = (before.sequence + 1, before.position + 1);
-    let place = key.log(keys.id(), position);
     let manifest = Manifest { sequence, previous: last.hash(), position, facts, ..before };
-    let entry = LogEntry { manifest: Signed::new(&manifest, space, &keys), carried: Vec::new() };
-    let bytes = place.seal(&entry, &mut StdRng::seed_from_u64(1));
-    cluster.world().stores().iter().for_each(|store| store.poke(place.name, Some(bytes.clone())));
+    plant(cluster, stolen, &key, &manifest);
     cluster.world().sleep(STALENESS).await;
     reader.sync().await.unwrap();
-    reader.space().heads()[&keys.id()] == sequence
+    reader.space().heads()[&stolen.id()] == sequence
 }
 
 #[test]
@@ -64,6 +70,25 @@ fn a_stolen_writer_cannot_declare_anything_garbage() {
         revoke(&admin, &stolen).await;
         assert_eq!(admin.read("plan").await.unwrap(), b"second");
         assert_eq!(admin.read_version(old).await.unwrap(), b"first");
+    });
+}
+
+#[test]
+fn a_stolen_writer_cannot_sign_another_version_under_a_colleagues_id() {
+    play(setup(), async |cluster| {
+        let (admin, mut writers) = team(cluster, [Writer; 2]).await;
+        // A new device comes to the thief's version first, whether it goes by log or by position.
+        writers.sort_by_key(Node::id);
+        let [stolen, author] = writers;
+        for number in 0..9 {
+            author.write(&format!("note {number}"), "").await.unwrap();
+        }
+        let plan = author.write("plan", "true").await.unwrap();
+        let blank =
+            Version { doc: plan.doc, id: plan.id, parents: vec![], generation: 0, node: None };
+        assert!(forge(cluster, &stolen, &admin, vec![Fact::Version(blank)]).await);
+        let joiner = cluster.join(&admin, Writer).await;
+        assert_eq!(joiner.read("plan").await.unwrap(), b"true");
     });
 }
 
@@ -116,5 +141,38 @@ fn garbage_cannot_keep_a_lost_store_from_being_declared_destroyed() {
         admin.opened().await.unwrap().set_store(spec).unwrap();
         admin.revoke(&stolen).await.unwrap();
         until(cluster, "done", || admin.stage(&stolen) == Some(Stage::Done)).await;
+    });
+}
+
+#[test]
+fn a_move_that_a_stolen_admin_has_planned_leaves_no_epoch_out() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let first = epoch(&admin);
+        let stolen = cluster.join(&admin, Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        stolen.write("plan", "secret").await.unwrap();
+        cluster.settle().await;
+        let (last, second) = (last_manifest(cluster, &stolen), epoch(&admin));
+        stolen.go_away();
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != second).await;
+        let (below, before) = (epoch(&admin), last.unverified().unwrap());
+        let job = Job { below, from: vec![first], moves: true, helpers: vec![admin.id()] };
+        let (sequence, previous, facts) =
+            (before.sequence + 1, last.hash(), vec![Fact::Clear(job)]);
+        let manifest = Manifest {
+            sequence,
+            previous,
+            epoch: below,
+            position: 0,
+            facts,
+            closing: None,
+            ..before
+        };
+        plant(cluster, &stolen, &epoch_key(&admin), &manifest);
+        cluster.world().sleep(STALENESS).await;
+        admin.sync().await.unwrap();
+        admin.reach(&laptop, Stage::Done).await;
     });
 }
