@@ -49,16 +49,24 @@ pub struct FolderStatus {
 impl FolderStatus {
     /// Whether something stays as it is until the user acts.
     pub fn needs_attention(&self) -> bool {
-        !self.skipped.is_empty() || self.waiting.iter().any(|one| one.reason != WaitReason::Open)
+        let passes = |reason| matches!(reason, WaitReason::Open | WaitReason::Merge);
+        self.skips_documents() || self.waiting.iter().any(|one| !passes(one.reason))
     }
 
-    /// Whether every local change is saved, everything followed is here and nothing is skipped.
+    /// Whether every local change is saved, everything followed is here and no document is skipped.
     pub fn is_in_sync(&self) -> bool {
         self.queued + self.fetching + self.held_deletions == 0
             && !self.scanning
-            && self.skipped.is_empty()
+            && !self.skips_documents()
             && self.waiting.is_empty()
             && self.paused.is_none()
+    }
+
+    /// Links and pipes hold no work, so skipping them leaves nothing out.
+    fn skips_documents(&self) -> bool {
+        let holds_nothing =
+            |why: &SkipReason| matches!(why, SkipReason::Link | SkipReason::Special);
+        self.skipped.iter().any(|one| !holds_nothing(&one.reason))
     }
 }
 
@@ -124,6 +132,8 @@ pub enum WaitReason {
         "the database and its log were changed apart; open and close it where it was last used"
     )]
     DatabaseLog,
+    #[error("others' changes to it are still arriving")]
+    Merge,
     #[error("it is one of many files deleted at once")]
     DeletionBrake,
 }
@@ -138,7 +148,7 @@ impl WaitReason {
 /// A path that does not sync.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skipped {
-    /// The path, with replacement characters for bytes that are not UTF-8.
+    /// The path, which may be one that no document can have.
     pub path: String,
     /// Why.
     pub reason: SkipReason,
@@ -176,6 +186,12 @@ pub enum SkipReason {
         "it was changed, moved or deleted elsewhere before this device joined again; delete it, or save it again to share it"
     )]
     Outdated,
+    #[error(
+        "it is named like an editor's temporary file; rename it, or list it in .crannyignore to leave it out"
+    )]
+    LooksTemporary,
+    #[error("a link, pipe or device has taken a document's place; move that away")]
+    Supplanted,
 }
 
 impl SkipReason {

@@ -177,10 +177,12 @@ impl Folder {
                 Err(error) => return error,
             };
             let changed = self.0.drive(|state| watching.is_outdated(state).then_some(Ok(())));
-            match select(pin!(changed), self.0.runtime.sleep(interval)).await {
+            let is_time = match select(pin!(changed), self.0.runtime.sleep(interval)).await {
                 Either::Left((Err(error), _)) => return error,
-                Either::Left(_) => {}
-                Either::Right(_) => self.0.rescan(),
+                ended => matches!(ended, Either::Right(_)),
+            };
+            if is_time {
+                watching.survey(&self.0);
             }
         }
     }

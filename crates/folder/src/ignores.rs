@@ -1,6 +1,6 @@
 //! Paths that never sync, in gitignore syntax.
 
-use std::{collections::BTreeSet, fs, io, path::Path, sync::LazyLock};
+use std::{collections::BTreeSet, fs, io, ops::RangeInclusive, path::Path, sync::LazyLock};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use unicode_normalization::UnicodeNormalization;
@@ -10,19 +10,26 @@ use crate::{Error, Result};
 /// The file at the top of a folder that holds this device's own rules.
 pub const IGNORE_FILE: &str = ".crannyignore";
 
-/// Editor and system litter. Inside `.git`, any name may be a branch, so only locks are left out.
-const DEFAULT_RULES: &str = r"
-.DS_Store
-._*
+/// The folders that systems keep for themselves.
+const DEFAULT_FOLDER_RULES: &str = r"
 .Spotlight-V100/
 .fseventsd/
 .Trashes/
-.Trash-*/
+.Trash-[0-9]*/
 /lost+found/
-Thumbs.db
-desktop.ini
 $RECYCLE.BIN/
 System Volume Information/
+.cranny/
+!**/.git/**
+**/.git/objects/tmp_*/
+";
+
+/// Editor and system litter. Inside `.git`, any name may be a branch, so only locks are left out.
+const DEFAULT_FILE_RULES: &str = r"
+.DS_Store
+._*
+Thumbs.db
+desktop.ini
 *~
 .*.sw[a-px]
 .#*
@@ -35,19 +42,26 @@ System Volume Information/
 *.crdownload
 .nfs0*
 .fuse_hidden*
-.cranny/
 !**/.git/**
 **/.git/**/*.lock
 **/.git/objects/**/tmp_*
 ";
+
+/// An office program's lock file holds just a user's name, in 162 or 165 bytes.
+const OFFICE_LOCK_BYTES: RangeInclusive<u64> = 162..=165;
+
+/// What macOS keeps beside a file on a disk with no attributes, unless they are many.
+const APPLE_DOUBLE_BYTES: u64 = 4096;
 
 /// How long rules that keep changing hold up a survey, in waits. Then the folder pauses.
 const REREADS_MAX: usize = 4;
 
 const NOT_UTF8: &str = "it is not UTF-8 text; save it again in that encoding";
 
-static DEFAULTS: LazyLock<Gitignore> =
-    LazyLock::new(|| compile(DEFAULT_RULES).expect("the default rules are valid"));
+/// For files, and for folders.
+static DEFAULTS: LazyLock<[Gitignore; 2]> = LazyLock::new(|| {
+    [DEFAULT_FILE_RULES, DEFAULT_FOLDER_RULES].map(|rules| compile(rules).expect("they are valid"))
+});
 
 /// The user's rules, which outrank the defaults.
 #[derive(Default)]
@@ -104,9 +118,37 @@ impl Ignores {
 
     /// Whether a rule names this very path.
     pub fn names(&self, path: &str, is_folder: bool) -> bool {
-        let own = self.own.as_ref().map(|rules| rules.matched(path, is_folder));
-        let own = own.filter(|found| !found.is_none());
-        own.unwrap_or_else(|| DEFAULTS.matched(path, is_folder)).is_ignore()
+        let by_default = || DEFAULTS[usize::from(is_folder)].matched(path, is_folder).is_ignore();
+        self.own_word(path, is_folder).unwrap_or_else(by_default)
+    }
+
+    /// Whether a file that a rule names may be a document all the same: a person could have chosen
+    /// its name, and what it would be the litter of is not there. `has_sibling` looks for a name.
+    pub fn may_hide_document(
+        &self,
+        path: &str,
+        size: u64,
+        has_sibling: impl Fn(&str) -> bool,
+    ) -> bool {
+        let name = path.rsplit('/').next().unwrap_or(path);
+        let is_odd = if name.starts_with("~$") {
+            !OFFICE_LOCK_BYTES.contains(&size)
+        } else if let Some(original) = name.strip_prefix("._") {
+            size != APPLE_DOUBLE_BYTES && !has_sibling(original)
+        } else if let Some(original) = name.strip_suffix('~') {
+            // Numbered backups end like `.~1~`.
+            !has_sibling(original.rsplit_once(".~").map_or(original, |(original, _)| original))
+        } else {
+            let original = name.strip_prefix('#').and_then(|rest| rest.strip_suffix('#'));
+            original.is_some_and(|original| !has_sibling(original))
+        };
+        is_odd && size > 0 && self.own_word(path, false).is_none()
+    }
+
+    /// Whether the user's own rules leave a path out, if they speak of it.
+    fn own_word(&self, path: &str, is_folder: bool) -> Option<bool> {
+        let found = self.own.as_ref()?.matched(path, is_folder);
+        (!found.is_none()).then(|| found.is_ignore())
     }
 
     /// Whether a rule names this path or a folder above it.

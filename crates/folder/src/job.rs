@@ -65,8 +65,17 @@ pub struct Report {
     pub failed: Option<(Vec<DocPath>, Error)>,
     /// Changes that wait for the chain to be acknowledged up to a sequence.
     pub unsaved: Option<(u64, Vec<Item>)>,
+    /// The documents whose merges have ended.
+    pub resolved: Vec<DocId>,
     pub stranded: Option<u64>,
     pub displaced: Option<(Arc<Tree>, Vec<Displaced>)>,
+}
+
+impl Work {
+    /// The document that it merges, if it does.
+    pub fn merged(&self) -> Option<DocId> {
+        if let Self::Resolve(doc) = self { Some(*doc) } else { None }
+    }
 }
 
 impl Report {
@@ -83,11 +92,12 @@ impl Report {
 impl Job {
     pub async fn run(self, shared: &Arc<Shared>) -> Report {
         let Self { tree, work, mut claimed, loans, .. } = self;
+        let resolved = Vec::from_iter(work.merged());
         let done = match work {
             Work::Push(changes) => push::run(shared, tree, changes).await,
             Work::Pull(changes) => pull::run(shared, tree, changes).await,
             Work::Hash(path, stamp) => hash(shared, tree, path, stamp).await,
-            Work::Resolve(doc) => resolve::run(shared, tree, doc, &claimed).await,
+            Work::Resolve(doc) => resolve::run(shared, tree, doc).await,
         };
         let mut report = done.unwrap_or_else(|error| {
             let mut report = Report::default();
@@ -99,7 +109,7 @@ impl Job {
         let recalled = loans.iter().filter(|loan| loan.is_recalled());
         let recalled: HashSet<_> = recalled.flat_map(|loan| loan.paths()).collect();
         claimed.retain(|path| !recalled.contains(path));
-        report.claimed = claimed;
+        (report.claimed, report.resolved) = (claimed, resolved);
         report
     }
 

@@ -39,7 +39,14 @@ pub const BRAKE_WINDOW: Duration = Duration::from_secs(10);
 /// How long a replaced file is kept, in case a program that had it open still writes to it.
 pub const DISPLACED_KEPT: Duration = Duration::from_secs(5);
 
-/// The time between full surveys. Watchers miss changes, notably on network mounts.
+/// A folder whose survey takes no longer is surveyed at each change to a file with several names.
+pub const QUICK_SURVEY: Duration = Duration::from_millis(100);
+
+/// The least time between looks at the whole of a watched folder. What the watcher misses is then
+/// still delivered within the promised 30 s.
+pub const LOOK_INTERVAL: Duration = Duration::from_secs(15);
+
+/// The time between full surveys, which compare the space too.
 pub const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// The least time between full surveys while the folder cannot be watched or is missing.

@@ -2,19 +2,78 @@
 //!
 //! The path, the permissions and the content merge separately. The result depends only on the
 //! versions, so authors who merge at the same time write twins, which the space shows as one file.
+//!
+//! When several people keep editing, their merges cross, and two sides then have no single version
+//! that both grew from. The base is then the merge of all the newest versions that they share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use cranny_engine::{FileInfo, Revision, VersionRef};
 use cranny_format::{DeviceId, DocPath, Hash, VersionId, document::Attributes};
 
-use crate::{limits::MERGE_BYTES_MAX, past::lineage::ancestors};
+use crate::{limits::MERGE_BYTES_MAX, past::lineage::ancestors, prose};
 
 /// The most live versions that are merged. The work grows with the square.
 const LIVE_VERSIONS_MAX: usize = 32;
 
-/// The contents read so far. `None` is one that is not text.
-pub type Texts = BTreeMap<Hash, Option<String>>;
+/// How many crossed merges may lie between two sides and a base that is known.
+const CROSSINGS_MAX: usize = 200;
+
+/// Whoever wrote one of this many newest versions, this lately, is still at work on the document.
+const RECENT_VERSIONS: usize = 16;
+const RECENT_SECONDS: u64 = 60;
+
+/// How long a version's parent may take to follow it.
+const GAP_SECONDS: u64 = 20;
+
+/// The texts read or made so far. `None` is one that is binary, or that cannot be made.
+#[derive(Default)]
+pub struct Texts {
+    /// Each with the count of uses at which it was last used.
+    all: BTreeMap<TextOf, (Option<Arc<str>>, u64)>,
+    uses: u64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum TextOf {
+    Content(Hash),
+    Merge(BTreeSet<VersionId>),
+}
+
+impl Texts {
+    pub fn insert(&mut self, hash: Hash, bytes: Vec<u8>) {
+        self.put(TextOf::Content(hash), prose::as_text(bytes).map(Arc::from));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.all.values().flat_map(|(text, _)| text).map(|text| text.len()).sum()
+    }
+
+    /// Keeps the texts that were used last.
+    pub fn shrink_to(&mut self, mut bytes: usize) {
+        let mut all = Vec::from_iter(std::mem::take(&mut self.all));
+        all.sort_by_key(|(_, (_, used))| std::cmp::Reverse(*used));
+        self.all.extend(all.into_iter().take_while(|entry| {
+            let size = size_of_val(entry) + entry.1.0.as_ref().map_or(0, |text| text.len());
+            bytes.checked_sub(size).map(|left| bytes = left).is_some()
+        }));
+    }
+
+    fn put(&mut self, of: TextOf, text: Option<Arc<str>>) {
+        self.uses += 1;
+        self.all.insert(of, (text, self.uses));
+    }
+
+    fn get(&mut self, of: &TextOf) -> Option<Option<Arc<str>>> {
+        self.uses += 1;
+        let (text, used) = self.all.get_mut(of)?;
+        *used = self.uses;
+        Some(text.clone())
+    }
+}
 
 /// Several live versions made into one.
 #[derive(Clone, Debug)]
@@ -31,34 +90,50 @@ pub struct Merged {
 pub enum Content {
     /// Those of one version.
     Of(Box<Revision>),
-    Text(String),
+    Text(Arc<str>),
 }
 
-/// A version whose content has to be in [`Texts`] before the merge can go on.
+/// Versions whose content has to be in [`Texts`] before the merge can go on.
 #[derive(Debug)]
-pub struct Unread(pub Box<Revision>);
+pub struct Unread(pub Vec<Revision>);
 
-/// The live versions, if they differ and `device` wrote one of them. Only their authors merge, so a
-/// conflict costs the same in a space of any size.
-pub fn contenders(history: &[Revision], device: DeviceId) -> Option<Vec<&Revision>> {
+/// The live versions, if they differ and `device` is one of those who should merge them: it wrote
+/// something that a side lacks, or is still at work. So a conflict costs the same in a space of any
+/// size. `now` is the device's own time.
+pub fn contenders(history: &[Revision], device: DeviceId, now: u64) -> Option<Vec<&Revision>> {
     let mut live: Vec<_> = history.iter().filter(|one| one.live && one.file.is_some()).collect();
     live.sort_by_key(|one| one.version);
     let differ = live.iter().any(|one| outcome(one) != outcome(live[0]));
-    let mine = live.iter().any(|one| one.author == device);
-    (differ && mine && live.len() <= LIVE_VERSIONS_MAX).then_some(live)
+    let own = || history.iter().enumerate().filter(|(_, one)| one.author == device);
+    let is_at_work = own().any(|(at, one)| {
+        one.live || at < RECENT_VERSIONS && one.time.abs_diff(now) < RECENT_SECONDS
+    });
+    let is_left_out = || {
+        let line = lineage(history, &live);
+        let newest = own().map(|(_, one)| one.version.id).find(|id| line.contains(id));
+        newest.is_some_and(|id| live.iter().any(|one| !lineage(history, &[one]).contains(&id)))
+    };
+    (differ && live.len() <= LIVE_VERSIONS_MAX && (is_at_work || is_left_out())).then_some(live)
 }
 
-/// The merge that `device` should publish, if there is a clean one.
-pub fn merge(
-    history: &[Revision],
+/// Whether a version has just arrived ahead of its parent. What that supersedes then looks live.
+pub fn has_gap(history: &[Revision], now: u64) -> bool {
+    let kept: HashSet<_> = history.iter().map(|one| one.version.id).collect();
+    let mut new = history.iter().filter(|one| one.seen_at.abs_diff(now) < GAP_SECONDS);
+    new.any(|one| one.parents.iter().any(|parent| !kept.contains(parent)))
+}
+
+/// The merge of its [`contenders`] that `device` should publish, if there is a clean one.
+pub fn merge<'a>(
+    history: &'a [Revision],
+    live: &[&'a Revision],
     device: DeviceId,
-    texts: &Texts,
+    texts: &mut Texts,
 ) -> Result<Option<Merged>, Unread> {
-    let Some(live) = contenders(history, device) else { return Ok(None) };
-    let own = live.iter().copied().find(|one| one.author == device);
-    let merger = Merger { history, texts, own };
+    let is_author = live.iter().any(|one| one.author == device);
+    let mut merger = Merger { history, live, texts };
     let mut groups: Vec<Group> = Vec::new();
-    'versions: for version in live {
+    'versions: for version in live.iter().copied() {
         for group in &mut groups {
             if let Some(merged) = merger.add(group, version)? {
                 *group = merged;
@@ -75,7 +150,7 @@ pub fn merge(
     Ok(groups
         .into_iter()
         .find(|Group { parents, .. }| {
-            parents.iter().any(|one| one.author == device)
+            (!is_author || parents.iter().any(|one| one.author == device))
                 && parents.iter().any(|one| outcome(one) != outcome(parents[0]))
         })
         .map(Merged::from))
@@ -103,11 +178,6 @@ pub fn survivor<'a>(
     })
 }
 
-/// The bytes as text, if merging them line by line is safe.
-pub fn as_text(bytes: Vec<u8>) -> Option<String> {
-    String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))
-}
-
 /// Live versions that have merged so far.
 struct Group<'a> {
     parents: Vec<&'a Revision>,
@@ -126,14 +196,14 @@ impl From<Group<'_>> for Merged {
 
 struct Merger<'a, 't> {
     history: &'a [Revision],
-    texts: &'t Texts,
-    /// This device's version. It is read first, being local: if it is not text, nothing is fetched.
-    own: Option<&'a Revision>,
+    live: &'t [&'a Revision],
+    texts: &'t mut Texts,
 }
 
 impl<'a> Merger<'a, '_> {
-    fn add(&self, ours: &Group<'a>, next: &'a Revision) -> Result<Option<Group<'a>>, Unread> {
-        let Some(base) = self.common_ancestor(&ours.parents, next) else { return Ok(None) };
+    fn add(&mut self, ours: &Group<'a>, next: &'a Revision) -> Result<Option<Group<'a>>, Unread> {
+        let bases = self.newest_shared(&ours.parents, next);
+        let Some(base) = bases.first() else { return Ok(None) };
         let (Some((base_path, was)), Some((next_path, theirs))) = (parts(base), parts(next)) else {
             return Ok(None);
         };
@@ -143,18 +213,20 @@ impl<'a> Merger<'a, '_> {
             Content::Text(_) => None,
         };
         let (our_time, their_time) = (ours.attributes.modified_ns, theirs.attributes.modified_ns);
+        let was_hash = Some(was.hash).filter(|_| are_alike(&bases));
         let (content, modified_ns) = if our_hash == Some(theirs.hash) {
             (ours.content.clone(), our_time.max(their_time))
-        } else if theirs.hash == was.hash {
+        } else if Some(theirs.hash) == was_hash {
             (ours.content.clone(), our_time)
-        } else if our_hash == Some(was.hash) {
+        } else if our_hash.is_some() && our_hash == was_hash {
             (Content::Of(next.clone().into()), their_time)
-        } else if ours.path != next_path || path.as_str().split('/').any(|part| part == ".git") {
-            // A side that was both edited and renamed is a conflict copy that the user chose to
-            // keep. Git's own files are not prose, and a clean merge could still break them.
+        } else if ours.path != next_path || !prose::has_prose_name(path) {
+            // A side that was both edited and renamed is a conflict copy that the user chose to keep.
             return Ok(None);
         } else {
-            let Some(text) = self.merge_lines(base, &ours.content, next)? else { return Ok(None) };
+            let Some(text) = self.merge_lines(&bases, &ours.content, next)? else {
+                return Ok(None);
+            };
             (Content::Text(text), our_time.max(their_time))
         };
         let (our_mode, their_mode) = (ours.attributes.mode, theirs.attributes.mode);
@@ -164,44 +236,83 @@ impl<'a> Merger<'a, '_> {
     }
 
     fn merge_lines(
-        &self,
-        base: &'a Revision,
+        &mut self,
+        bases: &[&'a Revision],
         ours: &Content,
         theirs: &'a Revision,
-    ) -> Result<Option<String>, Unread> {
-        if self.own.map(|own| self.text(own)).transpose()?.flatten().is_none() {
-            return Ok(None);
-        }
+    ) -> Result<Option<Arc<str>>, Unread> {
+        self.require(&[self.live, bases].concat())?;
         let ours = match ours {
-            Content::Of(version) => self.text(version)?,
-            Content::Text(text) => Some(text.as_str()),
+            Content::Of(version) => self.text(version),
+            Content::Text(text) => Some(text.clone()),
         };
-        let (Some(ours), Some(theirs)) = (ours, self.text(theirs)?) else { return Ok(None) };
-        Ok(self.text(base)?.and_then(|base| diffy::merge(base, ours, theirs).ok()))
+        let (Some(ours), Some(theirs)) = (ours, self.text(theirs)) else { return Ok(None) };
+        let base = self.text_of_all(bases, CROSSINGS_MAX)?;
+        Ok(base.and_then(|base| prose::merge(&base, &ours, &theirs)).map(Arc::from))
     }
 
-    fn text(&self, version: &Revision) -> Result<Option<&str>, Unread> {
-        match version.file.filter(|file| file.size <= MERGE_BYTES_MAX) {
-            Some(file) => self
-                .texts
-                .get(&file.hash)
-                .map(Option::as_deref)
-                .ok_or_else(|| Unread(version.clone().into())),
-            None => Ok(None),
+    /// What these versions would merge to.
+    fn text_of_all(
+        &mut self,
+        versions: &[&'a Revision],
+        crossings: usize,
+    ) -> Result<Option<Arc<str>>, Unread> {
+        let key = TextOf::Merge(versions.iter().map(|one| one.version.id).collect());
+        if let Some(known) = self.texts.get(&key) {
+            return Ok(known);
         }
+        let Some((last, rest)) = versions.split_last().filter(|_| crossings > 0) else {
+            return Ok(None);
+        };
+        self.require(versions)?;
+        if are_alike(versions) {
+            return Ok(self.text(last));
+        }
+        let bases = self.newest_shared(rest, last);
+        let Some(ours) = self.text_of_all(rest, crossings)? else { return Ok(None) };
+        let base = self.text_of_all(&bases, crossings - 1)?.zip(self.text(last));
+        let merged = base.and_then(|(base, theirs)| prose::merge(&base, &ours, &theirs));
+        let merged = merged.map(Arc::from);
+        self.texts.put(key, merged.clone());
+        Ok(merged)
     }
 
-    /// The newest version that both sides grew from. Two versions that made the same of the same
-    /// parents count as one, as when two authors merged at once and one of them edited on.
-    fn common_ancestor(&self, ours: &[&Revision], theirs: &Revision) -> Option<&'a Revision> {
+    /// Asks for those of these contents that are small enough and have not been read.
+    fn require(&mut self, versions: &[&Revision]) -> Result<(), Unread> {
+        let mut asked = HashSet::new();
+        let mut is_unread = |file: FileInfo| {
+            file.size <= MERGE_BYTES_MAX
+                && self.texts.get(&TextOf::Content(file.hash)).is_none()
+                && asked.insert(file.hash)
+        };
+        let unread = versions.iter().filter(|one| one.file.is_some_and(&mut is_unread));
+        let unread: Vec<_> = unread.map(|one| Revision::clone(one)).collect();
+        if unread.is_empty() { Ok(()) } else { Err(Unread(unread)) }
+    }
+
+    fn text(&mut self, version: &Revision) -> Option<Arc<str>> {
+        self.texts.get(&TextOf::Content(version.file?.hash)).flatten()
+    }
+
+    /// The versions that both sides grew from, without those that another of them supersedes. Two
+    /// that made the same of the same parents count as one, as when two authors merged at once.
+    fn newest_shared(&self, ours: &[&Revision], theirs: &Revision) -> Vec<&'a Revision> {
         let likeness = |one: &'a Revision| (BTreeSet::from_iter(&one.parents), outcome(one));
         let line = |from: &[&Revision]| {
             let ids = lineage(self.history, from);
             self.history.iter().filter(move |one| ids.contains(&one.version.id))
         };
         let theirs: BTreeSet<_> = line(&[theirs]).map(likeness).collect();
-        line(ours).find(|one| theirs.contains(&likeness(one)))
+        let mut shared: Vec<_> = line(ours).filter(|one| theirs.contains(&likeness(one))).collect();
+        let superseded = ancestors(self.history, shared.iter().copied());
+        shared.retain(|one| !superseded.contains(&one.version.id));
+        shared
     }
+}
+
+fn are_alike(versions: &[&Revision]) -> bool {
+    let hash = |one: &Revision| one.file.map(|file| file.hash);
+    versions.iter().all(|one| hash(one) == hash(versions[0]))
 }
 
 /// These versions and all that they supersede.

@@ -109,6 +109,9 @@ pub fn plan(facts: &Facts) -> Step {
         _ if facts.ignored && recorded => Step::Forget,
         _ if facts.ignored => Step::Rest,
         Local::Blocked(SkipReason::BehindLink) if !recorded && !is_wanted(facts) => Step::Rest,
+        Local::Blocked(SkipReason::Link | SkipReason::Special) if recorded || is_wanted(facts) => {
+            Step::Skip(SkipReason::Supplanted)
+        }
         Local::Blocked(reason) => Step::Skip(reason.clone()),
         Local::Absent if recorded => plan_gone(facts),
         Local::Absent if is_wanted(facts) => Step::Fetch,

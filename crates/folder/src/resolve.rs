@@ -3,64 +3,85 @@
 use std::sync::Arc;
 
 use cranny_engine::{Change, Revision, Source, Target};
-use cranny_format::{DocId, DocPath};
+use cranny_format::DocId;
 
 use crate::{
     Error, Event, Item, Result, content,
     disk::Tree,
     folder::Shared,
     job::Report,
-    merge::{self, Content, Merged, Texts, Unread},
+    merge::{self, Content, Merged, Unread},
     workers::offload,
 };
 
+/// The most text that one merge reads.
+const READ_BYTES_MAX: usize = 64 << 20;
+
 /// Merges a document if that can be done cleanly. The paths that waited for it are looked at again
 /// either way, and then show the merged version or the conflict.
-pub async fn run(
-    shared: &Shared,
-    tree: Arc<Tree>,
-    doc: DocId,
-    waiting: &[DocPath],
-) -> Result<Report> {
-    let mut report = Report { again: waiting.to_vec(), ..Report::default() };
-    match publish(shared, &tree, doc).await {
-        Ok(merged) => report.events.extend(merged.map(Event::Merged)),
-        Err(error) if error.is_transient() || error.is_fatal() => {
-            shared.state.lock().tried.remove(&doc);
-            return Err(error);
-        }
+pub async fn run(shared: &Shared, tree: Arc<Tree>, doc: DocId) -> Result<Report> {
+    let (history, now) = (Arc::new(shared.space.history(doc)?), shared.runtime.wall().as_secs());
+    let live = merge::contenders(&history, shared.device, now);
+    let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else {
+        return Ok(Report::default());
+    };
+    let published = match plan(shared, &tree, doc, &history, now).await {
+        Ok(Some(merged)) => publish(shared, &tree, merged).await.map(Some),
+        other => other.map(|_| None),
+    };
+    let merged = match published {
+        Err(error) if error.is_transient() || error.is_fatal() => return Err(error),
         // Keeping both sides is always right.
-        Err(_) => {}
-    }
-    Ok(report)
+        published => published.ok().flatten(),
+    };
+    shared.state.lock().merges.note_tried(doc, &live);
+    Ok(Report { events: Vec::from_iter(merged.map(Event::Merged)), ..Report::default() })
 }
 
-async fn publish(shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<Option<Item>> {
-    let history = Arc::new(shared.space.history(doc)?);
-    let mut texts = Texts::new();
-    let Merged { base, path, attributes, content } = loop {
-        let (history, known, device) = (history.clone(), texts.clone(), shared.device);
-        match offload(&*shared.runtime, move || Ok(merge::merge(&history, device, &known))).await? {
-            Ok(Some(merged)) => break merged,
-            Ok(None) => return Ok(None),
-            Err(Unread(version)) => {
-                let bytes = read(shared, source(shared, tree, &version).await?).await?;
-                texts.extend(version.file.map(|file| (file.hash, merge::as_text(bytes))));
-            }
+async fn plan(
+    shared: &Shared,
+    tree: &Arc<Tree>,
+    doc: DocId,
+    history: &Arc<Vec<Revision>>,
+    now: u64,
+) -> Result<Option<Merged>> {
+    let mut texts = shared.state.lock().merges.take_texts(doc);
+    while texts.bytes() <= READ_BYTES_MAX {
+        let (history, device) = (history.clone(), shared.device);
+        let attempt = move || {
+            let live = merge::contenders(&history, device, now).unwrap_or_default();
+            Ok((merge::merge(&history, &live, device, &mut texts), texts))
+        };
+        let outcome;
+        (outcome, texts) = offload(&*shared.runtime, attempt).await?;
+        let Err(Unread(versions)) = outcome else {
+            shared.state.lock().merges.keep_texts(doc, texts);
+            return Ok(outcome.ok().flatten());
+        };
+        let sources = content::sources(shared, tree, &Vec::from_iter(&versions)).await?;
+        let files = versions.iter().filter_map(|one| Some((one.version, one.file?)));
+        for ((version, file), source) in files.zip(sources) {
+            // The user may be editing the local copy.
+            let bytes = match read(shared, source?).await {
+                Ok(bytes) => bytes,
+                Err(_) => shared.space.read(version).await?,
+            };
+            texts.insert(file.hash, bytes);
         }
-    };
+    }
+    Ok(None)
+}
+
+async fn publish(shared: &Shared, tree: &Arc<Tree>, merged: Merged) -> Result<Item> {
+    let Merged { base, path, attributes, content } = merged;
     let source = match content {
-        Content::Text(text) => Arc::new(text.into_bytes()),
-        Content::Of(version) => source(shared, tree, &version).await?,
+        Content::Text(text) => Arc::new(text.as_bytes().to_vec()),
+        Content::Of(version) => content::sources(shared, tree, &[&version]).await?.remove(0)?,
     };
     let change = Change { base, target: Target::File { path: path.clone(), attributes, source } };
     let written = shared.save_unrecorded(vec![change]).await?.remove(0)?;
     let (version, file) = (written.version, written.file);
-    Ok(Some(Item { path, version, file, deleted: false, renamed_from: None }))
-}
-
-async fn source(shared: &Shared, tree: &Arc<Tree>, version: &Revision) -> Result<Arc<dyn Source>> {
-    content::sources(shared, tree, &[version]).await?.remove(0)
+    Ok(Item { path, version, file, deleted: false, renamed_from: None })
 }
 
 async fn read(shared: &Shared, source: Arc<dyn Source>) -> Result<Vec<u8>> {

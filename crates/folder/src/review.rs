@@ -11,14 +11,14 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Event, Item, Result,
+    Error, Event, Item, Result, SkipReason,
     adoption::Adoption,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
     job::Report,
-    limits::GRACE,
+    limits::{GRACE, QUICK_SURVEY},
     pull,
     state::State,
     survey::{Differences, Survey},
@@ -148,6 +148,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         (state.holdings, state.loaded) = (holdings, true);
     }
     state.ignores = Arc::new(ignores);
+    state.has_blind_spots = differences.has_hard_links || !tree.is_on_local_disk();
     state.surveyed_at = shared.runtime.now();
     state.survey_time = state.surveyed_at - started;
     mark(&mut state, vec![(None, differences)], shared.runtime.now());
@@ -163,6 +164,10 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
     recall_changed(shared, tree, &found);
     let mut state = shared.state.lock();
     state.surveyed_at = shared.runtime.now();
+    state.has_blind_spots = found.has_hard_links || !tree.is_on_local_disk();
+    let named: HashSet<_> = found.bad_names.iter().map(|bad| &bad.path).collect();
+    state.skipped.retain(|path, why| *why != SkipReason::LooksTemporary || named.contains(path));
+    found.bad_names.into_iter().for_each(|bad| state.skip(bad));
     state.shuffles.note(found.left, found.arrived, shared.runtime.now());
     let paths = count_changes(&mut state, found.changed, found.new);
     state.queue.mark_in_order(paths.0, paths.1);
@@ -181,7 +186,13 @@ fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>)
     let found = scopes.into_iter().zip(found).map(|(scope, found)| Ok((Some(scope), found?)));
     let found: Vec<_> = found.collect::<Result<_>>()?;
     found.iter().for_each(|(_, differences)| recall_changed(shared, tree, differences));
-    mark(&mut shared.state.lock(), found, shared.runtime.now());
+    let mut state = shared.state.lock();
+    if found.iter().any(|(_, differences)| differences.has_hard_links) {
+        // The watcher says nothing of a file's other names.
+        state.has_blind_spots = true;
+        state.looks_again |= state.survey_time <= QUICK_SURVEY;
+    }
+    mark(&mut state, found, shared.runtime.now());
     Ok(())
 }
 
@@ -201,7 +212,8 @@ fn recall_changed(shared: &Shared, tree: &Tree, found: &Differences) {
 fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>, now: Duration) {
     let (mut recorded, mut others) = (Vec::new(), Vec::new());
     let (mut all_left, mut all_arrived) = (Vec::new(), Vec::new());
-    for (scope, Differences { changed, new, stale, lacking, left, arrived, bad_names }) in found {
+    for (scope, Differences { changed, new, stale, lacking, left, arrived, bad_names, .. }) in found
+    {
         all_left.extend(left);
         all_arrived.extend(arrived);
         let prefix = scope.map_or("", DocPath::as_str);
@@ -219,9 +231,10 @@ fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>, now: Dur
 
         let skipped = state.skipped.range::<str, _>(range).map(|(path, _)| path.as_str());
         let skipped = skipped.take_while(|path| path.starts_with(prefix)).filter(is_inside);
+        let named: HashSet<_> = bad_names.iter().map(|bad| &bad.path).collect();
         for text in skipped.map(str::to_owned).collect::<Vec<_>>() {
             match DocPath::new(&text) {
-                _ if bad_names.iter().any(|bad| bad.path == text) => {}
+                _ if named.contains(&text) => {}
                 Ok(path) => others.push(path),
                 Err(_) => drop(state.skipped.remove(&text)),
             }

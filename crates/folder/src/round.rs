@@ -1,23 +1,23 @@
 //! Turning marked paths into jobs. One round runs at a time, and it touches no store.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     sync::Arc,
 };
 
 use cranny_engine::LinkStage;
-use cranny_format::{DocId, DocPath, enrolment::Role};
+use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
-    Conflict, ConflictKind, Event, Result, SkipReason,
+    Event, Result, SkipReason,
     disk::{Local, Tree},
+    disputes,
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
     job::{Job, Report, Work, group_binding},
     limits::ROUND_PATHS_MAX,
     loans::Loan,
-    merge,
     plan::{Step, Wish},
     pull::Incoming,
     push::Outgoing,
@@ -68,6 +68,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let Round { claimed, mut report, mut jobs, .. } = round;
     if let Err(error) = done {
         report = Report {
+            resolved: jobs.iter().filter_map(|job| job.work.merged()).collect(),
             claimed: jobs.drain(..).flat_map(|job| job.claimed).collect(),
             ..Report::default()
         };
@@ -221,7 +222,9 @@ impl Round<'_> {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
-        let pulls = self.hold_back_disputed(pulls)?;
+        let (pulls, merges) =
+            disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
+        merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         let pulls = pair_up(pulls);
         for (changes, bytes) in group_binding(pulls, Incoming::size, |one| is_bound(&one.case)) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
@@ -344,63 +347,6 @@ impl Round<'_> {
         }
         self.report.again.extend(moves.into_values().map(|case| case.path));
         Ok(pushes)
-    }
-
-    /// Starts merges, and keeps their documents' paths as they are meanwhile, so that the authors
-    /// never see a conflict that is about to go away.
-    fn hold_back_disputed(&mut self, pulls: Vec<Box<Case>>) -> Result<Vec<Box<Case>>> {
-        let doc_of = |case: &Case| {
-            let shown = case.facts.entry.as_ref().map(|entry| entry.version);
-            shown.or(case.facts.record.as_ref().map(|record| record.version)).map(|v| v.doc)
-        };
-        let disputed = {
-            let mut state = self.shared.state.lock();
-            let mut disputed = std::mem::take(&mut state.disputed);
-            disputed.retain(|doc, _| state.holdings.authored.contains(doc));
-            let docs = pulls.iter().filter_map(|case| doc_of(case));
-            for doc in docs.filter(|doc| state.holdings.authored.contains(doc)) {
-                disputed.entry(doc).or_default();
-            }
-            disputed
-        };
-        let mut waiting: BTreeMap<DocId, Vec<Box<Case>>> = BTreeMap::new();
-        for (doc, arrived) in disputed {
-            let history = self.shared.space.history(doc)?;
-            if let Some(kept) = merge::survivor(&history, self.shared.device, &arrived)
-                && let Some(path) = kept.path.clone()
-                && self.shared.state.lock().holdings.revived.insert(path.clone())
-            {
-                self.shared.index.set_revived(&path, Some(kept.version))?;
-                let kind = ConflictKind::DeletedElsewhere;
-                self.report.events.push(Event::Conflict(Conflict { path, kind }));
-            }
-            let live =
-                merge::contenders(&history, self.shared.device).filter(|_| self.examiner.writable);
-            let mut state = self.shared.state.lock();
-            // Once the user has seen a conflict, it is theirs to settle.
-            let is_shown = |path: &DocPath| !state.holdings.copies_of(path).is_empty();
-            let live = live.filter(|live| !live.iter().flat_map(|one| &one.path).any(is_shown));
-            let live = live.map(|live| live.iter().map(|one| one.version.id).collect::<Vec<_>>());
-            match live {
-                Some(live) if state.tried.insert(doc, live.clone()).as_ref() != Some(&live) => {
-                    waiting.insert(doc, Vec::new());
-                }
-                Some(_) => {}
-                None => drop(state.tried.remove(&doc)),
-            }
-        }
-        let mut free = Vec::new();
-        for case in pulls {
-            match doc_of(&case).and_then(|doc| waiting.get_mut(&doc)) {
-                Some(cases) => cases.push(case),
-                None => free.push(case),
-            }
-        }
-        for (doc, cases) in waiting {
-            let loan = Loan::of(cases.iter().map(|case| &**case));
-            self.hand_over(Work::Resolve(doc), loan.paths().cloned().collect(), vec![loan], 0);
-        }
-        Ok(free)
     }
 
     fn hand_over(&mut self, work: Work, claimed: Vec<DocPath>, loans: Vec<Arc<Loan>>, bytes: u64) {

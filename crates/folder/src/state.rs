@@ -16,6 +16,7 @@ use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     adoption::Adoption,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
+    disputes::Merges,
     examine::Case,
     holdings::Holdings,
     ignores::Ignores,
@@ -67,8 +68,7 @@ pub struct State {
     pub hashes: HashMap<DocPath, (Stamp, Hash)>,
     /// Documents that may have concurrent versions, each with the versions that just arrived.
     pub disputed: BTreeMap<DocId, Vec<VersionId>>,
-    /// For each document, the live versions that were last tried for a merge.
-    pub tried: HashMap<DocId, Vec<VersionId>>,
+    pub merges: Merges,
     /// Paths whose next own news tells nothing new.
     pub foreseen: HashSet<DocPath>,
     pub jobs: Jobs,
@@ -112,6 +112,9 @@ pub struct State {
     pub returns: u64,
     /// Why the watcher misses changes.
     pub watch_failure: Option<String>,
+    /// Whether files may change with no word from the watcher: through another name, or from
+    /// another computer.
+    pub has_blind_spots: bool,
     /// When the latest full survey ended.
     pub surveyed_at: Duration,
     /// How long the latest full survey took.
@@ -138,7 +141,7 @@ impl State {
             wishes: HashMap::new(),
             hashes: HashMap::new(),
             disputed: BTreeMap::new(),
-            tried: HashMap::new(),
+            merges: Merges::default(),
             foreseen: HashSet::new(),
             jobs: Jobs::default(),
             round: None,
@@ -164,6 +167,7 @@ impl State {
             identity: None,
             returns: 0,
             watch_failure: None,
+            has_blind_spots: false,
             survey_time: Duration::ZERO,
             subscribers: Vec::new(),
         }
@@ -197,7 +201,18 @@ impl State {
     }
 
     /// Takes in what a round or a job did, and frees its paths.
-    pub fn finish(&mut self, report: Report, now: Duration) {
+    pub fn finish(&mut self, mut report: Report, now: Duration) {
+        for doc in std::mem::take(&mut report.resolved) {
+            let waited = self.merges.end(doc);
+            if let Some((paths, _)) = &mut report.failed {
+                paths.extend(waited.paths);
+                continue;
+            }
+            report.again.extend(waited.paths);
+            if waited.has_news {
+                self.disputed.entry(doc).or_default();
+            }
+        }
         report.edits.iter().for_each(|edit| self.note(edit));
 
         for path in report.settled.iter().chain(report.edits.iter().map(|edit| &edit.path)) {

@@ -47,7 +47,8 @@ impl State {
             saved: self.holdings.files.saturating_sub(changed_files),
             queued: (self.queued.len() + unsaved.len()) as u64,
             queued_paths: changes().take(LISTED_PATHS_MAX).map(|(path, _)| path.clone()).collect(),
-            fetching: (marked + retried.len()) as u64 + self.only_looked.unwrap_or(0),
+            fetching: (marked + retried.len() + self.merges.waiting()) as u64
+                + self.only_looked.unwrap_or(0),
             scanning: self.is_scanning(),
             held_deletions: held.len() as u64,
             conflicts: self.holdings.conflicts(),

@@ -48,6 +48,7 @@ pub struct Differences {
     /// The files that are where no record has them.
     pub arrived: Vec<Sighting>,
     pub bad_names: Vec<Skipped>,
+    pub has_hard_links: bool,
 }
 
 /// A record, in brief.
@@ -91,7 +92,7 @@ impl Survey<'_> {
         let find = |path: &DocPath| known.get(&hasher.hash_one(path));
 
         let (new, differing) = (Mutex::new(Vec::new()), Mutex::new(HashMap::new()));
-        let bad_names = self.tree.walk(self.scope, self.ignores, &|path, local| {
+        let found = self.tree.walk(self.scope, self.ignores, &|path, local| {
             let stamp = match local {
                 Local::File(stamp) => Some(Some(stamp)),
                 Local::Folder { .. } => Some(None),
@@ -109,8 +110,14 @@ impl Survey<'_> {
                 None => new.lock().push((path.clone(), stamp.flatten().map(|stamp| stamp.id()))),
             }
         })?;
-        let (mut differences, differing) =
-            (Differences { bad_names, ..Default::default() }, differing.into_inner());
+        let (mut differences, differing) = (
+            Differences {
+                bad_names: found.bad_names,
+                has_hard_links: found.has_hard_links,
+                ..Default::default()
+            },
+            differing.into_inner(),
+        );
         for (path, file) in new.into_inner() {
             let sighting = |file| Sighting { file, path: path.clone(), is_shared: false };
             differences.arrived.extend(file.map(sighting));

@@ -7,13 +7,14 @@ use std::{
 };
 
 use cranny_format::DocPath;
+use cranny_platform::directory::as_text;
 use notify::{Config, ErrorKind, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher};
 
 use crate::{
     Result, Watch,
     disk::CLIENT_DIRECTORY,
     folder::Shared,
-    limits::{POLL_INTERVAL, SURVEY_INTERVAL},
+    limits::{LOOK_INTERVAL, POLL_INTERVAL, SURVEY_INTERVAL},
     state::State,
     workers::offload,
 };
@@ -21,20 +22,33 @@ use crate::{
 /// A folder that cannot be watched spends at most one part in this many on surveys.
 const POLL_REST_FACTOR: u32 = 10;
 
+/// The same for one that is watched, with and without known blind spots.
+const BLIND_REST_FACTOR: u32 = 30;
+const WATCHED_REST_FACTOR: u32 = 1000;
+
 /// The watcher of a running folder. It starts over whenever the directory comes back or is
 /// replaced, since its watches go with the old one.
 pub struct Watching {
     watch: Watch,
     watcher: Option<RecommendedWatcher>,
-    /// At the last renewal, how often the directory had returned and whether watching had failed.
-    health: (u64, bool),
+    /// At the last renewal, how often the directory had returned, whether watching had failed, and
+    /// whether it had blind spots.
+    health: (u64, bool, bool),
+    /// When the next survey is to be a full one.
+    full_survey_at: Duration,
     /// When a watcher was last started.
     started: Option<Duration>,
 }
 
 impl Watching {
     pub fn new(watch: Watch) -> Self {
-        Self { watch, watcher: None, health: (0, false), started: None }
+        Self {
+            watch,
+            watcher: None,
+            health: (0, false, false),
+            full_survey_at: Duration::ZERO,
+            started: None,
+        }
     }
 
     /// Whether [`Self::renew`] has something to do.
@@ -42,13 +56,16 @@ impl Watching {
         health(state) != self.health
     }
 
-    /// Starts a watcher if one is needed, and says how long to wait for the next full survey.
+    /// Starts a watcher if one is needed, and says how long to wait for the next survey.
     pub async fn renew(&mut self, shared: &Arc<Shared>) -> Result<Duration> {
-        let ((returns, failed), now) = (health(&shared.state.lock()), shared.runtime.now());
+        let ((returns, failed, _), now) = (health(&shared.state.lock()), shared.runtime.now());
         let is_needed = self.started.is_none_or(|started| {
             returns != self.health.0 || failed && started + SURVEY_INTERVAL <= now
         });
         self.health.0 = returns;
+        if self.full_survey_at.is_zero() {
+            self.full_survey_at = now + SURVEY_INTERVAL;
+        }
         if self.watch == Watch::Notify && is_needed {
             // The old one goes first, since watches may be scarce.
             (self.watcher, self.started) = (None, Some(now));
@@ -58,16 +75,31 @@ impl Watching {
             shared.rescan();
         }
         let state = shared.state.lock();
-        self.health.1 = state.watch_failure.is_some();
-        Ok(match self.health.1 {
-            true => POLL_INTERVAL.max(state.survey_time * POLL_REST_FACTOR),
-            false => SURVEY_INTERVAL,
+        (_, self.health.1, self.health.2) = health(&state);
+        let rest = |factor| LOOK_INTERVAL.max(state.survey_time * factor).min(SURVEY_INTERVAL);
+        Ok(match (self.health, self.watch) {
+            ((_, true, _), _) => POLL_INTERVAL.max(state.survey_time * POLL_REST_FACTOR),
+            ((_, _, true), _) => rest(BLIND_REST_FACTOR),
+            (_, Watch::Notify) => rest(WATCHED_REST_FACTOR),
+            (_, Watch::Nudges) => SURVEY_INTERVAL,
         })
+    }
+
+    /// Looks for what the watcher has missed.
+    pub fn survey(&mut self, shared: &Shared) {
+        let now = shared.runtime.now();
+        let ignores = shared.state.lock().ignores.clone();
+        if self.health.1 || self.full_survey_at <= now || !ignores.are_current(&shared.root) {
+            self.full_survey_at = now + SURVEY_INTERVAL;
+            shared.rescan();
+        } else {
+            shared.state.lock().looks_again = true;
+        }
     }
 }
 
-fn health(state: &State) -> (u64, bool) {
-    (state.returns, state.watch_failure.is_some())
+fn health(state: &State) -> (u64, bool, bool) {
+    (state.returns, state.watch_failure.is_some(), state.has_blind_spots)
 }
 
 /// Watches the folder if it is there. On failure, the status says so.
@@ -114,7 +146,7 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
             continue;
         }
         // A name that no document can have is found by a survey of the folder above it.
-        match path.ancestors().find_map(|path| DocPath::new(path.to_str()?).ok()) {
+        match path.ancestors().find_map(|path| DocPath::new(&as_text(path.as_os_str())).ok()) {
             Some(path) => touched.push(path),
             None => shared.rescan(),
         }

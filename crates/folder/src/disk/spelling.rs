@@ -9,7 +9,7 @@ use std::{
     io::Result,
 };
 
-use cranny_platform::directory::{Directory, Entry};
+use cranny_platform::directory::{Directory, Entry, as_text};
 use parking_lot::Mutex;
 use unicode_normalization::UnicodeNormalization;
 
@@ -64,7 +64,7 @@ impl Spelling {
     }
 
     fn list(&self, directory: &Directory) -> Result<HashSet<String>> {
-        let name = |entry: Entry| self.meant(&entry.name.to_string_lossy()).into_owned();
+        let name = |entry: Entry| self.meant(&as_text(&entry.name)).into_owned();
         directory.entries()?.map(|entry| entry.map(name)).collect()
     }
 }

@@ -153,6 +153,11 @@ impl Tree {
         self.root.room()
     }
 
+    /// Whether the kernel itself keeps the disk, and so hears of every change to it.
+    pub fn is_on_local_disk(&self) -> bool {
+        self.is_on_local_disk
+    }
+
     /// Whether [`Self::flush_disk`] works.
     pub fn can_flush_disk(&self) -> bool {
         self.is_on_local_disk

@@ -1,7 +1,7 @@
 //! Visiting everything in the folder.
 
 use cranny_format::DocPath;
-use cranny_platform::directory::Kind;
+use cranny_platform::directory::{Directory, Kind, Node, as_text};
 
 use super::{CLIENT_DIRECTORY, Local, Tree, Trouble, tree::describe};
 use crate::{
@@ -10,24 +10,45 @@ use crate::{
     workers::map_all,
 };
 
+/// What a walk found beside what it visited.
+#[derive(Default)]
+pub struct Oddities {
+    /// Files that are left out for their names, and may be documents.
+    pub bad_names: Vec<Skipped>,
+    /// Whether some file has other names too.
+    pub has_hard_links: bool,
+}
+
 /// What one directory held, beside what was visited.
 #[derive(Default)]
 struct Listing {
     folders: Vec<DocPath>,
-    bad_names: Vec<Skipped>,
+    oddities: Oddities,
     empty: bool,
 }
 
+impl Listing {
+    fn note_ignored(&mut self, path: &str, node: Node, beside: &Directory, ignores: &Ignores) {
+        let has_sibling = |name: &str| !name.is_empty() && beside.stat(name).is_ok();
+        if node.kind == Kind::File && ignores.may_hide_document(path, node.size, has_sibling) {
+            self.leave_out(path, SkipReason::LooksTemporary);
+        }
+    }
+
+    fn leave_out(&mut self, path: &str, reason: SkipReason) {
+        self.oddities.bad_names.push(Skipped { path: path.to_owned(), reason });
+    }
+}
+
 impl Tree {
-    /// Visits what is at and below `scope` and not ignored, from several threads. Returns the names
-    /// that no document can have.
+    /// Visits what is at and below `scope` and not ignored, from several threads.
     pub fn walk(
         &self,
         scope: Option<&DocPath>,
         ignores: &Ignores,
         visit: &(impl Fn(&DocPath, Local) + Sync),
-    ) -> Result<Vec<Skipped>> {
-        let Listing { mut folders, mut bad_names, .. } = match scope {
+    ) -> Result<Oddities> {
+        let Listing { mut folders, mut oddities, .. } = match scope {
             None => self.list(None, ignores, visit).map_err(|trouble| {
                 Error::Paused(format!("the folder cannot be read: {trouble}"))
             })?,
@@ -46,10 +67,11 @@ impl Tree {
             folders.clear();
             for listing in listings {
                 folders.extend(listing.folders);
-                bad_names.extend(listing.bad_names);
+                oddities.bad_names.extend(listing.oddities.bad_names);
+                oddities.has_hard_links |= listing.oddities.has_hard_links;
             }
         }
-        Ok(bad_names)
+        Ok(oddities)
     }
 
     fn list_only(
@@ -59,11 +81,25 @@ impl Tree {
         visit: &impl Fn(&DocPath, Local),
     ) -> Listing {
         let mut listing = Listing::default();
-        match self.look(path) {
-            Local::Absent => {}
-            local if ignores.covers(path.as_str(), matches!(local, Local::Folder { .. })) => {}
-            Local::Folder { .. } => listing.folders.push(path.clone()),
-            local => visit(path, local),
+        let local = self.look(path);
+        let is_folder = matches!(local, Local::Folder { .. });
+        let parent = self.parent(path).ok().filter(|_| matches!(local, Local::File(_)));
+        let file = parent.and_then(|it| Some((it.stat(path.file_name()).ok()?, it)));
+        if local == Local::Absent
+            || path.parent().is_some_and(|it| ignores.covers(it.as_str(), true))
+        {
+            return listing;
+        }
+        match (ignores.names(path.as_str(), is_folder), file) {
+            (true, Some((node, parent))) => {
+                listing.note_ignored(path.as_str(), node, &parent, ignores)
+            }
+            (true, None) => {}
+            _ if is_folder => listing.folders.push(path.clone()),
+            (false, file) => {
+                listing.oddities.has_hard_links = file.is_some_and(|(node, _)| node.is_linked);
+                visit(path, local);
+            }
         }
         listing
     }
@@ -79,26 +115,27 @@ impl Tree {
         for entry in directory.entries()? {
             let entry = entry?;
             listing.empty = false;
-            let listed = entry.name.to_string_lossy();
+            let listed = as_text(&entry.name);
             let name = self.spelling.meant(&listed);
             let text = folder.map_or_else(|| name.to_string(), |folder| format!("{folder}/{name}"));
             let found = directory.stat(&listed);
             let kind = found.as_ref().map_or(entry.kind, |node| node.kind);
             let is_folder = kind == Kind::Directory;
-            if [CLIENT_DIRECTORY, IGNORE_FILE].contains(&&*text) || ignores.names(&text, is_folder)
-            {
+            if [CLIENT_DIRECTORY, IGNORE_FILE].contains(&&*text) {
+                continue;
+            } else if ignores.names(&text, is_folder) {
+                found
+                    .into_iter()
+                    .for_each(|node| listing.note_ignored(&text, node, &directory, ignores));
+                continue;
+            } else if entry.name.to_str().is_none() && directory.has_exactly(&listed) {
+                listing.leave_out(&text, SkipReason::NameClash);
                 continue;
             }
-            let path = match entry.name.to_str() {
-                Some(_) => DocPath::new(&text).map_err(|error| error.to_string()),
-                None => Err("it is not UTF-8".to_owned()),
-            };
-            match (path, found.map_err(Trouble::from)) {
-                (Err(rule), _) => {
-                    listing
-                        .bad_names
-                        .push(Skipped { path: text, reason: SkipReason::BadName(rule) });
-                }
+            listing.oddities.has_hard_links |=
+                !is_folder && found.as_ref().is_ok_and(|it| it.is_linked);
+            match (DocPath::new(&text), found.map_err(Trouble::from)) {
+                (Err(rule), _) => listing.leave_out(&text, SkipReason::BadName(rule.to_string())),
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
                 (Ok(_), Err(_)) => {}
                 (Ok(path), Ok(_)) if is_folder => listing.folders.push(path),

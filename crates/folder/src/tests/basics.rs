@@ -1,11 +1,7 @@
 //! Ordinary use.
 
 use std::{
-    ffi::OsStr,
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{MetadataExt, PermissionsExt},
-    },
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     process::Command,
     time::SystemTime,
 };
@@ -227,7 +223,7 @@ fn one_bad_file_stops_nothing_and_is_listed() {
     with_two(async |a, b| {
         a.write("good", "1");
         a.write("line\nbreak", "2");
-        let bad = a.at("").join(OsStr::from_bytes(b"latin-\xe9"));
+        let bad = a.at(".cranny-notes");
         fs::write(&bad, "3").unwrap();
         let mode = rustix::fs::Mode::RWXU;
         rustix::fs::mknodat(rustix::fs::CWD, a.at("pipe"), rustix::fs::FileType::Fifo, mode, 0)
@@ -321,5 +317,60 @@ fn a_large_transfer_does_not_hold_up_a_small_one() {
         assert_eq!(a.status().queued_paths, [path("video")]);
         held.release();
         b.until("the video arrives", || b.at("video").exists()).await;
+    });
+}
+
+#[test]
+fn a_link_is_listed_and_needs_no_attention() {
+    with_two(async |a, _| {
+        symlink("elsewhere", a.at("shortcut")).unwrap();
+        let status = a.sync().await;
+        assert!(status.is_in_sync() && !status.needs_attention());
+        assert_eq!(a.skipped(), [("shortcut".into(), SkipReason::Link)]);
+    });
+}
+
+#[test]
+fn an_edit_reaches_every_name_of_a_file_in_time() {
+    for through in ["one", "../outside"] {
+        with_two(async |a, b| {
+            a.write("one", "old");
+            ["two", "../outside"]
+                .iter()
+                .for_each(|to| fs::hard_link(a.at("one"), a.at(to)).unwrap());
+            sync_all(&[a, b]).await;
+            [&a, &b].iter().for_each(|desk| desk.start(Watch::Nudges));
+            a.world.sleep(Duration::from_secs(3)).await;
+            a.write(through, "new");
+            DocPath::new(through).iter().for_each(|path| a.touch(path));
+            assert!(a.world.until(Duration::from_secs(30), || b.contents() == ["new"; 2]).await);
+        });
+    }
+}
+
+#[test]
+fn what_is_left_out_by_default_is_litter_or_is_named() {
+    with_two(async |a, b| {
+        a.write("story/draft", "1");
+        sync_all(&[a, b]).await;
+        a.rename("story", "#strike#");
+        let documents = ["._a/a", "interviews~/a", "kept", "~$5/a"];
+        let litter = ["kept~", "#kept#", "._kept", "kept.~2~", ".new.swp"];
+        let doubtful = ["#election#", "._notes", "notes~", "~$500 budget.xlsx"];
+        documents.iter().chain(&litter).chain(&doubtful).for_each(|name| a.write(name, "text"));
+        a.write("~$ept.docx", [0; 162]);
+        sync_all(&[a, b]).await;
+        assert_eq!(b.names(), [&["#strike#/draft"][..], &documents].concat());
+        let named = doubtful.map(|name| (name.to_owned(), SkipReason::LooksTemporary));
+        assert_eq!(a.skipped(), named);
+
+        a.start(Watch::Nudges);
+        a.until("at rest", || !a.status().scanning).await;
+        a.rename("notes~", "draft~");
+        ["notes~", "draft~"].iter().for_each(|name| a.touch(&path(name)));
+        a.world.sleep(Duration::from_secs(1)).await;
+        assert_eq!((a.skipped().len(), &*a.skipped()[2].0), (4, "draft~"));
+        a.write(".crannyignore", "*~\n._*\n!\\#election#\n!~$5*");
+        assert!(a.sync().await.is_in_sync());
     });
 }

@@ -51,9 +51,15 @@ fn an_edit_on_top_of_one_of_two_equal_merges_is_no_conflict() {
 }
 
 #[test]
-fn overlapping_binary_and_git_files_are_not_merged() {
+fn overlapping_edits_and_all_that_is_not_prose_are_not_merged() {
     with_two(async |a, b| {
-        let files = [("same-line", 1, ""), ("binary", 8, "\0"), (".git/config", 8, "")];
+        let files = [
+            ("same-line.txt", 1, ""),
+            ("binary.txt", 8, "\0"),
+            (".git/config", 8, ""),
+            ("desk.toml", 8, ""),
+            ("script.txt", 8, "#!"),
+        ];
         files.iter().for_each(|(name, _, start)| a.write(name, format!("{start}{}", text(&[]))));
         sync_all(&[a, b]).await;
         for (name, line, start) in files {
@@ -62,7 +68,7 @@ fn overlapping_binary_and_git_files_are_not_merged() {
         }
         sync_all(&[a, b]).await;
         assert_eq!(a.tree(), b.tree());
-        assert_eq!((a.tree().len(), a.status().conflicts.len()), (6, 3));
+        assert_eq!((a.tree().len(), a.status().conflicts.len()), (10, 5));
     });
 }
 
@@ -114,16 +120,51 @@ fn two_different_renames_keep_both_names() {
 #[test]
 fn a_conflict_copy_that_the_user_renamed_stays_apart() {
     with_two(async |a, b| {
-        a.write("story", text(&[]));
+        a.write("story.md", text(&[]));
         sync_all(&[a, b]).await;
-        a.write("story", text(&[(1, "a")]));
-        b.write("story", text(&[(1, "b")]));
+        a.write("story.md", text(&[(1, "a")]));
+        b.write("story.md", text(&[(1, "b")]));
         sync_all(&[a, b]).await;
         a.rename(a.status().conflicts[0].path.as_str(), "other");
-        a.write("story", text(&[(8, "later")]));
+        a.write("story.md", text(&[(8, "later")]));
         let expected = a.tree();
         sync_all(&[a, b]).await;
         assert_eq!(b.tree(), expected);
         assert!(b.status().conflicts.is_empty());
     });
+}
+
+#[test]
+fn authors_who_keep_editing_their_own_lines_never_conflict_or_see_them_go_back() {
+    for (seed, pause_ms) in [(1, 500), (2, 500), (3, 200), (4, 1500)] {
+        simulate(seed, async |world| {
+            let mut desks = vec![Desk::create(&world).await];
+            for _ in 0..2 {
+                desks.push(desks[0].invite(Role::Writer, Selection::all()).await);
+            }
+            let lines = [1, 4, 8];
+            desks[0].write("notes.txt", text(&lines.map(|at| (at, "0"))));
+            sync_all(&Vec::from_iter(&desks)).await;
+            desks.iter().for_each(|desk| desk.start(Watch::Nudges));
+            let edit = async |(desk, line): (&Desk, usize)| {
+                let mut rng = world.fork_rng();
+                for count in 1..=40 {
+                    let pause =
+                        rand::RngExt::random_range(&mut rng, pause_ms / 2..pause_ms * 3 / 2);
+                    world.sleep(Duration::from_millis(pause)).await;
+                    let [old, new] = [count - 1, count].map(|it| format!("\n{line} {it}\n"));
+                    let text = desk.read("notes.txt").unwrap();
+                    assert!(text.contains(&old) && desk.names().len() == 1, "seed {seed}: {text}");
+                    desk.write("notes.txt", text.replace(&old, &new));
+                    desk.touch(&path("notes.txt"));
+                }
+            };
+            futures::future::join_all(desks.iter().zip(lines).map(edit)).await;
+            world.sleep(Duration::from_secs(30)).await;
+            for desk in &desks {
+                assert_eq!(desk.contents(), [text(&lines.map(|at| (at, "40")))], "seed {seed}");
+                assert!(desk.status().is_in_sync());
+            }
+        });
+    }
 }

@@ -1,5 +1,7 @@
 //! Names that disks confuse, respell or cannot hold.
 
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+
 use cranny_platform::quirks::FOLDS;
 
 use super::*;
@@ -74,5 +76,22 @@ fn the_longest_name_can_be_fetched_and_conflict() {
         sync_all(&[a, b]).await;
         assert_eq!(a.contents(), ["a's", "b's"]);
         assert_eq!(a.tree(), b.tree());
+    });
+}
+
+#[test]
+fn names_that_are_not_utf8_arrive_byte_for_byte() {
+    with_two(async |a, b| {
+        let at = |desk: &Desk, name: &[u8]| desk.at("").join(OsStr::from_bytes(name));
+        let (first, second) = (b"caf\xe9/men\xfc", b"caf\xe9/men\xfb");
+        fs::create_dir(at(a, b"caf\xe9")).unwrap();
+        fs::write(at(a, first), "1").unwrap();
+        sync_all(&[a, b]).await;
+        fs::write(at(b, first), "2").unwrap();
+        sync_all(&[b, a]).await;
+        fs::rename(at(b, first), at(b, second)).unwrap();
+        sync_all(&[b, a]).await;
+        assert_eq!((fs::read(at(a, second)).unwrap(), a.contents().len()), (b"2".to_vec(), 1));
+        assert!(a.status().is_in_sync() && a.versions() == 3);
     });
 }

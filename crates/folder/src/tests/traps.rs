@@ -137,9 +137,10 @@ fn nothing_goes_through_a_link() {
         sync_all(&[a, b]).await;
         assert_eq!(listing(), before);
         assert_eq!(a.contents(), ["2", "2", "2"]);
-        for link in ["desk", "pointer"] {
-            assert!(b.skipped().contains(&(link.into(), SkipReason::Link)));
+        for (link, why) in [("desk", SkipReason::Link), ("pointer", SkipReason::Supplanted)] {
+            assert!(b.skipped().contains(&(link.into(), why)));
         }
+        assert!(b.status().needs_attention());
     });
 }
 

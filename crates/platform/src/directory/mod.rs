@@ -3,12 +3,14 @@
 //! A path can come to mean something else between two calls. An open directory cannot, and if its
 //! drive goes away, calls fail: they never reach the bare mount point.
 
+mod names;
 mod node;
 mod renaming;
 mod writers;
 
 use std::{
-    ffi::OsString,
+    borrow::Cow,
+    ffi::{OsStr, OsString},
     fs::File,
     io,
     os::{fd::OwnedFd, unix::ffi::OsStringExt},
@@ -21,6 +23,7 @@ use rustix::{
 };
 
 pub use self::{
+    names::as_text,
     node::{Kind, Node},
     renaming::{Spot, exchange, link_new, rename_new},
     writers::Writers,
@@ -48,7 +51,7 @@ impl Directory {
     /// Opens a directory in this one. Anything else, a link included, is `NotADirectory`.
     pub fn enter(&self, name: &str) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        match fs::openat(&self.0, &*found_as(self, name), flags, Mode::empty()) {
+        match fs::openat(&self.0, &*self.spelled(&found_as(self, name)), flags, Mode::empty()) {
             Err(Errno::LOOP) => Err(Errno::NOTDIR.into()),
             opened => Ok(Self(opened?)),
         }
@@ -56,12 +59,17 @@ impl Directory {
 
     /// Describes the directory itself.
     pub fn node(&self) -> io::Result<Node> {
-        node::stat(&self.0, "")
+        node::stat(&self.0, OsStr::new(""))
     }
 
     /// Describes what has this name.
     pub fn stat(&self, name: &str) -> io::Result<Node> {
-        node::stat(&self.0, &found_as(self, name))
+        node::stat(&self.0, &self.spelled(&found_as(self, name)))
+    }
+
+    /// Whether something has this very text for its name, rather than what the text stands for.
+    pub fn has_exactly(&self, text: &str) -> bool {
+        node::stat(&self.0, OsStr::new(text)).is_ok()
     }
 
     /// Everything in it, without `.` and `..`.
@@ -79,7 +87,7 @@ impl Directory {
     /// Opens a file for reading. It does not wait, even if a pipe has taken the file's place.
     pub fn open_file(&self, name: &str) -> io::Result<File> {
         let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        Ok(fs::openat(&self.0, name, flags, Mode::empty())?.into())
+        Ok(fs::openat(&self.0, &*self.spelled(name), flags, Mode::empty())?.into())
     }
 
     /// Opens a file for writes that pass the page cache by, and gives it its blocks: writes that must
@@ -108,7 +116,7 @@ impl Directory {
 
     /// Makes a directory with the user's usual permissions.
     pub fn make_directory(&self, name: &str) -> io::Result<()> {
-        Ok(fs::mkdirat(&self.0, &*found_as(self, name), Mode::from_raw_mode(0o777))?)
+        Ok(fs::mkdirat(&self.0, &*self.spelled(&found_as(self, name)), Mode::from_raw_mode(0o777))?)
     }
 
     /// Makes a directory that only this user can enter.
@@ -118,12 +126,12 @@ impl Directory {
 
     /// Removes anything but a directory.
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
-        Ok(fs::unlinkat(&self.0, name, AtFlags::empty())?)
+        Ok(fs::unlinkat(&self.0, &*self.spelled(name), AtFlags::empty())?)
     }
 
     /// Removes a directory that is empty.
     pub fn remove_directory(&self, name: &str) -> io::Result<()> {
-        Ok(fs::unlinkat(&self.0, name, AtFlags::REMOVEDIR)?)
+        Ok(fs::unlinkat(&self.0, &*self.spelled(name), AtFlags::REMOVEDIR)?)
     }
 
     /// Makes its creations, renames and removals durable, where the disk can: some network disks
@@ -172,6 +180,13 @@ impl Directory {
         return Ok(fs::syncfs(&self.0)?);
         #[cfg(not(target_os = "linux"))]
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// The name on the disk for which text [stands](as_text). A file that has the very text for its
+    /// name comes first: a program that knew no stand-ins may have put it there.
+    fn spelled<'a>(&self, text: &'a str) -> Cow<'a, OsStr> {
+        let raw = names::stood_for(text).filter(|_| !self.has_exactly(text));
+        raw.map_or(OsStr::new(text).into(), Cow::Owned)
     }
 
     fn create_with(&self, name: &str, flags: OFlags) -> io::Result<File> {

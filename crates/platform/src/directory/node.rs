@@ -1,6 +1,6 @@
 //! What the file system says about one file.
 
-use std::{fs::File, io, os::fd::AsFd};
+use std::{ffi::OsStr, fs::File, io, os::fd::AsFd};
 
 use rustix::fs::{self, AtFlags, FileType};
 
@@ -21,6 +21,8 @@ pub struct Node {
     pub modified_ns: i64,
     /// When anything about it last changed. No program can set this.
     pub changed_ns: i64,
+    /// Whether it has more names than one.
+    pub is_linked: bool,
     /// The nine permission bits.
     pub mode: u16,
 }
@@ -41,7 +43,7 @@ pub enum Kind {
 impl Node {
     /// Describes an open file.
     pub fn of(file: &File) -> io::Result<Self> {
-        stat(file, "")
+        stat(file, OsStr::new(""))
     }
 }
 
@@ -58,7 +60,7 @@ impl Kind {
 
 /// Describes `name` in `directory` without following a link. An empty name means the descriptor.
 #[cfg(target_os = "linux")]
-pub(super) fn stat(directory: impl AsFd, name: &str) -> io::Result<Node> {
+pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
     use fs::{StatxFlags, StatxTimestamp};
 
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT;
@@ -73,16 +75,17 @@ pub(super) fn stat(directory: impl AsFd, name: &str) -> io::Result<Node> {
         size: found.stx_size,
         modified_ns: time(found.stx_mtime),
         changed_ns: time(found.stx_ctime),
+        is_linked: found.stx_nlink > 1,
         mode: found.stx_mode & 0o777,
     })
 }
 
 /// Describes `name` in `directory` without following a link. An empty name means the descriptor.
 #[cfg(not(target_os = "linux"))]
-pub(super) fn stat(directory: impl AsFd, name: &str) -> io::Result<Node> {
-    let found = match name {
-        "" => fs::fstat(directory)?,
-        _ => fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)?,
+pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
+    let found = match name.is_empty() {
+        true => fs::fstat(directory)?,
+        false => fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)?,
     };
     Ok(Node {
         kind: Kind::of(FileType::from_raw_mode(found.st_mode)),
@@ -92,6 +95,7 @@ pub(super) fn stat(directory: impl AsFd, name: &str) -> io::Result<Node> {
         size: found.st_size as u64,
         modified_ns: nanoseconds(found.st_mtime as i64, found.st_mtime_nsec as i64),
         changed_ns: nanoseconds(found.st_ctime as i64, found.st_ctime_nsec as i64),
+        is_linked: found.st_nlink > 1,
         mode: found.st_mode as u16 & 0o777,
     })
 }

@@ -50,15 +50,15 @@ pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> io::Result<()> {
 }
 
 fn rename((from, old): Spot<'_>, (to, new): Spot<'_>) -> io::Result<()> {
-    Ok(fs::renameat(&from.0, old, &to.0, new)?)
+    Ok(fs::renameat(&from.0, &*from.spelled(old), &to.0, &*to.spelled(new))?)
 }
 
 fn rename_with((from, old): Spot<'_>, (to, new): Spot<'_>, how: RenameFlags) -> Result<(), Errno> {
-    fs::renameat_with(&from.0, old, &to.0, new, how)
+    fs::renameat_with(&from.0, &*from.spelled(old), &to.0, &*to.spelled(new), how)
 }
 
 fn link((from, old): Spot<'_>, (to, new): Spot<'_>) -> io::Result<()> {
-    Ok(fs::linkat(&from.0, old, &to.0, new, AtFlags::empty())?)
+    Ok(fs::linkat(&from.0, &*from.spelled(old), &to.0, &*to.spelled(new), AtFlags::empty())?)
 }
 
 fn is_unsupported(errno: Errno) -> bool {

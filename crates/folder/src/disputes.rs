@@ -1,0 +1,171 @@
+//! Keeping a document's paths as they are while its concurrent versions are merged, so that the
+//! authors never see a conflict that is about to go away.
+
+use std::collections::{BTreeMap, HashMap};
+
+use cranny_engine::Revision;
+use cranny_format::{DocId, DocPath, VersionId};
+
+use crate::{
+    Conflict, ConflictKind, Event, Result, WaitReason,
+    examine::Case,
+    folder::Shared,
+    job::Report,
+    merge::{self, Texts},
+};
+
+/// How many documents' texts are kept for their next merge, and how much of each.
+const TEXTS_DOCS_MAX: usize = 4;
+const TEXTS_BYTES_MAX: usize = 8 << 20;
+
+/// The merges that a folder has made or is making.
+#[derive(Default)]
+pub struct Merges {
+    running: HashMap<DocId, Running>,
+    /// For each document, the live versions that were last tried.
+    tried: HashMap<DocId, Vec<VersionId>>,
+    /// While people work on one document together, each merge builds on the one before.
+    texts: Vec<(DocId, Texts)>,
+}
+
+/// What waits for a merge.
+#[derive(Default)]
+pub struct Running {
+    pub paths: Vec<DocPath>,
+    /// Whether more versions arrived meanwhile.
+    pub has_news: bool,
+}
+
+/// What to do with a document's paths.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Show,
+    Merge,
+    /// A version that others build on has yet to arrive.
+    Await,
+}
+
+impl Merges {
+    pub fn end(&mut self, doc: DocId) -> Running {
+        self.running.remove(&doc).unwrap_or_default()
+    }
+
+    /// How many paths wait for merges.
+    pub fn waiting(&self) -> usize {
+        self.running.values().map(|running| running.paths.len()).sum()
+    }
+
+    /// Notes that these versions were merged as far as they can be.
+    pub fn note_tried(&mut self, doc: DocId, live: &[&Revision]) {
+        self.tried.insert(doc, ids(live));
+    }
+
+    pub fn take_texts(&mut self, doc: DocId) -> Texts {
+        let kept = self.texts.iter().position(|(of, _)| *of == doc);
+        kept.map(|at| self.texts.remove(at).1).unwrap_or_default()
+    }
+
+    pub fn keep_texts(&mut self, doc: DocId, mut texts: Texts) {
+        texts.shrink_to(TEXTS_BYTES_MAX);
+        self.texts.insert(0, (doc, texts));
+        self.texts.truncate(TEXTS_DOCS_MAX);
+    }
+}
+
+/// Holds back the pulls of documents that can be merged. Returns the rest, and the merges to start.
+#[allow(clippy::vec_box)]
+pub fn hold_back(
+    shared: &Shared,
+    pulls: Vec<Box<Case>>,
+    may_merge: bool,
+    report: &mut Report,
+) -> Result<(Vec<Box<Case>>, Vec<DocId>)> {
+    let doc_of = |case: &Case| {
+        let shown = case.facts.entry.as_ref().map(|entry| entry.version);
+        shown.or(case.facts.record.as_ref().map(|record| record.version)).map(|v| v.doc)
+    };
+    let disputed = {
+        let mut state = shared.state.lock();
+        let mut disputed = std::mem::take(&mut state.disputed);
+        for doc in pulls.iter().filter_map(|case| doc_of(case)) {
+            if state.holdings.authored.contains(&doc) {
+                disputed.entry(doc).or_default();
+            }
+        }
+        disputed.retain(|doc, _| state.holdings.authored.contains(doc));
+        disputed
+    };
+    let mut verdicts = BTreeMap::new();
+    for (doc, arrived) in disputed {
+        let history = shared.space.history(doc)?;
+        flag_survivor(shared, &history, &arrived, report)?;
+        let verdict = if may_merge { judge(shared, doc, &history) } else { Verdict::Show };
+        let live: Vec<_> = history.iter().filter(|one| one.live).collect();
+        verdicts.insert(doc, (verdict, ids(&live)));
+    }
+
+    let merges = &mut shared.state.lock().merges;
+    let mut started = Vec::new();
+    for (doc, _) in verdicts.iter().filter(|(_, (verdict, _))| *verdict == Verdict::Merge) {
+        started.extend((!merges.running.contains_key(doc)).then_some(*doc));
+        merges.running.entry(*doc).and_modify(|running| running.has_news = true).or_default();
+    }
+    let mut free = Vec::new();
+    for case in pulls {
+        let shown = case.facts.entry.as_ref().map(|entry| entry.version.id);
+        match doc_of(&case).and_then(|doc| Some((doc, verdicts.get(&doc)?))) {
+            Some((doc, (Verdict::Merge, _))) => {
+                merges.running.entry(doc).or_default().paths.push(case.path);
+            }
+            Some((_, (Verdict::Await, _))) => {
+                report.troubles.push((case.path, WaitReason::Merge.into()));
+            }
+            // The verdict is on a later state than the path was examined in.
+            Some((_, (_, live))) if shown.is_some_and(|id| !live.contains(&id)) => {
+                report.again.push(case.path);
+            }
+            _ => free.push(case),
+        }
+    }
+    Ok((free, started))
+}
+
+fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Verdict {
+    let now = shared.runtime.wall().as_secs();
+    let live = merge::contenders(history, shared.device, now);
+    let mut state = shared.state.lock();
+    // Once the user has seen a conflict, it is theirs to settle.
+    let is_shown = |path: &DocPath| !state.holdings.copies_of(path).is_empty();
+    match live.filter(|live| !live.iter().flat_map(|one| &one.path).any(is_shown)) {
+        None => {
+            state.merges.tried.remove(&doc);
+            Verdict::Show
+        }
+        Some(_) if merge::has_gap(history, now) => Verdict::Await,
+        Some(live) if state.merges.tried.get(&doc) == Some(&ids(&live)) => Verdict::Show,
+        Some(_) => Verdict::Merge,
+    }
+}
+
+/// Flags a file that was edited here and deleted elsewhere.
+fn flag_survivor(
+    shared: &Shared,
+    history: &[Revision],
+    arrived: &[VersionId],
+    report: &mut Report,
+) -> Result<()> {
+    if let Some(kept) = merge::survivor(history, shared.device, arrived)
+        && let Some(path) = kept.path.clone()
+        && shared.state.lock().holdings.revived.insert(path.clone())
+    {
+        shared.index.set_revived(&path, Some(kept.version))?;
+        report
+            .events
+            .push(Event::Conflict(Conflict { path, kind: ConflictKind::DeletedElsewhere }));
+    }
+    Ok(())
+}
+
+fn ids(versions: &[&Revision]) -> Vec<VersionId> {
+    versions.iter().map(|one| one.version.id).collect()
+}
