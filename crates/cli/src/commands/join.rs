@@ -62,6 +62,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             .hint("The request stands. After `cranny sync` there, run `cranny sync` here.")
     })??;
     cx.catch_up(&session).await?;
+    // Files are fetched only once this is saved. If it fails here, the first fetch does it.
+    let _ = cx.within(session.space.publish_holdings()).await;
     let role = words::role(session.space.status().role);
     cx.say(
         json!({"folder": session.root().to_string_lossy(), "role": role}),

@@ -87,11 +87,11 @@ async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
     if args.offline {
         let unsaved = cranny_folder::count_unsaved(slot.folder())?;
-        if unsaved > 0 {
+        if unsaved > 0 && !(args.force && args.delete_unsynced) {
             let changes = words::count(unsaved, "change");
             let failure = Failure::unfinished(format!("{folder} has {changes} that no store has"));
             return Err(failure
-                .hint("Connect and sync, or move those files off this device.")
+                .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
                 .into());
         }
         return check_requests(slot, args.force, cx);

@@ -79,3 +79,17 @@ fn with_no_connection_travel_removes_only_what_was_saved() {
     desk.ok("sync");
     assert_eq!(field(&desk.json("ls news"), "path"), ["city/saved.txt", "draft.txt"]);
 }
+
+#[test]
+fn unsaved_work_is_wiped_only_by_both_flags() {
+    let world = World::new();
+    let desk = world.founder();
+    world.set_outage(true);
+    desk.write("news/draft.txt", "the only copy");
+    for flag in ["--force", "--delete-unsynced"] {
+        desk.exits(75, &format!("travel --offline {flag}"));
+    }
+    assert_eq!(desk.read("news/draft.txt").unwrap(), "the only copy");
+    desk.ok("travel --offline --force --delete-unsynced");
+    assert!(!desk.dir.join("news").exists());
+}

@@ -248,7 +248,9 @@ async fn confirm(
             .push("  any device that those have let in, and that this one has not heard of".into());
     }
     if leavers.iter().any(|leaver| leaver.let_in_by.is_some() && !leaver.device.revoked) {
-        lines.push("A later --since keeps those that were let in before it.".into());
+        lines.push(
+            "A later --since, or --since now, keeps those that were let in before it.".into(),
+        );
     }
     confirm_list(&lines, cx).await
 }
