@@ -6,9 +6,11 @@ use std::{
     path::Path,
     process::{Child, Command},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use cranny_engine::{Connector as _, Store, Traffic::Control};
+use cranny_format::Name;
 use cranny_store::{Connector, probe::probe, spec};
 use cranny_testkit::{has, proxy::Proxy, servers::Server};
 use tempfile::tempdir;
@@ -135,5 +137,27 @@ fn a_delete_leaves_no_object_of_the_same_name() {
         ];
         let outcome = run("a_delete_from", "rclone:both:", &remote);
         assert!(outcome.contains("Ok(())") && !files.iter().any(|it| it.exists()), "{outcome}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "another test runs it, with the variables that it needs"]
+async fn a_failure_of_the_store_that_the_environment_names() {
+    let store = named_store();
+    let _ = store.get(Name::default(), 1, Control).await;
+    let start = Instant::now();
+    let failed = store.put(NAME, "x".into(), Control).await.is_err();
+    let _ = store.delete(Name::default(), Control).await;
+    println!("slowed: {}", failed && start.elapsed() >= Duration::from_millis(500));
+}
+
+#[test]
+fn the_request_after_one_that_rclone_has_failed_waits() {
+    if has(&["rclone"]) {
+        let dir = tempdir().unwrap();
+        fs::create_dir_all(dir.path().join(NAME.to_string()).join("in the way")).unwrap();
+        let remote = [("RCLONE_CONFIG", "/dev/null"), ("RCLONE_CONFIG_DRIVE_TYPE", "local")];
+        let url = format!("rclone:drive:{}", dir.path().display());
+        assert!(run("a_failure_of", &url, &remote).contains("slowed: true"));
     }
 }
