@@ -85,3 +85,44 @@ changed nothing: 136 failed. The puts were starving one another. So large transf
 their own, which start at 4 and gain 32 slots for each transfer that ends within half a second. On
 the same link no put failed in 330 s, and at 8 Mbit/s none in 200 s. A fast link pays for this with
 one transfer's time at the start, which was not measured separately.
+
+## A lease on every put
+
+The engine looked at its leases once, before it handed a put over. One `503` with `Retry-After: 14`
+then had a healthy writer put a blob again after a revocation had moved it, and a thief's keys opened
+the document after `done`. The simulator's stores never said "later", so no sweep could see it. A queue,
+a slow connection, WebDAV's missing folder and a directory's thread pool all delay a put in the same way.
+
+| option | why not, or why |
+|---|---|
+| Never retry a put in the client | It leaves the queue and the connection, and gives every throttled blob back to be sealed again. |
+| Give each put a deadline | A blob on a thin link takes minutes, and a lease lasts seconds. |
+| Poll a put only while the leases hold, as a get is | Each put that waits for a silent store would renew two leases for 20 s, and a directory's rename runs on a thread that polling does not reach. |
+| A lease that the sender asks for before each write, and that the engine extends only when asked | Chosen. A put that has only its answer to wait for costs nothing. |
+
+Reasoning through the first draft showed a deadlock: control puts that wait for a lease can fill the
+window through which its renewal must go. Such a put now lends its place after 50 ms.
+
+What has been written to the kernel, or handed to rclone, is on its way, and can still land late.
+The other designs were not built.
+
+## Doubt
+
+The probe took anything but a success for "cannot", so one `503` cleared a store's flag. Now only 400,
+401, 403, 404, 405 and 501 are refusals. A probe that is left in doubt records "can", since it has to end.
+A revocation that is left in doubt waits instead, because one busy minute should not force a change of
+credential.
+
+The guess that a bucket with versioning shows it on every delete was wrong. On MinIO:
+
+| versioning | put | delete of a missing name | delete | get of the deleted name with `versionId=null` |
+|---|---|---|---|---|
+| never on | no sign | no sign | no sign | 404 |
+| on | a version | no sign | a marker | 404 |
+| suspended | no sign | no sign | no sign | 405, and a marker |
+
+So the trial puts, deletes and reads. A version on a put proves nothing by itself: Cloud Storage gives
+every object one. On a full store nothing can be put, and any marker that has been seen counts.
+
+On MinIO a key can make further keys for its user. Tried with `mc`: such a key still listed after its
+maker was removed, and was refused once the user was. The steps for other providers rest on their documentation.

@@ -69,7 +69,7 @@ impl Provider {
                  devices can read, add ?undelete=yes to its URL."
             }
             Self::Rclone => {
-                "Every device needs rclone, with a remote of this name. Google Drive can take \
+                "Every device needs rclone 1.66 or later, with a remote of this name. Google Drive can take \
                  minutes to show a new file: declare that with --staleness."
             }
             Self::Plain | Self::Amazon | Self::OtherS3 => return None,
@@ -174,4 +174,24 @@ pub fn replacement(url: &str) -> &'static str {
 
 fn provider_of(url: &str) -> Provider {
     Address::parse(url).map_or(Provider::Plain, |address| Provider::of(&address.location))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancellation_also_ends_what_the_credential_could_make() {
+        for (url, step, new) in [
+            ("s3://desk", "delete the IAM user that owns the key ana", "new user"),
+            ("s3://desk?endpoint=https://minio.test", "remove the user that owns", "new user"),
+            ("s3://desk?endpoint=https://storage.googleapis.com", "service account", "new service"),
+            ("webdav+https://dav.test/remote.php/dav", "app passwords", "new credential"),
+            ("rclone:onedrive:desk", "sign out everywhere", "new credential"),
+        ] {
+            let text = cancellation_step(url, "ana:hush");
+            assert!(text.contains(step) && !text.contains("hush"), "{text}");
+            assert!(replacement(url).contains(new), "{url}");
+        }
+    }
 }

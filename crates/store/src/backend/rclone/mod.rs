@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{StoreError, Traffic};
 use http_body_util::Full;
-use hyper::{Method, client::conn::http2};
+use hyper::{Method, client::conn::http2, header::SERVER};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{process::Command, sync::Mutex, time::timeout};
 
@@ -115,10 +115,13 @@ impl Rclone {
         };
         let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
         let reply = reply.map_err(|_| timed_out())??;
+        if reply.headers.get(SERVER).is_some_and(|name| is_too_old(name.as_bytes())) {
+            return Err(Failure::last(unreachable("this store needs rclone 1.66 or later")));
+        }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => Ok(Answer::found(reply.body)),
             (_, 200) => Ok(Answer::DONE),
-            // rclone says this to a delete whose lookup failed, and older versions to a get too.
+            // rclone says this to a delete whose lookup failed, and to all while its folder is gone.
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
             (_, 500) => Err(Failure {
                 retry: Retry::IfHarmless,
@@ -177,6 +180,13 @@ fn unstarted(error: io::Error) -> StoreError {
     }
 }
 
+/// Before 1.66, rclone said "not found" of any object that it failed to look up.
+fn is_too_old(server: &[u8]) -> bool {
+    let minor =
+        || str::from_utf8(server).ok()?.strip_prefix("rclone/v1.")?.split('.').next()?.parse().ok();
+    minor().is_some_and(|minor: u32| minor < 66)
+}
+
 /// The type of the remote `name`, in what `rclone listremotes --long` prints.
 fn kind_of(name: &str, remotes: &str) -> Option<String> {
     let remotes = || remotes.lines().filter_map(|line| line.split_once(':'));
@@ -188,4 +198,24 @@ fn kind_of(name: &str, remotes: &str) -> Option<String> {
     let spaced = "google cloud storage";
     let kind = rest.trim_start().starts_with(spaced).then_some(spaced);
     kind.or(rest.split_whitespace().next()).map(str::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_rclone_that_takes_failure_for_absence_is_too_old() {
+        let versions =
+            ["rclone/v1.60.1-DEV", "rclone/v1.65.2", "rclone/v1.66.0", "rclone/v1.100.0"];
+        assert_eq!(versions.map(|it| is_too_old(it.as_bytes())), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_remote_s_type_is_read_from_the_list() {
+        let remotes = "Nas:   sftp  in the cellar\nnas:   local\ncloud: google cloud storage \n";
+        let kinds = ["Nas", "NAS", "cloud", "other"].map(|name| kind_of(name, remotes));
+        let expected = [Some("sftp"), Some("local"), Some("google cloud storage"), None];
+        assert_eq!(kinds.each_ref().map(Option::as_deref), expected);
+    }
 }
