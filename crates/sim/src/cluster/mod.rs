@@ -45,6 +45,8 @@ pub struct Setup {
     pub lease: Duration,
     /// The space's history period.
     pub history: Duration,
+    /// Whether a disk can tell that it was copied or restored. An image of a whole machine cannot.
+    pub notices_copies: bool,
     /// Limits the excuses to those of one threat. A script may meet any stated limit.
     pub threat: Option<Threat>,
     /// Prints what happens to standard error.
@@ -60,6 +62,7 @@ impl Default for Setup {
             profile: StoreProfile::default(),
             lease: Duration::from_secs(2),
             history: Duration::from_secs(30 * 86_400),
+            notices_copies: false,
             threat: None,
             narrate: false,
             adapt: Arc::new(|_| {}),

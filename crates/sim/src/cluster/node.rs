@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_engine::{Env, Error, Event, Result, Space, Status, VersionRef};
-use cranny_format::{DeviceId, DeviceTag, enrolment::Profile, manifest::Vector};
+use cranny_format::{DeviceId, DeviceTag, Hash, encode, enrolment::Profile, manifest::Vector};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{Cluster, Setup, history::History};
@@ -47,6 +47,8 @@ pub(crate) struct State {
     pub away: bool,
     /// Whether it was an admin when last seen.
     pub is_admin: bool,
+    /// When a backup was last put in place of its disk.
+    restored_at: Duration,
     /// When it entered the space.
     pub entered_at: Duration,
     /// The latest status that was narrated.
@@ -194,7 +196,8 @@ impl Node {
         let machine = self.0.machine.id();
         self.history().cases.values_mut().for_each(|case| case.askers.retain(|it| *it != machine));
         let entered_at = self.0.world.now();
-        *self.state() = State { device, view, entered_at, ..State::default() };
+        *self.state() =
+            State { device, view, entered_at, restored_at: entered_at, ..State::default() };
     }
 
     /// Calls the engine once, in the device's process. A crash gives [`Error::Closed`].
@@ -240,6 +243,9 @@ impl Node {
             (state.tended, state.locked_out, state.is_fate_judged) = (tended, None, false);
         }
         let mut env = process.env();
+        if self.0.setup.notices_copies {
+            env.whereabouts = Hash::of(&encode(&(self.0.machine.id(), self.state().restored_at)));
+        }
         (self.0.setup.adapt)(&mut env);
         let node = self.clone();
         process.clone().start(async move {

@@ -18,11 +18,15 @@ impl Cluster {
     pub(crate) async fn await_clones(&self) {
         self.heal();
         let deadline = self.world().now() + NOTICE_TIME_MAX;
-        while let Some(why) = self.nodes().iter().find_map(|node| why_it_must_stop(self, node)) {
+        while let Some(why) = self
+            .nodes()
+            .iter()
+            .find_map(|node| saves_beside_a_twin(self, node).or_else(|| hides_a_loss(self, node)))
+        {
             demand!(Progress, self.world().now() < deadline, "{why}");
-            let copies = Vec::from_iter(self.nodes().into_iter().filter(is_running_copy));
+            let nodes = self.nodes();
             // A failure shows in the next round.
-            drop(timeout(SYNC_EVERY, join_all(copies.iter().map(Node::sync))).await);
+            drop(timeout(SYNC_EVERY, join_all(nodes.iter().map(Node::sync))).await);
             self.world().sleep(SYNC_EVERY).await;
         }
     }
@@ -45,7 +49,24 @@ pub(crate) fn check_stopped(node: &Node, space: &Space, fate: &Error) {
     }
 }
 
-fn why_it_must_stop(cluster: &Cluster, node: &Node) -> Option<String> {
+/// Objects to a copy that runs on although the others lack a write that it called saved.
+fn hides_a_loss(cluster: &Cluster, node: &Node) -> Option<String> {
+    let mut others = cluster.nodes();
+    others.retain(|it| it.device() != node.device() && !it.is_leaving());
+    let others = Vec::from_iter(others.iter().filter_map(Node::try_space));
+    let (is_copy, entered_at) = (is_running_copy(node), node.state().entered_at);
+    let history = node.history();
+    let mut own = history.writes.iter().filter(|(_, write)| {
+        write.machine == node.machine().id()
+            && write.written_at > entered_at
+            && write.saved_at.is_some()
+    });
+    let is_lost = |version| others.iter().all(|space| !history.is_seen(space, version));
+    let (lost, _) = own.find(|(version, _)| is_copy && !others.is_empty() && is_lost(**version))?;
+    Some(format!("{node} is a copy and runs on, although no other device has its {lost:?}"))
+}
+
+fn saves_beside_a_twin(cluster: &Cluster, node: &Node) -> Option<String> {
     let has_saved = |copy: &Node| {
         let (device, entered_at, history) = (copy.id(), copy.state().entered_at, copy.history());
         let since = entered_at.max(history.cloned_at[&device]);

@@ -12,6 +12,7 @@ pub(crate) mod past;
 pub(crate) mod retention;
 pub(crate) mod revocation;
 mod settle;
+mod users;
 pub(crate) mod views;
 
 use std::time::Duration;

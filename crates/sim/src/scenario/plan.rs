@@ -120,7 +120,14 @@ impl Plan {
         let huge = sharded.then_some((Step::Work(Work::WriteHuge), HUGE_WEIGHT));
         Self {
             menu: menu.map(|(step, _, weight)| (*step, *weight)).chain(huge).collect(),
-            setup: Setup { stores, profile, history, threat: Some(threat), ..Setup::default() },
+            setup: Setup {
+                stores,
+                profile,
+                history,
+                threat: Some(threat),
+                notices_copies: rng.random(),
+                ..Setup::default()
+            },
             devices: rng.random_range(devices),
             machines_max,
             steps: rng.random_range(20..80),

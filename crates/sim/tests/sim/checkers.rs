@@ -1,8 +1,8 @@
 //! The checkers object to damage that is planted behind the engine's back.
 
-use cranny_engine::Stage;
+use cranny_engine::{Change, Stage, Target};
 use cranny_format::enrolment::Role::Writer;
-use cranny_sim::{Action, Verb};
+use cranny_sim::{Action, Cluster, Excuse, Node, Setup, Threat, Verb};
 
 use crate::script::*;
 
@@ -24,5 +24,85 @@ fn a_leftover_blob_that_was_written_during_the_revocation_is_found() {
         admin.machine().set_online(true);
         admin.reach(&laptop, Stage::Done).await;
         cluster.store(put.store).poke(put.name, Some(bytes));
+    });
+}
+
+/// Has the stores forget a write that nobody has read, and revokes its author.
+async fn lose_a_write(cluster: &Cluster, admin: &Node, author: &Node, erase: impl AsyncFnOnce()) {
+    admin.crash();
+    author.write("plan", "").await.unwrap();
+    author.go_away();
+    erase().await;
+    cluster.world().sleep(STALENESS).await;
+    admin.start();
+    admin.opened().await.unwrap();
+    revoke(admin, author).await;
+}
+
+/// Takes a backup of every store, and returns what restores them.
+fn back_up(cluster: &Cluster) -> impl FnOnce() {
+    let stores = cluster.world().stores();
+    let backups = Vec::from_iter(stores.iter().map(|store| store.backup()));
+    move || stores.iter().zip(backups).for_each(|(store, backup)| store.restore(backup))
+}
+
+#[test]
+fn a_write_that_a_thief_erased_is_excused_and_counted() {
+    play(Setup { threat: Some(Threat::Thief), ..setup() }, async |cluster| {
+        let (admin, [author]) = team(cluster, [Writer]).await;
+        let first = log_of(&author)[0];
+        lose_a_write(cluster, &admin, &author, async || author.tamper(first, None).await).await;
+        cluster.settle().await;
+        assert!(cluster.excuses_used().contains_key(&Excuse::ErasedRecord));
+    });
+}
+
+#[test]
+#[should_panic(expected = "this run may not plead ErasedRecord")]
+fn honest_faults_may_not_plead_a_thief() {
+    play(Setup { threat: Some(Threat::Faults), ..setup() }, async |cluster| {
+        let (admin, [author]) = team(cluster, [Writer]).await;
+        let first = log_of(&author)[0];
+        lose_a_write(cluster, &admin, &author, async || author.tamper(first, None).await).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn a_thief_who_touched_another_name_excuses_no_lost_write() {
+    play(setup(), async |cluster| {
+        let (admin, [author]) = team(cluster, [Writer]).await;
+        let (bell, restore) = (epoch_key(&author).bell().name, back_up(cluster));
+        let erase = async || {
+            author.tamper(bell, None).await;
+            restore();
+        };
+        lose_a_write(cluster, &admin, &author, erase).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn a_copy_that_overwrote_nothing_excuses_no_lost_write() {
+    play(setup(), async |cluster| {
+        let (admin, [author]) = team(cluster, [Writer]).await;
+        cluster.clone_from(author.snapshot()).go_away();
+        let restore = back_up(cluster);
+        lose_a_write(cluster, &admin, &author, async || restore()).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "stopped as a copy, and no longer shows")]
+fn a_copy_that_stops_without_its_files_is_found() {
+    play(setup(), async |cluster| {
+        let (_, [author]) = team(cluster, [Writer]).await;
+        let plan = author.write("plan", "").await.unwrap();
+        let unasked = vec![Change { base: vec![plan], target: Target::Deleted }];
+        author.call(async |space| space.save(unasked, |_| Default::default()).await).await.unwrap();
+        let copy = cluster.clone_from(author.snapshot());
+        copy.opened().await.unwrap();
+        copy.write("other", "").await.unwrap();
+        until(cluster, "the original stops", || author.fate().is_some()).await;
     });
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cranny_engine::Safeguard;
-use cranny_sim::{Options, run_seed, sweep};
+use cranny_sim::{Options, Threat, Trick, run_seed, sweep};
 
 const THREADS: usize = 4;
 
@@ -12,6 +12,8 @@ fn the_first_seeds_keep_every_promise() {
     for (threat, totals) in sweep(0..64, THREADS, &Options::default(), |_, _| {}) {
         assert_eq!(totals.failed, [].into(), "against {threat}");
         assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
+        let tricks = Trick::ALL.iter().filter(|trick| totals.rare.contains_key(trick.told()));
+        assert_eq!(tricks.count(), if threat == Threat::Thief { Trick::ALL.len() } else { 0 });
     }
 }
 

@@ -90,6 +90,16 @@ struct Logged<'a> {
 }
 
 impl Trick {
+    /// Every one.
+    pub const ALL: [Self; 6] = [
+        Self::AddFact,
+        Self::ChangeManifest,
+        Self::Replay,
+        Self::Backdate,
+        Self::Enrol,
+        Self::Rotate,
+    ];
+
     /// How a sweep counts it among the uncommon paths.
     pub fn told(self) -> &'static str {
         match self {

@@ -1,0 +1,219 @@
+//! What the manual tells users to do once every fault has ended, and what they wait for.
+
+use cranny_engine::{Error, Outstanding, Space, Stage, Status};
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{
+    Excuse, LockOut, judge,
+    limits::{lock_out, take_census},
+    revocation,
+    settle::SETTLE_TIME_MAX,
+};
+use crate::{Cluster, NOW, Node};
+
+impl Cluster {
+    /// Does what users are told to do. Returns the members, or what is still unfinished.
+    pub(super) async fn attend(&self) -> Result<Vec<Node>, String> {
+        let nodes = self.nodes();
+        let is_anyone_leaving = self.history().departures > 0;
+        take_census(self);
+        nodes.iter().for_each(check_fate);
+        for node in nodes.iter().filter(|node| node.fate().is_none()) {
+            lock_out(node).inspect(|cause| node.give_up(*cause));
+        }
+        let open: Vec<_> = nodes.iter().filter(|node| node.try_space().is_some()).collect();
+        let is_opening = |node: &&Node| {
+            node.try_space().is_none() && node.fate().is_none() && !node.state().away
+        };
+        if let Some(node) = nodes.iter().filter(is_opening).find(|node| node.device().is_some()) {
+            return Err(format!("{node} does not open"));
+        }
+        // Admins that have revoked each other ask for the kit, like a space with no admin.
+        let is_admin = |node: &&&Node| {
+            let Status { role, warnings, .. } = node.space().status();
+            role == Role::Admin && !warnings.iter().any(|warning| warning.contains("recovery kit"))
+        };
+        let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
+            if !self.is_recovering() {
+                self.recover();
+            }
+            return Err("no admin is left, and the kit does not recover".into());
+        };
+        let space = admin.space();
+        for store in self.world().stores().iter().filter(|store| store.is_destroyed()) {
+            let spec = StoreSpec { state: StoreState::Destroyed, ..store.spec() };
+            if !space.stores().contains(&spec) {
+                space.set_store(spec).map_err(|error| error.to_string())?;
+            }
+        }
+        if self.history().has_forged_epochs {
+            self.look_over_stores(&space).map_err(|error| error.to_string())?;
+        }
+        for device in self.devices_to_revoke(admin) {
+            let report = space.revocation(device);
+            if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {
+                let since = self.history().since(&[device], NOW);
+                admin.revoke_ids(&[device], since).await.map_err(|error| error.to_string())?;
+            }
+        }
+        let space = admin.try_space().ok_or("the admin has stopped")?;
+        revocation::check_reports(admin, &space);
+        let devices = space.devices();
+        for report in devices.iter().filter_map(|device| space.revocation(device.id)) {
+            if report.stage != Stage::Done {
+                return Err(format!("{admin} does not finish {report:?}"));
+            }
+        }
+        let is_out = |node: &Node| {
+            let is_ghost = node.history().ghosts.contains(&node.id());
+            is_ghost || devices.iter().any(|it| it.id == node.id() && it.revoked)
+        };
+        let members: Vec<Node> =
+            open.iter().copied().filter(|node| !is_out(node)).cloned().collect();
+        recover_history(admin, &members).await.map_err(|error| error.to_string())?;
+        let theirs = space.heads();
+        for member in &members {
+            let space = member.try_space().ok_or("a member has stopped")?;
+            let status = space.status();
+            if status.saved < status.written || !space.is_caught_up() {
+                return Err(format!("{member} stays queued or behind: {status:?}"));
+            }
+            let ours = space.heads();
+            if ours != theirs {
+                // A manifest that holds only a view rings no bell. A failure shows in the next round.
+                let refreshes =
+                    members.iter().map(|it| it.call(async |space| space.refresh().await));
+                drop(timeout(SETTLE_TIME_MAX, join_all(refreshes)).await);
+                return Err(format!("{member} has heads {ours:?}, and {admin} has {theirs:?}"));
+            }
+            // It may hold an epoch that the admin has yet to hear of.
+            let mut reports = status.revocations.iter().filter(|it| it.undecided.is_empty());
+            if let Some(report) = reports.find(|it| it.stage != Stage::Done) {
+                return Err(format!("{member} does not finish {report:?}"));
+            }
+        }
+        // Until then it is not known who the members are.
+        if is_anyone_leaving {
+            return Err("a device neither leaves for its journey nor gives up".into());
+        }
+        Ok(members)
+    }
+
+    /// Puts right what a stolen admin has said of the stores, and cancels the credentials that it made
+    /// up, as the manual and `revoke` tell an admin to.
+    fn look_over_stores(&self, space: &Space) -> cranny_engine::Result<()> {
+        let stores = self.world().stores();
+        let real = |id| stores.iter().find(|store| store.spec().id == id);
+        for told in space.stores().into_iter().filter(|it| it.state != StoreState::Destroyed) {
+            let spec = match real(told.id) {
+                Some(store) => StoreSpec { state: told.state, ..store.spec() },
+                None => StoreSpec { state: StoreState::Destroyed, ..told.clone() },
+            };
+            if spec != told {
+                space.set_store(spec)?;
+            }
+        }
+        for device in space.devices().into_iter().filter(|device| device.revoked) {
+            for Outstanding { credential, .. } in space.outstanding_credentials(device.id) {
+                let store = real(credential.store);
+                let store = store.filter(|it| it.spec().credential != credential.secret);
+                store.inspect(|store| store.cancel_credential(&credential.secret));
+            }
+        }
+        Ok(())
+    }
+
+    /// If a vandal has destroyed an archive that none of the admins has read, does as one of them
+    /// asks, and revokes the others.
+    pub(super) async fn leave_one_admin(&self) {
+        let asks = |space: &Space| {
+            space.status().warnings.iter().any(|it| it.contains("revoke all admins but one"))
+        };
+        let staying = self.nodes().into_iter().filter(|node| !node.is_leaving());
+        let open: Vec<_> = staying.filter_map(|node| Some((node.try_space()?, node))).collect();
+        let asker =
+            open.iter().find(|(space, _)| asks(space) && space.status().role == Role::Admin);
+        let Some((space, admin)) = asker else { return };
+        let mut others = space.devices();
+        others.retain(|it| it.role == Role::Admin && !it.revoked && it.id != space.device());
+        let others: Vec<_> = others.iter().map(|it| it.id).collect();
+        let has_read = |(it, _): &(Space, Node)| {
+            others.contains(&it.device()) && it.is_caught_up() && !asks(it)
+        };
+        if self.history().harmful_strikes().next().is_some() && !open.iter().any(has_read) {
+            self.history().count("limit: no admin had read a destroyed archive");
+            // A failure shows in the next round.
+            drop(admin.revoke_ids(&others, NOW).await);
+        }
+    }
+
+    /// The devices that users asked to revoke, and those that can no longer run.
+    fn devices_to_revoke(&self, admin: &Node) -> Vec<DeviceId> {
+        let nodes = self.nodes();
+        let runs = |id| nodes.iter().any(|node| node.device() == Some(id) && node.fate().is_none());
+        let stopped = |id| nodes.iter().any(|node| node.device() == Some(id)) && !runs(id);
+        // An admin whose join failed after its enrolment would be waited for for ever.
+        let is_joining = |node: &Node| node.device().is_none() && node.fate().is_none();
+        let never_ran =
+            |id| !nodes.iter().any(|node| node.device() == Some(id) || is_joining(node));
+        let mut devices = admin.space().devices();
+        devices.retain(|it| {
+            self.history().is_lost(it.id)
+                || stopped(it.id)
+                || it.role == Role::Admin && never_ran(it.id)
+        });
+        devices.iter().map(|device| device.id).collect()
+    }
+}
+
+/// If a device says that records are gone, does as it asks: makes the member that has read the most
+/// an admin, and runs `check --repair` there.
+async fn recover_history(admin: &Node, members: &[Node]) -> cranny_engine::Result<()> {
+    let spaces = members.iter().filter_map(|node| Some((node, node.try_space()?)));
+    let asks = |(_, space): (&Node, Space)| {
+        space.status().warnings.iter().any(|warning| warning.contains("cranny role"))
+    };
+    let best_read = spaces.clone().max_by_key(|(_, space)| space.heads().values().sum::<u64>());
+    let Some((donor, _)) = best_read.filter(|_| spaces.clone().any(asks)) else { return Ok(()) };
+    admin.history().count("lost history was asked for");
+    admin.call(async |space| space.set_role(donor.id(), Role::Admin)).await?;
+    donor.call(async |space| space.check(true).await.map(drop)).await
+}
+
+/// Runs `check --repair` on an admin, as the manual says to after a store has lost its disk.
+pub(super) async fn sweep(members: &[Node]) -> bool {
+    let admin = members.iter().find(|node| node.space().status().role == Role::Admin);
+    let admin = admin.expect("an admin is a member");
+    let swept = admin.call(async |space| space.check(true).await).await.is_ok();
+    let stalest = admin.world().stores().iter().map(|store| store.profile().staleness).max();
+    admin.world().sleep(stalest.unwrap_or_default()).await;
+    swept
+}
+
+/// Checks that a device stopped only for a stated cause.
+fn check_fate(node: &Node) {
+    let Some(fate) = node.fate() else { return };
+    if std::mem::replace(&mut node.state().is_fate_judged, true) {
+        return;
+    }
+    let locked_out = node.state().locked_out.filter(|_| fate == Error::PickupLost);
+    let justified = match &fate {
+        _ if node.device().is_none() => true,
+        Error::Revoked | Error::PickupLost if node.history().is_suspect(node.id()) => true,
+        Error::Cloned => node.history().copied.contains(&node.id()),
+        _ => locked_out == Some(LockOut::OutdatedBackup),
+    };
+    let excuse: Option<Excuse> = match locked_out {
+        Some(LockOut::Excused(excuse)) => Some(excuse),
+        _ => (matches!(fate, Error::Revoked | Error::PickupLost)
+            && node.device().is_some_and(|id| node.history().is_accused(id)))
+        .then_some(Excuse::SignedInRole),
+    };
+    judge!(Progress, node, justified, excuse, "{node} stopped: {fate}");
+}
