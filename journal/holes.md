@@ -112,6 +112,14 @@ requests makes a seed draw another run.
 | Each new epoch restarted a follower's wait for its relay, and its wait before a takeover. Seven rotations in 20 s kept one from ever running out. | delivery | Lanes and waits carry over, and readers also look in the former epochs. |
 | A relay's sweep was three scans in a row, each as long as the busiest log's chase. Between sites, with loaded stores, it took 25 s. Found on 18 machines. | delivery | No scan waits for another. |
 | A reader waited up to 18 s for a missed digest from a home store behind a partition. Found on 18 machines. | delivery | It asks the others after half a second. |
+| "Since now" was judged when the request was stated, which a crash put off by minutes. A thief's later enrolment was spared (seed 770011373). | revocation | The time is fixed when the user asks. |
+| A writer gave up a put, finished the upload in a later epoch, and deleted the first try itself. A backup brought that back, and no sweep knew the name (seed 770024383). A move missed it too if the writer was lost. | revocation | Moves and sweeps delete in every epoch between a reservation and its end. |
+| A late epoch of the kit still held an admin's demotion. That admin's own branch, after its promotion, counted as left behind, and its last write was lost with it (seed 770020229). | delivery | A demotion that the branch itself follows does not count. |
+| A write missed one store, and another was put back from a backup. So was its writer, which read those two and wrote over the last copy (seeds 770044403 and 770077887). | delivery | A disk that knows it is a backup reads its log on every home. Any other asks those that answer. |
+| A joiner had no share on a home that was out, and never believed that home's "not found". When another went, it could find no grants (seed 770087327). When one lost its disk, it was locked out. | delivery | Its pickup names only the two homes that were up. |
+| A forwarder was lost after it had carried an upload, and before it deleted the old copies. | revocation | An admin that reads the carried manifest deletes them too. |
+
+[What a thief can sign](signed-lies.md) has the holes that need a forged record.
 
 ## Choices
 
@@ -199,22 +207,34 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-The first of these was found by a replay, and the others by reasoning. None has a fix on main, where
-only the second has a script.
+All but the last three come from admins not agreeing on the next epoch, or from an epoch and a closing
+being their signer's word. One agreed chain of authority would remove those.
 
-- A device that enters while a home is out has two shares, and moves its pickup only in a settled space.
-  If another home loses its disk first, it is locked out (`trace recovery --seed 76757`). Commit 03c0ed4,
-  on the branch `whole-pickup`, moves such a pickup at once to a spare ticket that every cut-off destroys.
-  It has not been swept or reviewed. Under other random draws (54decf1) four scripts fail there, untraced.
-- A forwarder that is lost after it has carried an upload, and before it deletes the old copies, leaves
-  them under the old key. Only its own disk lists them. An admin that reads the carried manifest could
-  delete them too, as it does for an upload that only a second closing held.
-- A forwarder's copy still waits for a clean epoch if the blob's branch excluded a revoked device that
-  the newest epoch does not. The admins may learn of that device only from what waits for the copy.
-- A clone that vanishes before it notices its twin leaves no note of its epoch. One that crashes between
-  noticing and carrying its side never carries it.
-- A resumed rotation skips a device whose revocation later becomes void, which may leave it with no grant.
-- A device's own entry in a branch that is given up may never be deleted, if it was also carried elsewhere.
+- **A branch that no admin knows** (seed 770036720 of the first release). A copy of an admin rotates, a
+  member follows and writes there, and the twin or a thief replaces the admins' grants. Another admin, or
+  the kit, revokes the issuer and reports `done` before the member has told it of the branch. The old keys
+  open that member's entries until it carries and deletes them. Pinned in `branches.rs`.
+- **A clone that vanishes** before it notices its twin leaves no note of its epoch, with the same result.
+- **A forwarder's copy** waits for a clean epoch if the blob's branch excluded a revoked device that the
+  newest epoch does not. The admins may learn of that device only from what waits for the copy.
+- **A resumed rotation** gives no grant to a recipient that is revoked by then. If that request becomes
+  void before any admin has cut the device off, it has no grant. It stops saving once its epoch is emptied.
+- **An own entry in a branch that is given up** is deleted only by its writer, and never if another device
+  carried it first. No admin has that branch's key.
+- **A stolen admin's closing** can leave out manifests that no other admin has read, while its heads claim
+  them. Their authors then forget them, and no move knows their uploads. Its logs are measured and
+  deleted, and not read again.
+- **A stolen admin's epoch** can drop a replaced credential that can list, understate a store's staleness,
+  or describe an ancestor falsely to an admin that never read its commit. The last can also undo a
+  revocation, if that admin has neither cut the device off nor read that it was `done`.
+- **A revoked admin's keys** can sign a manifest for an epoch in which it was an admin, and a second stolen
+  device can carry it. It looks like one that a thief had erased, so it counts.
+- **A demoted admin keeps the warden key,** which the kit endorsed once and for all, and so can still open
+  tickets and lock devices out. Changing that key needs a new format.
+- **A demoted writer that has been off since** can pass changes off as queued ones, and **an upload that the
+  first release reserved** belongs to whoever is read first, until a closing archives it.
+- **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
+  that has them is out as well, it writes over them. That takes two failed homes at once.
 
 ## Left as limits
 

@@ -51,6 +51,19 @@ fn a_revocation_asked_for_offline_is_remembered() {
 }
 
 #[test]
+fn revoking_an_admin_names_the_devices_that_may_know_no_other() {
+    let world = World::new();
+    let desk = world.founder();
+    let (deputy, sleeper) = (world.device("ben/laptop"), world.device("cy/phone"));
+    desk.admit(&deputy, "news", "", "");
+    desk.admit(&sleeper, "news", "", "");
+    desk.ok("role news laptop admin");
+    deputy.ok("sync");
+    let ended = deputy.exits(0, "revoke desk --since now");
+    assert!(ended.err.contains("became an admin: cy/phone."), "{ended:?}");
+}
+
+#[test]
 fn revoke_refuses_a_doubtful_target() {
     let world = World::new();
     let desk = world.founder();

@@ -201,12 +201,9 @@ impl Space {
             return Ok(());
         }
         self.hold_epoch_for(Duration::ZERO).await?;
-        // A thief can go on writing in an old epoch for ever. That is harmless only if a reader
-        // first learns whether the epoch has closed.
-        let revoked = |state: &State, entry: &Verified| {
-            state.standing.revoked.contains(&entry.manifest.author)
-        };
-        if self.with(|state| entries.iter().any(|entry| revoked(state, entry))) {
+        // A revoked or demoted device can go on writing for an old epoch for ever. That is harmless
+        // only if a reader first learns whether the epoch has closed.
+        if self.with(|state| entries.iter().any(|entry| state.may_be_late(entry))) {
             Box::pin(self.look_for_closings()).await?;
         }
         self.accept_unguarded(entries).await
@@ -395,7 +392,15 @@ impl Space {
         };
         let need = self.reach.for_absence(need);
         let find = |need| self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open);
-        let found = match find(need).await {
+        // A disk that is a backup may not know it, and one home may have lost its last entries.
+        let is_settling = device == self.me && !self.writer.knows_own_log();
+        let asks_all = is_settling && !stratum.homes.iter().any(|it| self.reach.is_shunned(*it));
+        let mut of_all = None;
+        if asks_all {
+            of_all = self.clock().timeout(self.reach.lease_length() / 2, find(Need::All)).await;
+        }
+        let found = if let Some(Ok(found)) = of_all { Ok(found) } else { find(need).await };
+        let found = match found {
             Err(_) if need == Need::Quorum && self.are_intact(&stratum).await => {
                 find(Need::Intact).await?
             }
@@ -403,7 +408,6 @@ impl Space {
         };
         // A restored disk would write over the entry. Nobody else may wait for a store on account of
         // a corrupt copy: a thief can plant one, and that store may never come back.
-        let is_settling = device == self.me && !self.writer.knows_own_log();
         if let Some(error) = found.doubt.clone().filter(|_| is_settling && found.values.is_empty())
         {
             return Err(error);

@@ -136,7 +136,7 @@ impl State {
     /// has boards and digests.
     pub fn hint_names(&self, stratum: &Stratum) -> Vec<Name> {
         let key = &stratum.key;
-        let lanes = 0..if self.roster.devices.len() > SMALL_SPACE_DEVICES { LANES } else { 0 };
+        let lanes = 0..if self.headcount_of(stratum.id) > SMALL_SPACE_DEVICES { LANES } else { 0 };
         let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
         let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
         let single = [key.bell(), key.slow_flag(), key.rivals(), key.spare_closing()];

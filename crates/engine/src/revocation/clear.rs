@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::share::{Crew, owner};
 use crate::{
-    Error, Power, Result, Safeguard, Space, Traffic,
+    Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
     state::{
@@ -34,10 +34,6 @@ const LONG_JOB: Duration = Duration::from_secs(120);
 /// For how many drains' time a volunteer watches for its job, which may wait for an earlier one.
 const DRAINS_WATCHED: u32 = 3;
 const STORES_AT_ONCE: usize = 64;
-
-const CANNOT_CUT_OFF: Error = Error::Waiting(
-    "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`",
-);
 
 impl Space {
     /// Offers to help with the move that the newest epoch will bring. About [`HELPERS_MAX`] offer.
@@ -264,13 +260,7 @@ impl Space {
             if is_branched || owes_a_cut() {
                 return Ok(Next::Idle);
             }
-            let is_beyond_reach = |state: &State| {
-                let mut leavers = state.leavers(job).into_iter();
-                leavers.any(|id| state.roster.devices.contains_key(&id) && !state.can_cut(id))
-            };
-            if self.with(is_beyond_reach) {
-                return Err(CANNOT_CUT_OFF);
-            }
+            self.with(|state| state.check_can_cut(state.leavers(job)))?;
             self.mend_archive().await?;
             let mut markers = Vec::new();
             for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {

@@ -15,7 +15,7 @@ use crate::{
     reach::{Cover, Need},
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
-    tasks::try_concurrently,
+    tasks::{concurrently, try_concurrently},
     upkeep::Next,
 };
 
@@ -92,8 +92,14 @@ impl Space {
     /// One pass over the pickups known now. It counts only if no other turns up meanwhile.
     async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
         let (count, tickets) = self.tickets(device)?;
+        let is_short = |ticket: &Ticket| self.reach.existing(&ticket.homes) != ticket.homes;
+        if tickets.iter().any(is_short) && self.with(|state| state.ever_was(device, Role::Admin)) {
+            self.ask_destroyed_stores().await?;
+        }
+        // A pickup whose store is out must not save the others.
         let removals = tickets.iter().map(|ticket| self.remove_pickup(ticket, everywhere));
-        let deleted: Vec<_> = try_concurrently(REQUESTS_AT_ONCE, removals).await?.concat();
+        let removals = concurrently(REQUESTS_AT_ONCE, removals).await;
+        let deleted = removals.into_iter().collect::<Result<Vec<_>>>()?.concat();
         if everywhere {
             self.withdraw_grants(device, &tickets).await?;
         }
@@ -141,9 +147,15 @@ impl Space {
         if self.with(|state| state.roster.devices[&device].pickups) > count {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
-        self.edit_local(|local| {
-            let cut = local.cuts.entry(device).or_default();
-            *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;
+        self.update(|state, update| {
+            if tickets.len() < count {
+                state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
+            }
+            state.edit_local(update, |local| {
+                let cut = local.cuts.entry(device).or_default();
+                *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;
+            });
+            Ok(())
         })
     }
 
@@ -210,10 +222,17 @@ impl Space {
         let (identity, count) = self
             .with(|state| (state.identity(device), state.rotation_counts().get(&self.me).copied()));
         let (Some(identity), Some(count)) = (identity, count) else { return Ok(()) };
+        if self.with(|state| state.shares_grant_names(device)) {
+            return Ok(());
+        }
         let (pair, top) = (self.keys.pair(&identity), self.top());
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
-        let names = (1..=count + 1).map(|number| pair.grant(self.space, self.me, number));
+        // Its sponsor handed it the earlier epochs, and their number only grows.
+        let papers = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))?;
+        let handed = papers.and_then(|it| it.enrolment.rotations.get(&self.me).copied());
+        let names = (handed.unwrap_or(1).min(count)..=count + 1)
+            .map(|number| pair.grant(self.space, self.me, number));
         let names = names.chain(self.introduction_name(device)?);
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)

@@ -89,6 +89,10 @@ impl Space {
 
     /// Reads the logs below an epoch on every home store, and closes them if they have drained.
     async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
+        self.with(|state| {
+            let excluded = state.epochs.strata[&epoch].excluded.iter().copied();
+            state.check_can_cut(excluded.filter(|device| !state.is_gone(*device)))
+        })?;
         self.read_rivals_below(epoch).await?;
         self.look_on_former_homes().await?;
         self.look_for_closings().await?;

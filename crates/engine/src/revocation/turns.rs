@@ -77,7 +77,13 @@ impl State {
 
     /// Whether the space has outgrown reading every log directly.
     pub(crate) fn is_large(&self) -> bool {
-        self.roster.devices.len() > SMALL_SPACE_DEVICES
+        self.headcount_of(*self.standing.open.first().expect("the newest epoch is open"))
+            > SMALL_SPACE_DEVICES
+    }
+
+    /// How many devices may ever have held an epoch while they were in.
+    pub(crate) fn headcount_of(&self, epoch: EpochId) -> usize {
+        self.roster.devices.len().saturating_sub(self.epochs.strata[&epoch].excluded.len())
     }
 
     /// The other admins that have lately been at an unfinished chore like this one.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{State, Update};
 use crate::{
-    Db, Result,
+    Db, Error, Result,
     tables::{self, Table},
 };
 
@@ -95,6 +95,15 @@ impl State {
         self.standing.stores.values().filter(|store| {
             store.state == StoreState::Destroyed && !self.doubts.written_off.contains(&store.id)
         })
+    }
+
+    /// Fails if this admin lacks the key to one of these devices' tickets, which the admin that
+    /// appointed it can withhold. A closing or a finished move would say that they are cut off.
+    pub fn check_can_cut(&self, devices: impl IntoIterator<Item = DeviceId>) -> Result<()> {
+        let mut known = devices.into_iter().filter(|id| self.roster.devices.contains_key(id));
+        known.all(|device| self.can_cut(device)).then_some(()).ok_or(Error::Waiting(
+            "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`",
+        ))
     }
 
     /// Whether every open epoch comes from the kit or from a device that was enrolled.

@@ -1,5 +1,7 @@
 //! The graph of epochs. Admins rotate without compare-and-swap, so it can branch.
 
+mod inheritance;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -40,10 +42,11 @@ impl Epochs {
     }
 
     /// Adds a committed epoch and its ancestors, and returns whether it is new.
-    pub fn adopt(&mut self, tx: &mut Tx, epoch: Epoch) -> bool {
+    pub fn adopt(&mut self, tx: &mut Tx, mut epoch: Epoch) -> bool {
         if self.strata.contains_key(&epoch.id()) {
             return false;
         }
+        self.inherit(&mut epoch);
         for stratum in epoch.strata() {
             // The first description stands, so that a rogue epoch cannot rewrite its ancestors.
             self.strata.entry(stratum.id).or_insert_with(|| {

@@ -362,6 +362,13 @@ impl State {
         self.epochs.strata.keys().filter(move |id| !gone(id)).copied()
     }
 
+    /// Whether a device still has rights in an open epoch that the newest has taken away.
+    pub fn awaits_demotion(&self) -> bool {
+        let mut open = self.standing.open.iter().map(|id| &self.epochs.strata[id]);
+        let roles = &self.standing.top.stratum.roles;
+        open.any(|old| roles.iter().any(|(id, now)| self.roster.role(*id, old) > Some(*now)))
+    }
+
     /// Whether some blobs are under keys or on stores that they must leave.
     pub fn owes_move(&self) -> bool {
         let top = &self.standing.top.stratum;

@@ -134,6 +134,7 @@ impl Space {
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
+        self.close_older_epochs().await?;
         let survey = self.survey(self.view_of(self.me)?)?;
         for batch in survey.census.garbage.chunks(VERSIONS_PER_MANIFEST) {
             let versions = batch.iter().map(|version| (version.doc, version.id)).collect();

@@ -181,7 +181,19 @@ impl Space {
         self.resume_sweeps().await?;
         self.test_credentials().await?;
         self.archive_long_logs()?;
-        if !self.owes_work()? {
+        self.work_while(|| self.owes_work()).await
+    }
+
+    /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
+    /// leaves open.
+    pub(super) async fn close_older_epochs(&self) -> Result<()> {
+        let is_due = |state: &State| !state.undrained().is_empty() && !state.owes_move();
+        self.work_while(|| Ok(!self.is_resident() && self.with(is_due))).await
+    }
+
+    /// Performs every duty for as long as `owes_work` says, or until one fails.
+    async fn work_while(&self, owes_work: impl Fn() -> Result<bool>) -> Result<()> {
+        if !owes_work()? {
             return self.flush().await;
         }
         self.duties.troubles.lock().clear();
@@ -189,7 +201,7 @@ impl Space {
         loop {
             let changes = self.reach.changed.get();
             self.reach.check_running()?;
-            if !self.owes_work()? {
+            if !owes_work()? {
                 return self.flush().await;
             }
             let is_failure = |error: &Error| !matches!(error, Error::Waiting(_));
@@ -217,16 +229,21 @@ impl Space {
                     .latest()
                     .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
             };
+            let is_first = state.admin_rank() == 0;
             // A rotation that moves nothing can stay open: it only costs readers a second log.
             let urgent = state.owes_move()
+                || state.awaits_demotion()
                 || state.local.trim
                 || state.has_long_logs()
-                || state.standing.open.len() > OPEN_EPOCHS_MAX;
+                || is_first && state.standing.open.len() > OPEN_EPOCHS_MAX;
+            // Mere tidying is left to the admin whose turn it is, and to any that is running.
+            let owes_job = match state.active_job().and_then(|(_, job)| job.plan.as_ref()) {
+                Some((planner, _)) => *planner == self.me || state.owes_move(),
+                None => (is_first || state.owes_move()) && job_due(),
+            };
             state.is_acting_admin()
                 && !state.standing.frozen
-                && (urgent && state.standing.open.len() > 1
-                    || state.active_job().is_some()
-                    || job_due())
+                && (urgent && state.standing.open.len() > 1 || owes_job)
         };
         let as_revoker = |state: &State| {
             !state.cuts_owed().is_empty()

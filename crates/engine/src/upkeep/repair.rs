@@ -92,7 +92,7 @@ impl Space {
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
         let lease = self.hold_epoch().await?;
-        if lease.epoch.id() != stratum.id {
+        if lease.epoch.id() != stratum.id || self.with(State::is_abandoned) {
             return Ok(());
         }
         let place = stratum.key.marker();
@@ -105,6 +105,7 @@ impl Space {
         let top = self.top();
         let name = top.stratum.key.marker().name;
         if !top.stratum.stores.contains(&store)
+            || self.with(State::is_abandoned)
             || self.reach.holds(store, name, Traffic::Move).await?
         {
             return Ok(());

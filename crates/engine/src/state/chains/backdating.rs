@@ -12,7 +12,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ManifestRow;
+use super::{ManifestRow, Verified};
 use crate::{
     Db, Result, VersionRef,
     state::{State, Update, archive::keep_proof, catalogue::VersionRow, facts::Origin},
@@ -36,6 +36,16 @@ impl Withheld {
 }
 
 impl State {
+    /// Whether what an entry may say depends on whether an older epoch has closed.
+    pub fn may_be_late(&self, Verified { entry, manifest }: &Verified) -> bool {
+        let is_demoted =
+            |it: &Manifest| self.role_in(it, self.standing.top.id()) < self.role_in(it, it.epoch);
+        let mut carried = entry.carried.iter().filter_map(|it| it.unverified().ok());
+        self.standing.revoked.contains(&manifest.author)
+            || is_demoted(manifest)
+            || self.standing.open.len() > 1 && carried.any(|it| is_demoted(&it))
+    }
+
     /// Whether this device has lost the right to write, and has yet to show in the newest epoch that
     /// it owes nothing from before. Until then a thief could pass changes off as queued ones.
     pub fn owes_word_as_reader(&self) -> bool {

@@ -1,0 +1,102 @@
+//! A demoted device dates a manifest back to when it had the right, and carries it.
+
+use cranny_engine::VersionRef;
+use cranny_format::{
+    document::{UploadId, Version},
+    enrolment::Role,
+    epoch::EpochId,
+    manifest::{Fact, Manifest},
+};
+use cranny_sim::{Cluster, Node};
+
+use super::{Forger, last_upload, revoke_stolen, spare_keys, theft};
+use crate::script::{epoch, revoke, secs, team};
+
+struct Scene<'a> {
+    admin: Node,
+    demoted: Node,
+    forger: Forger<'a>,
+    /// The last epoch in which it had its rights.
+    before: EpochId,
+    /// A document, and the upload that holds it.
+    live: VersionRef,
+    upload: UploadId,
+}
+
+/// Demotes a device, which `syncs` afterwards or has been off since.
+async fn demote(cluster: &Cluster, [from, to]: [Role; 2], syncs: bool) -> Scene<'_> {
+    let (admin, [demoted]) = team(cluster, [from]).await;
+    let (live, before) = (admin.write("plan", "a source").await.unwrap(), epoch(&admin));
+    cluster.world().sleep(secs(1)).await;
+    let upload = last_upload(cluster, &admin);
+    admin.space().set_role(demoted.id(), to).unwrap();
+    cluster.world().sleep(secs(120)).await;
+    if syncs {
+        demoted.sync().await.unwrap();
+    }
+    Scene { admin, forger: Forger::steal(cluster, &demoted).await, demoted, before, live, upload }
+}
+
+impl Scene<'_> {
+    async fn backdate(&mut self, fact: Fact) {
+        let date_back = |it: &mut Manifest| (it.epoch, it.facts) = (self.before, vec![fact]);
+        let backdated = self.forger.sign(date_back);
+        self.forger.append(Vec::new(), vec![backdated]).await;
+        self.admin.sync().await.unwrap();
+    }
+}
+
+#[test]
+fn a_demoted_admin_cannot_drop_a_document() {
+    for syncs in [true, false] {
+        theft(async |cluster| {
+            let mut scene = demote(cluster, [Role::Admin, Role::Writer], syncs).await;
+            let versions = vec![(scene.live.doc, scene.live.id)];
+            scene.backdate(Fact::Drop { versions, seen: Default::default() }).await;
+            assert!(scene.admin.entry("plan").is_some());
+
+            // Nor does the archive pass it on.
+            revoke_stolen(&scene.admin, &scene.demoted).await;
+            assert!(cluster.join(&scene.admin, Role::Writer).await.entry("plan").is_some());
+        });
+    }
+}
+
+#[test]
+fn a_demoted_admin_cannot_have_a_move_delete_a_document() {
+    theft(async |cluster| {
+        let mut scene = demote(cluster, [Role::Admin, Role::Writer], false).await;
+        let upload = scene.upload;
+        scene.backdate(Fact::Freed { upload, blobs: vec![0], epoch: scene.before }).await;
+        revoke(&scene.admin, &scene.demoted).await;
+        assert_eq!(scene.admin.read("plan").await.unwrap(), b"a source");
+    });
+}
+
+#[test]
+fn a_demoted_admin_cannot_enrol_an_admin() {
+    for syncs in [true, false] {
+        theft(async |cluster| {
+            let mut scene = demote(cluster, [Role::Admin, Role::Writer], syncs).await;
+            let (Scene { admin, demoted, forger, .. }, spare) = (&scene, spare_keys());
+            let enrolment = forger.enrolment(demoted, admin, spare.identity().pairing, Role::Admin);
+            scene.backdate(Fact::Enrol(Box::new(enrolment))).await;
+            revoke(&scene.admin, &scene.demoted).await;
+            let joiner = cluster.join(&scene.admin, Role::Writer).await;
+            for node in [&scene.admin, &joiner] {
+                assert!(node.space().devices().iter().all(|it| it.id != spare.id()));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_device_that_has_written_as_a_reader_cannot_delete_a_document() {
+    theft(async |cluster| {
+        let mut scene = demote(cluster, [Role::Writer, Role::ReadOnly], true).await;
+        let (doc, parents) = (scene.live.doc, vec![scene.live.id]);
+        let deletion = Version { doc, id: Default::default(), parents, generation: 1, node: None };
+        scene.backdate(Fact::Version(deletion)).await;
+        assert!(scene.admin.entry("plan").is_some());
+    });
+}

@@ -1,0 +1,134 @@
+//! `done` rests on nothing that only its target vouched for.
+
+use cranny_engine::Stage;
+use cranny_format::{
+    enrolment::Role,
+    epoch::{Epoch, StoreState},
+    manifest::{Fact, JOB_PIECES},
+};
+use cranny_sim::{Action, Cluster, Node, Verb};
+
+use super::{Forger, last_upload, readable, revoke_stolen, spare_keys, theft};
+use crate::script::{epoch, is_content, on, revoke, team, until};
+
+/// An admin with a document, and the thief of another admin.
+async fn scene(cluster: &Cluster) -> (Node, Node, Forger<'_>) {
+    let (admin, [stolen, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
+    writer.write("plan", "a source").await.unwrap();
+    cluster.settle().await;
+    writer.go_away();
+    let forger = Forger::steal(cluster, &stolen).await;
+    (admin, stolen, forger)
+}
+
+/// Deletes the markers, which would otherwise give the lie away.
+fn erase_markers(forger: &Forger<'_>) {
+    for store in forger.cluster.world().stores() {
+        forger.epoch.strata().for_each(|it| store.poke(it.key.marker().name, None));
+    }
+}
+
+async fn revoke_and_check(admin: &Node, stolen: &Node, forger: &Forger<'_>) {
+    revoke_stolen(admin, stolen).await;
+    assert_eq!(readable(forger.cluster, &forger.loot).await, []);
+    assert_eq!(admin.read("plan").await.unwrap(), b"a source");
+}
+
+#[test]
+fn epochs_that_a_stolen_admin_flags_as_empty_are_moved() {
+    theft(async |cluster| {
+        let (admin, stolen, mut forger) = scene(cluster).await;
+        erase_markers(&forger);
+        forger.issue(&admin, |it| it.ancestors.iter_mut().for_each(|it| it.emptied = true)).await;
+        revoke_and_check(&admin, &stolen, &forger).await;
+    });
+}
+
+#[test]
+fn epochs_that_a_stolen_admin_reports_as_cleared_are_moved() {
+    theft(async |cluster| {
+        let (admin, stolen, mut forger) = scene(cluster).await;
+        erase_markers(&forger);
+        forger.issue(&admin, |_| {}).await;
+        let below = forger.epoch.id();
+        forger.append(vec![Fact::Cleared { below, moves: true }], Vec::new()).await;
+        admin.sync().await.unwrap();
+        revoke_and_check(&admin, &stolen, &forger).await;
+    });
+}
+
+#[test]
+fn a_store_that_a_stolen_admin_calls_destroyed_is_cleared() {
+    theft(async |cluster| {
+        let (admin, stolen, mut forger) = scene(cluster).await;
+        let write_off = |epoch: &mut Epoch| {
+            let store = cluster.store(2).spec().id;
+            epoch.stores.iter_mut().find(|it| it.id == store).unwrap().state =
+                StoreState::Destroyed;
+            epoch.stratum.homes.retain(|it| *it != store);
+            epoch.stratum.stores.retain(|it| *it != store);
+        };
+        forger.issue(&admin, write_off).await;
+        revoke_and_check(&admin, &stolen, &forger).await;
+    });
+}
+
+#[test]
+fn pieces_that_a_stolen_writer_reported_of_an_earlier_move_are_moved() {
+    theft(async |cluster| {
+        let (admin, [stolen, first]) = team(cluster, [Role::Writer; 2]).await;
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        admin.write("plan", "a source").await.unwrap();
+        let (blob, before) = (puts.caught()[0].name, epoch(&admin));
+        admin.space().revoke(&[first.id()], Some(0)).unwrap();
+        until(cluster, "a rotation", || epoch(&stolen) != before).await;
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let (below, pieces) = (forger.epoch.id(), (0..JOB_PIECES).collect());
+        forger.append(vec![Fact::Progress { below, moves: true, pieces }], Vec::new()).await;
+        admin.sync().await.unwrap();
+        // In a large space it would not be among the few names that the admin asks for.
+        let copy = cluster.store(0).peek(blob);
+        cluster.world().stores().iter().for_each(|store| store.poke(blob, None));
+        admin.reach(&first, Stage::Done).await;
+        cluster.store(0).poke(blob, Some(copy.unwrap()));
+        revoke_and_check(&admin, &stolen, &forger).await;
+    });
+}
+
+#[test]
+fn blobs_that_a_stolen_admin_calls_long_freed_are_deleted() {
+    theft(async |cluster| {
+        let (admin, [stolen, first]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let long_ago = epoch(&admin);
+        revoke(&admin, &first).await;
+        admin.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let freed =
+            Fact::Freed { upload: last_upload(cluster, &admin), blobs: vec![0], epoch: long_ago };
+        forger.append(vec![freed], Vec::new()).await;
+        revoke_stolen(&admin, &stolen).await;
+        assert_eq!(readable(cluster, &forger.loot).await, []);
+    });
+}
+
+#[test]
+fn a_stolen_admin_cannot_have_a_made_up_admin_finish_its_revocation() {
+    theft(async |cluster| {
+        let (admin, stolen, mut forger) = scene(cluster).await;
+        erase_markers(&forger);
+        forger.issue(&admin, |epoch| epoch.admins.push(spare_keys().identity())).await;
+        forger.keys = spare_keys();
+        admin.start_idle();
+        admin.opened().await.unwrap();
+        let pretend = |epoch: &mut Epoch| {
+            epoch.admins.retain(|it| it.id() != stolen.id());
+            epoch.revocations.insert(stolen.id(), [].into());
+            epoch.stratum.excluded.insert(stolen.id());
+            epoch.ancestors.iter_mut().for_each(|it| it.emptied = true);
+        };
+        forger.issue(&admin, pretend).await;
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke_and_check(&admin, &stolen, &forger).await;
+    });
+}

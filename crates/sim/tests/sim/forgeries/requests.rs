@@ -1,0 +1,91 @@
+//! Whom a revocation puts out, and that they stay out.
+
+use cranny_engine::Stage;
+use cranny_format::{enrolment::Role, epoch::Epoch, manifest::Fact};
+
+use super::{Forger, is_revoked, keys, readable, revoke_stolen, theft, top};
+use crate::script::{epoch, revoke, secs, team, until};
+
+#[test]
+fn a_stolen_admin_cannot_undo_a_revocation() {
+    for admin_slept in [false, true] {
+        theft(async |cluster| {
+            let (admin, [stolen, first]) = team(cluster, [Role::Admin, Role::Writer]).await;
+            let loot = first.steal_keys().unwrap();
+            admin.machine().set_online(!admin_slept);
+            revoke(&stolen, &first).await;
+            cluster.world().sleep(secs(30)).await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            admin.machine().set_online(true);
+            // Its own request lapses with its role.
+            let demote_self_and_forget = |epoch: &mut Epoch| {
+                epoch.stratum.roles.insert(stolen.id(), Role::Writer);
+                epoch.admins.retain(|it| it.id() != stolen.id());
+                epoch.revocations.clear();
+                epoch.stratum.excluded.clear();
+                epoch.recipients.insert(first.id());
+            };
+            forger.issue(&admin, demote_self_and_forget).await;
+            revoke_stolen(&admin, &stolen).await;
+            admin.write("after", "a new source").await.unwrap();
+            assert!(!top(cluster, &admin).recipients.contains(&first.id()));
+            assert_eq!(admin.stage(&first), Some(Stage::Done));
+            assert_eq!(readable(cluster, &loot).await, []);
+        });
+    }
+}
+
+#[test]
+fn a_members_phone_puts_out_only_that_members_devices() {
+    theft(async |cluster| {
+        let (founder, [deputy, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let phone = cluster.join_mine(&founder, Role::ReadOnly).await;
+        let desk = cluster.join_mine(&founder, Role::Admin).await;
+        let intern = cluster.join(&desk, Role::Writer).await;
+        cluster.settle().await;
+        phone.revoke_all(std::slice::from_ref(&founder), Some(0)).await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        let nodes = [&founder, &desk, &phone, &deputy, &writer, &intern];
+        let revoked = nodes.map(|node| is_revoked(&writer, node));
+        assert_eq!(revoked, [true, true, false, false, false, false]);
+        intern.write("still in", "a new source").await.unwrap();
+
+        // Any of those that stay could be a thief's, which only an admin can say.
+        assert_eq!(phone.stage(&founder), Some(Stage::CutOff));
+        assert!(deputy.space().revocation(founder.id()).unwrap().undecided.contains(&writer.id()));
+        revoke(&deputy, &founder).await;
+        phone.reach(&founder, Stage::Done).await;
+        assert!(!is_revoked(&phone, &writer));
+    });
+}
+
+#[test]
+fn a_request_that_its_author_had_no_right_to_make_stays_void_after_a_promotion() {
+    theft(async |cluster| {
+        let (admin, [climber, victim]) = team(cluster, [Role::Writer; 2]).await;
+        let mut forger = Forger::steal(cluster, &climber).await;
+        let request = Fact::Revoke([(keys(&victim).id(), [].into())].into());
+        forger.append(vec![request], Vec::new()).await;
+        admin.sync().await.unwrap();
+        let before = epoch(&admin);
+        admin.space().set_role(climber.id(), Role::Admin).unwrap();
+        until(cluster, "the promotion", || epoch(&admin) != before).await;
+        cluster.world().sleep(secs(60)).await;
+        assert!(!is_revoked(&admin, &victim));
+        victim.write("still in", "a new source").await.unwrap();
+    });
+}
+
+#[test]
+fn since_now_does_not_drift_while_the_revoker_is_off() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        admin.machine().set_online(false);
+        admin.revoke(&stolen).await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        let accomplice = cluster.join_mine(&stolen, Role::Writer).await;
+        admin.machine().set_online(true);
+        admin.reach(&stolen, Stage::Done).await;
+        assert_eq!(admin.stage(&accomplice), Some(Stage::Done));
+    });
+}
