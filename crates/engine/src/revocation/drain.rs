@@ -105,6 +105,11 @@ impl Space {
 
     /// Reads the logs below an epoch on every home store, and closes them if they have drained.
     async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
+        self.with(|state| {
+            let excluded = state.epochs.strata[&epoch].excluded.iter().copied();
+            state.check_can_cut(excluded.filter(|device| !state.is_gone(*device)))
+        })?;
+        
         self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch));
         let old_logs = |state: &State| {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, MemberId,
+    DeviceId, MemberId, VersionId,
     enrolment::{Enrolment, Profile, Role},
     epoch::{EpochId, Revocations, Stratum},
     keys::Identity,
@@ -170,6 +170,13 @@ impl Roster {
             next.extend(unspared.filter(|child| revoked.insert(*child)));
         }
         revoked
+    }
+
+    /// Whether a version's id names a device other than the one that signed it. Readers would keep
+    /// whichever of the two versions they read first.
+    pub fn is_anothers(&self, version: VersionId, signer: DeviceId) -> bool {
+        let authors = version.authors();
+        !authors.contains(&signer) && self.devices.range(authors).next().is_some()
     }
 
     /// The devices that `sponsor` enrolled.
