@@ -148,7 +148,7 @@ impl Rig {
 
     /// Runs `cranny check`, and records the files that it calls damaged.
     async fn check(&self, daemon: &Daemon, flags: &[&str]) -> Result<Answer> {
-        let args = [&["check", FOLDER, "--timeout=90s"], flags].concat();
+        let args = [&["check", FOLDER, "--timeout=3m"], flags].concat();
         let answer = self.for_script(daemon, &args).await?;
         for path in answer.field("damaged")?.as_array().into_iter().flatten().filter_map(path_in) {
             self.record.add(Fact::Damaged { device: daemon.device, path });
