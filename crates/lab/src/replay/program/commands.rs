@@ -92,8 +92,8 @@ impl Rig {
             Request::IsUnshared(Shared { path, .. }) => {
                 return Ok(json!(run(&["unshare", &place(&path), BRIEF]).await.is_ok()));
             }
-            Request::IsRelaying => return Ok(json!(self.recent_traffic()?.is_relay(device))),
-            Request::IsRotating => return Ok(json!(self.recent_traffic()?.is_granting(device))),
+            Request::IsRelaying => return Ok(json!(self.is_relaying(device)?)),
+            Request::IsRotating => return Ok(json!(self.is_granting(device)?)),
             Request::CatchUp => {}
             request => bail!("the real program has no command for {request:?}"),
         }
