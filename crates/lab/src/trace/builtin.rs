@@ -57,6 +57,8 @@ pub enum Name {
     FullStores,
     /// A few devices edit the same files, some of them large or held open, on a slow link.
     SameFiles,
+    /// Every device but one is away half of the time, through three revocations.
+    ComeAndGo,
     /// 2,000 devices, 500 of them writing, and five revocations.
     Storm,
     /// The storm, with a home store killed.
@@ -176,6 +178,7 @@ impl Name {
             Self::SameFiles => {
                 (Shape { latency_ms: [150.0, 1500.0], ..FEW }, 4, troubles::same_files)
             }
+            Self::ComeAndGo => (TROUBLED, 8, troubles::come_and_go),
             Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),
             Self::StormRelays => (storm::SHAPE, 14, storm::relays_killed),
@@ -294,16 +297,21 @@ pub(super) fn device_faults(b: &mut Builder, spared: &[DeviceNo]) {
         let mut t = b.rng.random_range(0.0..b.part(0.5));
         while t < b.part(0.9) {
             let seconds = (b.rng.random_range(b.part(0.005)..b.part(0.1)) * 10.0).round() / 10.0;
-            let (fault, cure) = match b.rng.random_range(0..3) {
-                0 => (Op::Kill { device }, Op::Restart { device }),
-                1 => (Op::Offline { device }, Op::Online { device }),
-                _ => (Op::Pause { device: Some(device), store: None, seconds }, Op::Wait),
-            };
-            b.at(t, fault);
-            b.at(t + seconds, cure);
+            take_out(b, device, t, seconds);
             t += seconds + b.rng.random_range(b.part(0.1)..b.part(0.6));
         }
     }
+}
+
+/// Kills a device, cuts it off or freezes it, for a time.
+pub(super) fn take_out(b: &mut Builder, device: DeviceNo, t: f64, seconds: f64) {
+    let (fault, cure) = match b.rng.random_range(0..3) {
+        0 => (Op::Kill { device }, Op::Restart { device }),
+        1 => (Op::Offline { device }, Op::Online { device }),
+        _ => (Op::Pause { device: Some(device), store: None, seconds }, Op::Wait),
+    };
+    b.at(t, fault);
+    b.at(t + seconds, cure);
 }
 
 /// One store at a time is killed or frozen, one home is wiped, and once most homes are out.

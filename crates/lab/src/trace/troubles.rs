@@ -1,9 +1,10 @@
-//! Traces in which stores stay up and serve badly, and in which users get in each other's way.
+//! Traces in which stores stay up and serve badly, and in which users are hard to serve.
 
 use rand::RngExt;
 
 use super::{
     HOMES, Op,
+    builtin::take_out,
     load::{Builder, archived},
 };
 
@@ -118,4 +119,19 @@ pub(super) fn same_files(b: &mut Builder) {
     b.write(b.part(0.12), 0, path);
     let store = b.rng.random_range(0..b.shape.stores);
     b.at(b.part(0.6), Op::StoreSilent { store, seconds: b.part(0.25) });
+}
+
+/// Laptops sleep through changes of keys and wake for a short while, relays and movers among them.
+pub(super) fn come_and_go(b: &mut Builder) {
+    for (rank, moment) in [(0, 0.15), (1, 0.4), (2, 0.65)] {
+        b.steal_and_revoke(b.part(moment), 0, b.writer(rank));
+    }
+    for device in 1..b.shape.devices {
+        let mut t = b.rng.random_range(0.0..b.part(0.25));
+        while t < b.part(0.85) {
+            let away = b.rng.random_range(b.part(0.02)..b.part(0.4)).min(b.part(0.95) - t).ceil();
+            take_out(b, device, t, away);
+            t += away + b.rng.random_range(b.part(0.02)..b.part(0.3));
+        }
+    }
 }
