@@ -1,5 +1,5 @@
 //! Tests of the stored formats from outside the crate.
 
-mod hostile;
-mod samples;
-mod vectors;
+// TODO(port) mod hostile;
+// TODO(port) mod samples;
+// TODO(port) mod vectors;

@@ -16,13 +16,6 @@ impl Epochs {
                 keep_roots(epoch, earlier);
             }
         }
-        // Nobody else has rotated in between, and a count that is too high would hide their grants.
-        if epoch.stratum.parents.iter().all(|parent| self.records.contains_key(parent)) {
-            for (issuer, count) in epoch.rotations.iter_mut().filter(|it| *it.0 != epoch.issuer) {
-                let known = self.records.values().filter_map(|it| it.rotations.get(issuer));
-                *count = known.max().copied().unwrap_or(0).min(*count);
-            }
-        }
     }
 }
 
@@ -41,11 +34,6 @@ fn keep_roots(epoch: &mut Epoch, earlier: &Epoch) {
     for root in &earlier.roots {
         if epoch.roots.iter().all(|listed| listed.identity != root.identity) {
             epoch.roots.push(root.clone());
-        }
-    }
-    for endorsement in &earlier.endorsements {
-        if !epoch.endorsements.contains(endorsement) {
-            epoch.endorsements.push(endorsement.clone());
         }
     }
 }
