@@ -223,7 +223,7 @@ impl Space {
             (state.identity(device), state.authority.roster().rotations().get(&self.me).copied())
         });
         let (Some(identity), Some(count)) = (identity, count) else { return Ok(()) };
-        
+
         let (pair, top) = (self.keys.pair(&identity), self.top());
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());

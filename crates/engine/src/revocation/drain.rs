@@ -109,7 +109,7 @@ impl Space {
             let excluded = state.epochs.strata[&epoch].excluded.iter().copied();
             state.check_can_cut(excluded.filter(|device| !state.is_gone(*device)))
         })?;
-        
+
         self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch));
         let old_logs = |state: &State| {

@@ -105,6 +105,4 @@ impl State {
             "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`",
         ))
     }
-
-
 }

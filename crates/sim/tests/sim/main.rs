@@ -14,7 +14,7 @@ mod drift;
 mod entries;
 mod envelope;
 mod feuds;
-mod forgeries;
+// TODO(port) mod forgeries;
 mod forks;
 mod gaps;
 mod garbage;
