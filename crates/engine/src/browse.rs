@@ -46,6 +46,13 @@ impl Space {
         Ok(describe(version, self.version_row(version)?).map(|(_, revision)| revision))
     }
 
+    /// Whether the first chunk of a kept version got smaller when it was stored, as noise does not.
+    pub fn starts_compressed(&self, version: VersionRef) -> Result<bool> {
+        let row = self.version_row(version)?;
+        let first = row.content().and_then(|content| content.chunks.first());
+        Ok(first.is_some_and(|chunk| chunk.stored < chunk.size))
+    }
+
     /// Every kept version, grouped by document.
     pub fn revisions(&self) -> impl Iterator<Item = Result<Revision>> + use<> {
         self.generations(Table::Version.key(())).map(|row| row.map(|(_, revision)| revision))

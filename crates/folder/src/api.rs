@@ -47,6 +47,11 @@ pub struct FolderStatus {
 }
 
 impl FolderStatus {
+    /// How many overwritten files wait for the user to confirm or undo that.
+    pub fn held_overwrites(&self) -> u64 {
+        self.waiting.iter().filter(|one| one.reason == WaitReason::OverwriteBrake).count() as u64
+    }
+
     /// Whether something stays as it is until the user acts.
     pub fn needs_attention(&self) -> bool {
         let passes = |reason| matches!(reason, WaitReason::Open | WaitReason::Merge);
@@ -136,12 +141,14 @@ pub enum WaitReason {
     Merge,
     #[error("it is one of many files deleted at once")]
     DeletionBrake,
+    #[error("it is one of many files that were emptied or turned into noise at once")]
+    OverwriteBrake,
 }
 
 impl WaitReason {
     /// Whether what waits is a change that only this device has.
     pub fn is_unsaved(self) -> bool {
-        matches!(self, Self::DatabaseOpen | Self::DeletionBrake)
+        matches!(self, Self::DatabaseOpen | Self::DeletionBrake | Self::OverwriteBrake)
     }
 }
 
@@ -247,6 +254,8 @@ pub enum Event {
     Skipped(Skipped),
     /// This many deletions now wait for the user.
     DeletionsHeld(u64),
+    /// Files that were overwritten have begun to wait for the user.
+    OverwritesHeld,
     /// Syncing stopped, for this reason.
     Paused(String),
     /// Syncing goes on.

@@ -21,6 +21,9 @@ const LOG_ENDINGS: [&str; 3] = ["-wal", "-journal", ".wal"];
 /// The same for SQLite's index of its log, which it rebuilds whenever it opens the database.
 const INDEX_ENDING: &str = "-shm";
 
+/// Enough of a file's start to tell its kind.
+const HEAD_BYTES: u64 = 16;
+
 /// A database is a whole number of pages, and those are multiples of this.
 const PAGE_BYTES_MIN: u64 = 512;
 
@@ -99,11 +102,11 @@ impl Examiner<'_> {
         let space = &self.shared.space;
         let shown = space.entry(&main)?;
         let is_marked = match main_stamp {
-            Some(stamp) => is_database(&self.tree.head(&main, &stamp)),
+            Some(stamp) => is_database(&self.tree.head(&main, &stamp, HEAD_BYTES)),
             None => shown.as_ref().and_then(|entry| entry.file).is_some_and(|f| is_paged(f.size)),
         };
         let log = logs.into_iter().find(|(stamp, log)| {
-            let head = self.tree.head(log, stamp);
+            let head = self.tree.head(log, stamp, HEAD_BYTES);
             LOG_MARKS.iter().any(|mark| head.starts_with(mark))
                 || is_marked && head.iter().any(|byte| *byte != 0)
         });

@@ -125,6 +125,7 @@ impl Examiner<'_> {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
                 verdict => verdict == Verdict::Remnant,
             };
+            facts.remnant |= self.shared.state.lock().overwrites.is_undone(path, stamp);
         }
         if let Some(record) = &facts.record
             && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))

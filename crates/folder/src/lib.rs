@@ -30,6 +30,7 @@ mod limits;
 mod loans;
 mod lookup;
 mod merge;
+mod overwrites;
 mod past;
 mod plan;
 mod prose;

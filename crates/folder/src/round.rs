@@ -112,6 +112,7 @@ impl Round<'_> {
             }
             all.append(&mut cases);
         }
+        self.examiner.brake_overwrites(&mut all)?;
         Ok(all)
     }
 
@@ -337,7 +338,13 @@ impl Round<'_> {
             if case.step != Step::Vanish {
                 self.report.again.push(case.path);
             } else if let Some(to) = moves.remove(&case.path) {
-                pushes.push(Outgoing::new(to, Some(case)));
+                // Ransomware renames what it encrypts. As a deletion, that meets the other brake.
+                if self.examiner.destroys(&to, &case)? {
+                    self.report.again.push(case.path);
+                    pushes.push(Outgoing::new(to, None));
+                } else {
+                    pushes.push(Outgoing::new(to, Some(case)));
+                }
             } else if case.facts.outdated {
                 // An edit beats a deletion.
                 self.forget(&case);

@@ -24,6 +24,7 @@ use crate::{
     job::{Jobs, Report},
     limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT},
     loans::Loans,
+    overwrites::Overwrites,
     plan::Wish,
     queue::{Queue, Retry, Touches},
     shuffles::Shuffles,
@@ -60,6 +61,7 @@ pub struct State {
     pub loans: Loans,
     pub vanished: Vanished,
     pub shuffles: Shuffles,
+    pub overwrites: Overwrites,
     pub adoption: Adoption,
     /// The tally that an earlier enrolment left in the folder.
     pub former: HashSet<Fingerprint>,
@@ -136,6 +138,7 @@ impl State {
             loans: Loans::default(),
             vanished: Vanished::default(),
             shuffles: Shuffles::default(),
+            overwrites: Overwrites::default(),
             adoption: Adoption::default(),
             former: HashSet::new(),
             wishes: HashMap::new(),
@@ -241,7 +244,9 @@ impl State {
                         false => drop(self.queued.remove(&path)),
                     }
                     self.waiting.insert(path.clone(), reason);
-                    self.patient.add([path], now);
+                    if reason != WaitReason::OverwriteBrake {
+                        self.patient.add([path], now);
+                    }
                 }
                 Trouble::Skip(reason) => {
                     self.waiting.remove(&path);

@@ -5,15 +5,15 @@ use serde_json::json;
 
 use crate::{context::Context, words::count};
 
-/// Confirm or undo a mass deletion that Cranny is holding back
+/// Confirm or undo a mass deletion or overwriting that Cranny is holding back
 #[derive(clap::Args)]
 pub struct Args {
     /// The space
     folder: PathBuf,
-    /// Delete the files on every device
+    /// Delete or overwrite the files on every device
     #[arg(long, conflicts_with = "undo")]
     confirm: bool,
-    /// Fetch the files again
+    /// Fetch the files again, in place of whatever overwrote them
     #[arg(long)]
     undo: bool,
 }
@@ -21,20 +21,30 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let session = cx.whole_session(&args.folder).await?;
     cx.catch_up(&session).await?;
-    let held = session.folder.scan().await?.held_deletions;
+    let folder = &session.folder;
+    let status = folder.scan().await?;
     if args.confirm {
-        let files = cx.retry(|| session.folder.confirm_deletions()).await?;
+        let deleted = cx.retry(|| folder.confirm_deletions()).await?;
+        let overwritten = cx.retry(|| folder.confirm_overwrites()).await?;
         super::sync::pass(cx, &session).await?;
+        let also = (overwritten > 0).then(|| format!(" and overwrote {overwritten}"));
         cx.say(
-            json!({"confirmed": files}),
-            format!("Deleted {} everywhere.", count(files, "file")),
+            json!({"confirmed": deleted + overwritten}),
+            format!("Deleted {}{} everywhere.", count(deleted, "file"), also.unwrap_or_default()),
         );
     } else if args.undo {
-        let files = cx.retry(|| session.folder.undo_deletions()).await?;
+        let files = cx.retry(|| folder.undo_deletions()).await?
+            + cx.retry(|| folder.undo_overwrites()).await?;
         super::sync::pass(cx, &session).await?;
         cx.say(json!({"undone": files}), format!("Brought back {}.", count(files, "file")));
     } else {
-        cx.say(json!({"held_deletions": held}), format!("{} held.", count(held, "deletion")));
+        let (deleted, overwritten) = (status.held_deletions, status.held_overwrites());
+        let also =
+            (overwritten > 0).then(|| format!(" and {}", count(overwritten, "overwritten file")));
+        cx.say(
+            json!({"held_deletions": deleted, "held_overwrites": overwritten}),
+            format!("{}{} held.", count(deleted, "deletion"), also.unwrap_or_default()),
+        );
     }
     Ok(())
 }

@@ -167,6 +167,10 @@ impl Log<'_> {
                 return self.line(label, "paused", None, Some(self.if_named(why)));
             }
             FileEvent::Resumed => ("resumed", None),
+            FileEvent::OverwritesHeld => {
+                let why = "Many files were emptied or turned into noise. See `cranny deletions`.";
+                return self.line(label, "overwrites-held", None, Some(why.to_owned()));
+            }
             FileEvent::DeletionsHeld(files) => {
                 let why = format!(
                     "{} gone at once. See `cranny deletions`.",

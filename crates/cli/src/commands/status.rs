@@ -69,7 +69,8 @@ async fn look(cx: &Context, slot: &Slot, in_any_case: bool) -> (Report, Option<F
             return Ok(Report::of_open(&session, files, Some(held)).unchecked());
         }
         // The daemon hears of a change a moment after it is made, and a look closes that gap.
-        if in_any_case || !cx.is_running() || files.files <= QUICK_LOOK_FILES_MAX {
+        let is_trusted = cx.is_running() && session.folder.hears_every_change();
+        if in_any_case || !is_trusted || files.files <= QUICK_LOOK_FILES_MAX {
             let looked = cx.showing(|| "Looking for changes".to_owned(), session.folder.scan());
             files = FolderStatus { scanning: false, ..looked.await? };
         }

@@ -2,7 +2,7 @@
 
 use cranny_device::Session;
 use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status};
-use cranny_folder::{FolderStatus, Waiting};
+use cranny_folder::{Conflict, ConflictKind, FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath};
 use serde_json::{Value, json};
 
@@ -22,6 +22,8 @@ pub(super) struct Details {
     space: Status,
     roster: Vec<DeviceInfo>,
     held: Option<Vec<(DeviceId, u64)>>,
+    /// Whose version each conflict copy is.
+    authors: Vec<Option<DeviceId>>,
     /// The files that a link may open, each with that link.
     links: Vec<(DocPath, LinkInfo)>,
 }
@@ -30,7 +32,20 @@ impl Details {
     pub fn of(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Self {
         let space = &session.space;
         let (notices, links) = (Notices::of(session), links(space));
-        Self { files, notices, space: space.status(), roster: space.devices(), held, links }
+        let author = |conflict: &Conflict| match conflict.kind {
+            ConflictKind::CopyOf(_) => Some(space.entry(&conflict.path).ok()??.author),
+            ConflictKind::DeletedElsewhere => None,
+        };
+        let authors = files.conflicts.iter().map(author).collect();
+        Self {
+            authors,
+            files,
+            notices,
+            space: space.status(),
+            roster: space.devices(),
+            held,
+            links,
+        }
     }
 
     /// The fields of [`Self::json`] for a space that is not open. Each is null or an empty list, so
@@ -40,12 +55,12 @@ impl Details {
             "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
             "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
             "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
-            "notices": [], "waiting": [],
+            "notices": [], "waiting": [], "held_overwrites": null,
         })
     }
 
     pub fn json(&self) -> Value {
-        let Self { files, notices, space, roster, held, links } = self;
+        let Self { files, notices, space, roster, held, links, .. } = self;
         let name = |id| words::device_in(roster, id);
         let revocations = space.revocations.iter().map(|revocation| {
             json!({
@@ -54,8 +69,9 @@ impl Details {
                 "waiting_for": revocation.waiting_for,
             })
         });
-        let conflicts =
-            files.conflicts.iter().map(|c| json!({"path": c.path, "why": c.kind.to_string()}));
+        let conflicts = self.conflicts().map(|(conflict, author)| {
+            json!({"path": conflict.path, "author": author, "why": conflict.kind.to_string()})
+        });
         let skipped =
             files.skipped.iter().map(|s| json!({"path": s.path, "why": s.reason.to_string()}));
         let waiting = files.waiting.iter().map(|Waiting { path, reason }| {
@@ -69,6 +85,7 @@ impl Details {
             "queued_paths": files.queued_paths,
             "fetching": files.fetching,
             "held_deletions": files.held_deletions,
+            "held_overwrites": files.held_overwrites(),
             "conflicts": conflicts.collect::<Value>(),
             "skipped": skipped.collect::<Value>(),
             "waiting": waiting.collect::<Value>(),
@@ -82,6 +99,12 @@ impl Details {
         })
     }
 
+    /// Each conflict, with the name of the device that wrote the copy.
+    fn conflicts(&self) -> impl Iterator<Item = (&Conflict, Option<String>)> {
+        let names = self.authors.iter().map(|id| id.map(|id| words::device_in(&self.roster, id)));
+        self.files.conflicts.iter().zip(names)
+    }
+
     /// What needs the user.
     pub fn problems(&self) -> Vec<String> {
         let Self { files, space, roster, .. } = self;
@@ -90,14 +113,17 @@ impl Details {
         let mut lines = few(queued.map(|path| format!("Queued: {}", safe(path))));
         let waiting = files.waiting.iter();
         lines.extend(few(waiting.map(|w| safe(format!("Waiting: {} ({})", w.path, w.reason)))));
-        lines.extend(few(files
-            .conflicts
-            .iter()
-            .map(|c| safe(format!("Conflict: {} ({})", c.path, c.kind)))));
+        lines.extend(few(self.conflicts().map(|(conflict, author)| {
+            let whose = author.map(|author| format!("{author}'s version, ")).unwrap_or_default();
+            safe(format!("Conflict: {} ({whose}{})", conflict.path, conflict.kind))
+        })));
         lines.extend(few(files
             .skipped
             .iter()
             .map(|s| safe(format!("Skipped: {} ({})", s.path, s.reason)))));
+        if let held @ 1.. = files.held_overwrites() {
+            lines.push(format!("{} held. {DELETIONS_HINT}", count(held, "overwritten file")));
+        }
         if files.held_deletions > 0 {
             lines.push(format!(
                 "{} held. {DELETIONS_HINT}",

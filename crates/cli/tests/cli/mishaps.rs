@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{World, holds_text};
+use crate::harness::{World, field, holds_text};
 
 #[test]
 fn stores_restored_to_last_week_are_reported_and_later_writes_still_arrive() {
@@ -72,4 +72,33 @@ fn a_database_that_a_crash_left_behind_is_removed() {
     [&stray, &other].iter().for_each(|path| fs::write(path, "bytes").unwrap());
     assert!(desk.ok("status").contains("SAFE"));
     assert!(!stray.exists() && other.exists());
+}
+
+#[test]
+fn status_names_what_waits_and_whose_a_conflict_copy_is() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let write_all = |text| (0..21).for_each(|at| desk.write(&format!("news/{at}.txt"), text));
+    write_all("words");
+    desk.ok("sync");
+    laptop.ok("sync");
+    let open = fs::File::options().append(true).open(desk.dir.join("news/draft.txt")).unwrap();
+    laptop.write("news/draft.txt", "ben's");
+    laptop.ok("sync");
+    write_all("");
+    assert!(desk.exits(75, "sync").out.contains("21 overwritten files held"));
+    let waiting = desk.json("status")[0]["waiting"].as_array().unwrap().clone();
+    let causes = field(&waiting, "cause");
+    assert_eq!(causes, [&["overwrite-brake"; 21][..], &["open"]].concat());
+
+    desk.ok("deletions news --undo");
+    assert_eq!(desk.read("news/0.txt").unwrap(), "words");
+    assert!(desk.exits(75, "sync").out.contains("Waiting: draft.txt (a program has it open"));
+    drop(open);
+    desk.write("news/draft.txt", "ana's");
+    desk.ok("sync");
+    let conflict = &desk.json("status")[0]["conflicts"][0];
+    let copy = desk.read(&format!("news/{}", conflict["path"].as_str().unwrap())).unwrap();
+    assert!(conflict["author"].as_str().unwrap().starts_with(&copy[..3]), "{conflict}: {copy}");
 }

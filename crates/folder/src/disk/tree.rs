@@ -17,9 +17,6 @@ use crate::{Error, SkipReason, examine::ancestors};
 /// The directory, inside the client's, for files on their way in or out.
 const STAGING_DIRECTORY: &str = "staging";
 
-/// Enough of a file's start to tell its kind.
-const HEAD_BYTES: u64 = 16;
-
 /// An open folder. If its drive goes away, calls fail: they never reach the bare mount point.
 pub struct Tree {
     root: Directory,
@@ -110,11 +107,10 @@ impl Tree {
         Ok(file)
     }
 
-    /// The first few bytes of a file, or none if it is no longer as stamped.
-    pub fn head(&self, path: &DocPath, stamp: &Stamp) -> Vec<u8> {
+    /// The first bytes of a file, or none if it is no longer as stamped.
+    pub fn head(&self, path: &DocPath, stamp: &Stamp, bytes: u64) -> Vec<u8> {
         let mut head = Vec::new();
-        let _ =
-            self.open_file(path, stamp).map(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
+        let _ = self.open_file(path, stamp).map(|file| file.take(bytes).read_to_end(&mut head));
         head
     }
 

@@ -211,3 +211,65 @@ fn a_fetched_file_is_not_replaced_by_one_that_takes_its_path() {
         assert_eq!(names.tree(), [("published/notes".into(), "fetched".into())].into());
     });
 }
+
+/// Saves 30 documents, half of them photographs, and returns their names.
+async fn save_documents(a: &Desk, b: &Desk) -> Vec<String> {
+    let names: Vec<_> = (0..30).map(|at| format!("{at}.{}", ["txt", "jpg"][at % 2])).collect();
+    for (at, name) in names.iter().enumerate() {
+        let photograph = [&b"\xff\xd8\xff"[..], &noise(at as u8, 3000)].concat();
+        a.write(name, [name.repeat(500).into_bytes(), photograph][at % 2].clone());
+    }
+    sync_all(&[a, b]).await;
+    names
+}
+
+#[test]
+fn turning_many_files_into_noise_or_nothing_is_held() {
+    for size in [3003, 0] {
+        with_two(async |a, b| {
+            let (names, before) = (save_documents(a, b).await, a.tree());
+            names.iter().for_each(|name| a.write(name, noise(99, size)));
+            assert_eq!(a.sync().await.held_overwrites(), 30);
+            a.restart().await;
+            assert_eq!(a.scan().await.unwrap().held_overwrites(), 30);
+            sync_all(&[a, b]).await;
+            assert_eq!(b.tree(), before);
+
+            assert_eq!(a.undo_overwrites().await, Ok(30));
+            assert!(a.tree() == before && a.status().is_in_sync());
+            names.iter().for_each(|name| a.write(name, noise(98, size)));
+            a.sync().await;
+            assert_eq!(a.confirm_overwrites().await, Ok(30));
+            b.sync().await;
+            assert!(b.tree() == a.tree() && b.tree() != before);
+        });
+    }
+}
+
+#[test]
+fn encrypting_and_renaming_many_files_deletes_none_elsewhere() {
+    with_two(async |a, b| {
+        let (names, before) = (save_documents(a, b).await, a.tree());
+        for name in &names {
+            a.write(name, noise(99, 3000));
+            a.rename(name, &format!("{name}.locked"));
+        }
+        sync_all(&[a, b]).await;
+        assert_eq!(a.status().held_deletions, 30);
+        assert!(before.iter().all(|(name, content)| b.read(name).as_ref() == Some(content)));
+    });
+}
+
+#[test]
+fn many_ordinary_edits_meet_no_brake() {
+    with_two(async |a, b| {
+        for seed in [1, 2] {
+            for at in 0..30 {
+                a.write(&format!("{at}.txt"), format!("edition {seed}. ").repeat(99));
+                a.write(&format!("{at}.gpg"), noise(seed, 3000));
+            }
+            sync_all(&[a, b]).await;
+            assert_eq!(a.tree(), b.tree());
+        }
+    });
+}

@@ -256,7 +256,7 @@ fn list(directory: &Path, prefix: &str, tree: &mut BTreeMap<String, String>) {
 }
 
 /// Bytes that neither compress nor merge.
-fn noise(seed: u8, size: usize) -> Vec<u8> {
+pub fn noise(seed: u8, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
     blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
     bytes
