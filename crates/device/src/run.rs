@@ -130,6 +130,7 @@ impl Device {
             let (tidied, (done, wait)) = (session.clone(), tokio::sync::oneshot::channel());
             runtime.offload(Box::new(move || drop(done.send(tidied.tidy()))));
             let _ = wait.await;
+            let _ = session.save_lost_files().await;
             for notice in session.notices().unwrap_or_default() {
                 if told.insert((notice.device.id, notice.cause.clone())) {
                     observe(Event::Noticed(session, &notice));

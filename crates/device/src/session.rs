@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Batch, DeviceInfo, Space};
+use cranny_engine::{Batch, Check, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
 use cranny_format::{DeviceTag, DocPath, decode, encode, enrolment::Role, epoch::StoreState};
 use serde::{Serialize, de::DeserializeOwned};
@@ -139,6 +139,10 @@ impl Session {
             // Links follow the edits that this very pass saved or fetched.
             self.space.tend().await?;
         }
+        self.space.abandon_uploads()?;
+        self.folder.discard_outdated_downloads()?;
+        self.space.replenish().await?;
+        self.save_lost_files().await?;
         self.space.publish_view().await?;
         // This needs every home store, which the sync does not. `status` says while it is owed.
         let _ = self.retire_old_copies().await;
@@ -167,6 +171,15 @@ impl Session {
         Ok(())
     }
 
+    /// Saves again the files whose content the stores have lost, if they are here.
+    pub(crate) async fn save_lost_files(&self) -> Result<()> {
+        let damaged = self.space.lost_files()?;
+        if !damaged.is_empty() {
+            self.folder.mend(&Check { damaged, ..Check::default() }).await?;
+        }
+        Ok(())
+    }
+
     /// Upkeep for a space that stays open. It may block for seconds.
     pub(crate) fn tidy(&self) -> Result<()> {
         self.disk.database().map(|database| database.settle()).transpose()?;
@@ -175,6 +188,9 @@ impl Session {
             self.remember_files(files.files)?;
         }
         self.folder.note_finished_revocations()?;
+        if files.paused.is_none() {
+            self.folder.discard_outdated_downloads()?;
+        }
         cranny_platform::memory::release_freed();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }

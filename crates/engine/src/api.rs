@@ -131,6 +131,12 @@ pub trait Source: Send + Sync {
     /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Names these very bytes, in this run and later ones, if anything can without reading them.
+    /// Only with that is an interrupted upload resumed.
+    fn identity(&self) -> Option<Hash> {
+        None
+    }
+
     /// Called after the last read. An error, as when the file changed meanwhile, drops this one
     /// change.
     fn finish(&self) -> io::Result<()> {

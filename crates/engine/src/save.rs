@@ -47,19 +47,20 @@ impl Space {
         let _reuse = self.claims.begin_reuse();
         let mut rng = self.rng();
         let mut fresh = DocId::random(&mut rng);
-        let (mut plans, mut items) = (Vec::new(), Vec::new());
+        let (mut plans, mut items, mut transfer) = (Vec::new(), Vec::new(), Transfer::new(self));
         for change in &changes {
-            let plan = self.plan(change, &mut fresh)?;
-            if let (Ok(plan), Target::File { source, .. }) = (&plan, &change.target) {
-                items.push(Item {
-                    doc: plan.doc,
-                    source: source.clone(),
-                    reusable: self.reusable(&change.base)?,
-                });
+            let mut plan = self.plan(change, &mut fresh)?;
+            if let (Ok(plan), Target::File { source, path, .. }) = (&mut plan, &change.target) {
+                let reusable = self.reusable(&change.base)?;
+                let mut item = Item { doc: plan.doc, source: source.clone(), reusable };
+                transfer.expect(items.len(), &mut item, path, change.base.is_empty())?;
+                if item.doc != plan.doc {
+                    *plan = Plan::of_new(item.doc);
+                }
+                items.push(item);
             }
             plans.push(plan);
         }
-        let transfer = Transfer::new(self);
         let (runtime, key) = (self.runtime(), self.content_key());
         let stored = content::store(&runtime, &key, &transfer, items);
         let stored = tokio::join!(biased; stored, self.look_ahead()).0?;
@@ -157,7 +158,7 @@ impl Space {
             _ => {}
         }
         let doc = change.base.first().map_or_else(|| next_doc(fresh), |base| base.doc);
-        let mut plan = Plan { doc, parents: BTreeMap::from([(doc, Vec::new())]), generation: 0 };
+        let mut plan = Plan::of_new(doc);
         for base in &change.base {
             plan.parents.entry(base.doc).or_default().push(base.id);
             let generation = self.version_row(*base)?.body.map_or(0, |body| body.generation);
@@ -212,6 +213,10 @@ struct Plan {
 }
 
 impl Plan {
+    fn of_new(doc: DocId) -> Self {
+        Self { doc, parents: BTreeMap::from([(doc, Vec::new())]), generation: 0 }
+    }
+
     /// Adds the new version, and a deletion for each other document that it replaces.
     fn write(
         self,

@@ -217,7 +217,7 @@ impl Space {
             standing_changed: false,
             rare: Vec::new(),
         };
-        let saved = state.chains.saved;
+        let saved = state.chains.surely_saved();
         let result = change(&mut state, &mut update);
         if result.is_ok() && update.standing_changed {
             state.reconsider(&mut update);
@@ -242,8 +242,8 @@ impl Space {
             let (heads, paths) = (heads.into_iter().collect(), paths.into_iter().collect());
             self.reach.emit(Event::Accepted { heads, versions: versions.into(), paths });
         }
-        if state.chains.saved > saved {
-            self.reach.emit(Event::Saved(state.chains.saved));
+        if state.chains.surely_saved() > saved {
+            self.reach.emit(Event::Saved(state.chains.surely_saved()));
         }
         if update.standing_changed {
             // If this fails, the duty that keeps the pickup tries again and reports it.

@@ -84,7 +84,7 @@ impl Space {
             role: state.role(self.me),
             epoch: top.id(),
             written: state.chains.get(self.me).head.sequence,
-            saved: state.chains.saved,
+            saved: state.chains.surely_saved(),
             news_age,
             warnings,
             stores: stores

@@ -136,6 +136,8 @@ impl Folder {
             settled?;
         }
 
+        self.0.discard_partials(|other| path.is_some_and(|path| !other.is_within(path)))?;
+
         let files = |all: Vec<(DocPath, bool)>| all.into_iter().filter(|(_, is_file)| *is_file);
         let mut kept: Vec<_> = files(self.recorded(path).await?).map(|(path, _)| path).collect();
         let removed = files(held).count().saturating_sub(kept.len()) as u64;

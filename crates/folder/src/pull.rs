@@ -9,11 +9,11 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cranny_engine::{Entry, Fetch, VersionRef};
+use cranny_engine::{Entry, Fetch, Revision, VersionRef};
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Event, Result, SkipReason,
+    Error, Event, Folder, Result, SkipReason,
     disk::{Displaced, FileSource, Local, Staged, Stamp, Tree, Trouble},
     examine::{Case, ancestors},
     folder::Shared,
@@ -84,7 +84,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         let old =
             old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
         let staged = Staged::new(tree.clone(), file.attributes, change.case.facts.stamp().as_ref());
-        let staged = staged.of_size(file.size).under(change.loan.clone());
+        let staged = staged.of(version.doc, file.size).under(change.loan.clone());
         let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
@@ -183,6 +183,30 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     tree.flush_parents(edits.iter().map(|edit| &edit.path)).map_err(|t| shared.disk_error(t))?;
     shared.index.commit(&edits, Some(intent))?;
     Ok(edits)
+}
+
+impl Folder {
+    /// Removes what has arrived of files that are deleted, or are here by now. It may block.
+    pub fn discard_outdated_downloads(&self) -> Result<()> {
+        self.0.discard_partials(|_| true)
+    }
+}
+
+impl Shared {
+    /// Removes the interrupted downloads, but for those still to come at paths that `is_kept`.
+    pub fn discard_partials(&self, is_kept: impl Fn(&DocPath) -> bool) -> Result<()> {
+        let is_to_come = |revision: &Revision| {
+            let is_here = |path| {
+                self.index
+                    .record(path)
+                    .is_ok_and(|it| it.is_some_and(|it| it.version == revision.version))
+            };
+            revision.live
+                && revision.path.as_ref().is_some_and(|path| is_kept(path) && !is_here(path))
+        };
+        let is_wanted = |doc| self.space.history(doc).is_ok_and(|all| all.iter().any(is_to_come));
+        self.open_tree()?.discard_partials(is_wanted).map_err(|trouble| self.disk_error(trouble))
+    }
 }
 
 /// The blocking half of a job.

@@ -59,11 +59,12 @@ impl Report {
         files: FolderStatus,
         held: Option<Vec<(DeviceId, u64)>>,
     ) -> Self {
+        let has_lost_files = session.space.lost_files().is_ok_and(|lost| !lost.is_empty());
         let state = match &files {
             FolderStatus { paused: Some(_), .. } => State::Stopped,
             _ if files.queued > files.held_deletions => State::Queued,
             FolderStatus { scanning: true, .. } => State::Looking,
-            _ if files.needs_attention() => State::NeedsAttention,
+            _ if files.needs_attention() || has_lost_files => State::NeedsAttention,
             _ if !files.is_in_sync() => State::Fetching,
             _ => State::InSync,
         };

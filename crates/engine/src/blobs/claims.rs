@@ -1,15 +1,22 @@
 //! The uploads that this run answers for, and those that it relies on or has given up.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::document::UploadId;
 use parking_lot::Mutex;
+
+use super::resume::LargeFile;
 
 #[derive(Default)]
 pub(crate) struct Claims {
     /// Reservations that this run is using or keeping for its next save.
     pub(super) reserved: Mutex<BTreeSet<UploadId>>,
     pub(super) spares: Mutex<Vec<UploadId>>,
+    /// The large files that are on their way up.
+    pub(super) large: Mutex<BTreeMap<UploadId, Arc<LargeFile>>>,
     /// How many saves in progress rely on chunks that are already stored.
     reusers: Mutex<usize>,
     damaged: Mutex<BTreeSet<UploadId>>,

@@ -5,8 +5,10 @@ mod claims;
 mod get;
 mod local;
 mod put;
+mod resume;
 mod throttle;
 mod transfer;
+mod uplink;
 
 use std::sync::Arc;
 
@@ -38,13 +40,14 @@ pub(crate) struct Freight {
     pub budget: Budget,
     lender: Mutex<Option<Arc<Lender>>>,
     throttle: throttle::Throttle,
+    uplink: uplink::Uplink,
     hedges: Semaphore,
 }
 
 impl Default for Freight {
     fn default() -> Self {
-        let (budget, lender, throttle) = Default::default();
-        Self { budget, lender, throttle, hedges: Semaphore::new(HEDGES_MAX) }
+        let (budget, lender, throttle, uplink) = Default::default();
+        Self { budget, lender, throttle, uplink, hedges: Semaphore::new(HEDGES_MAX) }
     }
 }
 

@@ -1,11 +1,12 @@
 //! One save's or one fetch's use of blobs.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_format::{
-    document::{BlobId, Upload, UploadId},
+    DocPath, Hash,
+    document::{BlobId, Chunk, Upload, UploadId},
     epoch::EpochId,
     layout::{SHARDED_SHIFT_MIN, SHARDS, Scheme},
     limits::UNFINISHED_BLOBS_MAX,
@@ -13,9 +14,13 @@ use cranny_format::{
 };
 use parking_lot::Mutex;
 
+use super::{
+    resume::{LargeFile, Put},
+    uplink::Lane,
+};
 use crate::{
     Error, Event, Result, Space, Traffic,
-    content::{Blobs, Budget, SMALL_SHIFT},
+    content::{Blobs, Budget, Item, LARGE_FILE_BYTES, Reservation, SMALL_SHIFT},
     state::uploads::{UploadRow, unfinished_blobs},
     tables::{self, Table},
 };
@@ -32,6 +37,9 @@ pub(crate) struct Transfer {
     described: Vec<Upload>,
     reserved: Mutex<Vec<UploadId>>,
     blobs_put: Arc<Mutex<usize>>,
+    /// The files that have uploads to themselves, by their positions among the items.
+    large: BTreeMap<usize, Arc<LargeFile>>,
+    lane: Lane,
     /// The record of the upload last fetched from. A large file's is long to read for each blob.
     latest_row: Mutex<Option<Arc<UploadRow>>>,
 }
@@ -42,8 +50,60 @@ impl Transfer {
     }
 
     pub fn of_archive(space: &Space, uploads: &[Upload]) -> Self {
-        let (reserved, blobs_put, latest_row) = Default::default();
-        Self { space: space.clone(), described: uploads.to_vec(), reserved, blobs_put, latest_row }
+        let (reserved, blobs_put, large, lane, latest_row) = Default::default();
+        let (space, described) = (space.clone(), uploads.to_vec());
+        Self { space, described, reserved, blobs_put, large, lane, latest_row }
+    }
+
+    /// Lets the upload of the item at `position` be resumed if it is large, and resumes it if it was
+    /// interrupted. An item that `is_new` then gets the document that it had.
+    pub fn expect(
+        &mut self,
+        position: usize,
+        item: &mut Item,
+        path: &DocPath,
+        is_new: bool,
+    ) -> Result<()> {
+        if item.source.size() >= LARGE_FILE_BYTES {
+            let file = Arc::new(LargeFile::new(&self.space, item, path, is_new)?);
+            if let Some(upload) = file.upload() {
+                self.space.claims.large.lock().insert(self.claim(upload), file.clone());
+            }
+            self.large.insert(position, file);
+        }
+        Ok(())
+    }
+
+    async fn reserve_new(&self, wanted: Vec<(u8, u32)>) -> Result<Vec<UploadId>> {
+        let space = &self.space;
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        } else if wanted == [(SMALL_SHIFT, 1)]
+            && let Some(spare) = space.claims.spares.lock().pop()
+        {
+            return Ok(vec![self.claim(spare)]);
+        }
+        // Leaving as much room as is taken means that no crashed upload keeps smaller ones out.
+        let blobs: u64 =
+            wanted.iter().map(|(_, blobs)| u64::from(*blobs)).filter(|it| *it > 1).sum();
+        if blobs > 0 && unfinished_blobs(&*space.db, space.me)? + 2 * blobs > UNFINISHED_BLOBS_MAX {
+            return Err(Error::Waiting(
+                "too many of this device's uploads were interrupted; compact on an admin's device",
+            ));
+        }
+        let epoch = space.hold_clean_epoch().await?.epoch.id();
+        let uploads = Vec::from_iter(wanted.iter().map(|(shift, _)| self.draw(*shift)));
+        let facts = uploads.iter().zip(wanted).map(|(&upload, (_, blobs))| Fact::Reserve {
+            upload,
+            blobs,
+            epoch,
+        });
+        space.publish(facts.collect::<Vec<_>>()).await?;
+        Ok(uploads)
+    }
+
+    fn large_file(&self, upload: UploadId) -> Option<&Arc<LargeFile>> {
+        self.large.values().find(|file| file.upload() == Some(upload))
     }
 
     fn row(&self, id: UploadId) -> Result<Arc<UploadRow>> {
@@ -96,33 +156,38 @@ impl Transfer {
 
 #[async_trait]
 impl Blobs for Transfer {
-    async fn reserve(&self, wanted: Vec<(u8, u32)>) -> Result<Vec<UploadId>> {
-        let space = &self.space;
-        if wanted == [(SMALL_SHIFT, 1)]
-            && let Some(spare) = space.claims.spares.lock().pop()
-        {
-            return Ok(vec![self.claim(spare)]);
-        }
-        // Leaving as much room as is taken means that no crashed upload keeps smaller ones out.
-        let blobs: u64 =
-            wanted.iter().map(|(_, blobs)| u64::from(*blobs)).filter(|it| *it > 1).sum();
-        if blobs > 0 && unfinished_blobs(&*space.db, space.me)? + 2 * blobs > UNFINISHED_BLOBS_MAX {
-            return Err(Error::Waiting(
-                "too many of this device's uploads were interrupted; compact on an admin's device",
-            ));
-        }
-        let epoch = space.hold_clean_epoch().await?.epoch.id();
-        let uploads = Vec::from_iter(wanted.iter().map(|(shift, _)| self.draw(*shift)));
-        let facts = uploads.iter().zip(wanted).map(|(&upload, (_, blobs))| Fact::Reserve {
-            upload,
-            blobs,
-            epoch,
-        });
-        space.publish(facts.collect::<Vec<_>>()).await?;
-        Ok(uploads)
+    async fn reserve(&self, wanted: Vec<Reservation>) -> Result<Vec<UploadId>> {
+        let file = |one: &Reservation| self.large.get(&one.item?);
+        let new = wanted.iter().filter(|one| file(one).is_none_or(|file| file.upload().is_none()));
+        let mut new =
+            self.reserve_new(new.map(|one| (one.shift, one.blobs)).collect()).await?.into_iter();
+        let upload_for = |one: &Reservation| {
+            let resumed = file(one).and_then(|file| file.upload());
+            resumed.unwrap_or_else(|| {
+                let upload = new.next().expect("each that is not resumed was reserved");
+                if let Some(file) = file(one) {
+                    file.begin(upload);
+                    self.space.claims.large.lock().insert(upload, file.clone());
+                }
+                upload
+            })
+        };
+        Ok(wanted.iter().map(upload_for).collect())
     }
 
-    async fn put(&self, blob: BlobId, plain: Bytes) -> Result<EpochId> {
+    fn note_chunk(&self, item: usize, offset: u64, chunk: &Chunk) {
+        self.large.get(&item).inspect(|file| file.note_chunk(offset, chunk));
+    }
+
+    async fn put(&self, blob: BlobId, plain: Bytes, hash: Hash) -> Result<EpochId> {
+        let (file, size) = (self.large_file(blob.upload), plain.len() as u32);
+        if let Some(file) = file
+            && let Some(epoch) = file.put_before(&self.space, blob, hash).await?
+        {
+            return Ok(epoch);
+        }
+        let pass = self.space.freight.uplink.admit(&self.lane, size.into()).await;
+        let began = self.space.now();
         let (space, blobs_put) = (self.space.clone(), self.blobs_put.clone());
         let work = async move {
             let (up, deadline) = (plain.len() as u64, space.now() + OUTAGE_WAIT);
@@ -133,7 +198,10 @@ impl Blobs for Transfer {
             space.reach.emit(Event::Transferred { up, down: 0, moved: 0 });
             Ok(epoch)
         };
-        self.space.reach.apart(work).await
+        let epoch = self.space.reach.apart(work).await?;
+        pass.arrived(self.space.now() - began);
+        file.map(|file| file.note_put(&self.space, blob, Put { hash, size, epoch })).transpose()?;
+        Ok(epoch)
     }
 
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
@@ -156,7 +224,10 @@ impl Blobs for Transfer {
 
 impl Drop for Transfer {
     fn drop(&mut self) {
+        // If this fails, the upload only starts from further back.
+        self.large.values().for_each(|file| drop(file.record(&self.space)));
         let held = self.reserved.get_mut();
+        self.space.claims.large.lock().retain(|upload, _| !held.contains(upload));
         self.space.claims.reserved.lock().retain(|upload| !held.contains(upload));
     }
 }

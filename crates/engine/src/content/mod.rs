@@ -22,7 +22,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_format::{
-    DocId,
+    DocId, Hash,
     document::{BlobId, Chunk, Content, Upload, UploadId},
     epoch::EpochId,
 };
@@ -30,6 +30,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::{
     load::{load, placed},
+    plan::{LARGE_FILE_BYTES, Reservation},
     rebuild::{Extent, rebuild},
     store::store,
     window::{Budget, Window},
@@ -42,11 +43,14 @@ pub(crate) const SMALL_SHIFT: u8 = 20;
 /// Where blobs are kept.
 #[async_trait]
 pub(crate) trait Blobs: Send + Sync {
-    /// Records uploads before they are made. Each is given by its shift and its most blobs.
-    async fn reserve(&self, wanted: Vec<(u8, u32)>) -> Result<Vec<UploadId>>;
+    /// Records uploads before they are made.
+    async fn reserve(&self, wanted: Vec<Reservation>) -> Result<Vec<UploadId>>;
 
-    /// Seals a blob, and returns once enough stores hold it.
-    async fn put(&self, blob: BlobId, plain: Bytes) -> Result<EpochId>;
+    /// Learns where a new chunk of an item lies, before any blob that holds it is put.
+    fn note_chunk(&self, _item: usize, _offset: u64, _chunk: &Chunk) {}
+
+    /// Seals a blob that has this hash, and returns once enough stores hold it.
+    async fn put(&self, blob: BlobId, plain: Bytes, hash: Hash) -> Result<EpochId>;
 
     /// A blob's plain bytes, checked against its upload's record.
     async fn get(&self, blob: BlobId) -> Result<Bytes>;

@@ -6,7 +6,7 @@ use super::SMALL_SHIFT;
 pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 
 /// From this size a file has an upload to itself, so that deleting it frees whole blobs.
-const LARGE_FILE_BYTES: u64 = 16 << 20;
+pub(crate) const LARGE_FILE_BYTES: u64 = 16 << 20;
 
 /// Files from this size, such as photos, share large blobs when there are enough to fill some.
 const MEDIUM_FILE_BYTES: u64 = 2 << 20;
@@ -25,6 +25,15 @@ pub(super) struct Group {
     files: Vec<(usize, u64)>,
 }
 
+/// An upload to be made.
+pub(crate) struct Reservation {
+    pub shift: u8,
+    /// The most blobs that it can need. Compression never adds bytes.
+    pub blobs: u32,
+    /// The position among the items of its only file, if it has just one.
+    pub item: Option<usize>,
+}
+
 /// One segment of one file.
 #[derive(Clone, Copy)]
 pub(super) struct Span {
@@ -41,9 +50,13 @@ pub(super) struct Span {
 }
 
 impl Group {
-    /// The shift and the most blobs that the upload can need. Compression never adds bytes.
-    pub fn reservation(&self) -> (u8, u32) {
-        (self.shift, self.bytes.div_ceil(1 << self.shift).max(1) as u32)
+    pub fn reservation(&self) -> Reservation {
+        let item = if let [(item, _)] = self.files[..] { Some(item) } else { None };
+        Reservation {
+            shift: self.shift,
+            blobs: self.bytes.div_ceil(1 << self.shift).max(1) as u32,
+            item,
+        }
     }
 }
 

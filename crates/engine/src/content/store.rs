@@ -213,7 +213,7 @@ async fn pack(
 ) -> Result<(Vec<Result<Content>>, Vec<UploadId>)> {
     let mut reserved = Vec::new();
     let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
-    let mut full = Vec::new();
+    let (mut full, mut offset) = (Vec::new(), 0);
     while let Some(step) = steps.next().await {
         for (span, run) in step.segments {
             // Groups come one after another, so any earlier one is complete.
@@ -229,8 +229,9 @@ async fn pack(
                 }
             };
             content.hash = run.file_hash.unwrap_or_default();
+            offset = if span.offset == 0 { 0 } else { offset };
             for chunk in run.chunks {
-                content.chunks.push(match chunk {
+                let chunk = match chunk {
                     Encoded::Reused(chunk) => chunk,
                     Encoded::Fresh { id, size, bytes } => {
                         if reserved.is_empty() {
@@ -239,9 +240,13 @@ async fn pack(
                         }
                         let start = || Packer::new(reserved[span.group]);
                         let packer = packers.entry(span.group).or_insert_with(start);
-                        packer.add(id, size, bytes, &mut full)
+                        let chunk = packer.add(id, size, bytes, &mut full);
+                        blobs.note_chunk(span.item, offset, &chunk);
+                        chunk
                     }
-                });
+                };
+                offset += u64::from(chunk.size);
+                content.chunks.push(chunk);
             }
         }
         out.send(&mut full).await;
@@ -283,7 +288,7 @@ async fn put_all(
             .await;
             drop(copy);
             let size = plain.len() as u64;
-            let epoch = blobs.put(id, plain.into()).await?;
+            let epoch = blobs.put(id, plain.into(), hash).await?;
             drop(room);
             Ok((id, Put { hash, size, epoch }))
         })

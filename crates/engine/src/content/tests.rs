@@ -46,9 +46,9 @@ struct Shelf {
 
 #[async_trait]
 impl Blobs for Shelf {
-    async fn reserve(&self, wanted: Vec<(u8, u32)>) -> Result<Vec<UploadId>> {
+    async fn reserve(&self, wanted: Vec<Reservation>) -> Result<Vec<UploadId>> {
         let mut reserved = self.reserved.lock();
-        let ids = wanted.into_iter().map(|(shift, blobs)| {
+        let ids = wanted.into_iter().map(|Reservation { shift, blobs, .. }| {
             let id = UploadId { nonce: [reserved.len() as u8; 12], shift };
             reserved.insert(id, blobs);
             id
@@ -56,7 +56,7 @@ impl Blobs for Shelf {
         Ok(ids.collect())
     }
 
-    async fn put(&self, blob: BlobId, plain: Bytes) -> Result<EpochId> {
+    async fn put(&self, blob: BlobId, plain: Bytes, _: Hash) -> Result<EpochId> {
         assert!(blob.index < self.reserved.lock()[&blob.upload]);
         assert!(self.blobs.lock().insert(blob, plain).is_none());
         Ok(EpochId::default())

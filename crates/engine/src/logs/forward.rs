@@ -58,6 +58,9 @@ impl Space {
             return Ok(Next::Again);
         } else if missed.is_empty() {
             self.waits.reset_all(Wait::Forward);
+            if self.with(|state| state.chains.is_stranded()) {
+                return self.end_stranding().await;
+            }
             return Ok(Next::Idle);
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
@@ -88,6 +91,21 @@ impl Space {
         // Whoever erased a closing may have destroyed its pages too.
         if has_closing && self.with(State::is_acting_admin) {
             self.mend_archive().await?;
+        }
+        Ok(Next::Again)
+    }
+
+    /// Lets overtaken manifests count as saved, once none is left to carry and no carrier is queued.
+    async fn end_stranding(&self) -> Result<Next> {
+        self.catch_up_once().await?;
+        self.settle().await?;
+        self.flush().await?;
+        if self.missed_manifests()?.is_empty() {
+            self.update(|state, update| {
+                state.chains.unstrand(&mut update.tx);
+                update.standing_changed = true;
+                Ok(())
+            })?;
         }
         Ok(Next::Again)
     }

@@ -282,11 +282,11 @@ impl Space {
         Ok(())
     }
 
-    /// This device's open reservations that nothing in this run will complete.
+    /// This device's open reservations that nothing will complete.
     pub(crate) fn abandoned_reservations(&self) -> Result<Vec<UploadId>> {
         let mut open =
             tables::values(&self.db, Table::Reservation.key(())).collect::<Result<Vec<_>>>()?;
-        open.retain(|upload| !self.claims.holds(*upload));
+        open.retain(|upload| !self.claims.holds(*upload) && !self.may_resume(*upload));
         Ok(open)
     }
 }

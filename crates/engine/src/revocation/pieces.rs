@@ -269,7 +269,10 @@ impl Round {
             space.refund_move(up + down);
             return Ok(());
         }
-        let local = space.rebuild(&self.recipes, row, blob).await;
+        let local = match row.complete {
+            Some(_) => space.rebuild(&self.recipes, row, blob).await,
+            None => space.rebuild_unfinished(blob, from).await,
+        };
         let is_local = local.is_some();
         let plain = match local {
             Some(plain) => plain,

@@ -6,6 +6,7 @@
 mod direct;
 mod lending;
 mod marker;
+mod partial;
 mod source;
 mod spelling;
 mod staged;

@@ -94,6 +94,10 @@ impl Source for FileSource {
         self.cause.note(read).inspect_err(|_| drop(self.close()))
     }
 
+    fn identity(&self) -> Option<Hash> {
+        Some(Hash::of(&cranny_format::encode(&self.stamp)))
+    }
+
     fn finish(&self) -> io::Result<()> {
         let checked = self.open().and_then(|file| expect(Node::of(&file), &self.stamp));
         self.close();

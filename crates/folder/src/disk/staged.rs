@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_engine::{Sink, Source};
-use cranny_format::{DocPath, document::Attributes};
+use cranny_format::{DocId, DocPath, document::Attributes};
 use cranny_platform::{
     directory::{Kind, Node, exchange, link_new, rename_new},
     files,
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
     direct::DirectWriter,
+    partial::{self, RESUMED_BYTES_MIN},
     staging::{Displaced, set_attributes},
     tree::expect,
 };
@@ -28,7 +29,7 @@ const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
 /// A file of this size is written past the page cache. Smaller ones are likelier to be read soon.
 const DIRECT_FILE_BYTES_MIN: u64 = 16 << 20;
 
-/// A download on its way to a path. Dropping it removes what was written.
+/// A download on its way to a path. Dropping it removes what was written, unless that can be resumed.
 pub struct Staged {
     tree: Arc<Tree>,
     /// The name in the staging directory, until the file is placed.
@@ -36,6 +37,8 @@ pub struct Staged {
     file: Mutex<Option<Arc<File>>>,
     /// The size that it will have, if that is known.
     size: u64,
+    /// Its document, if it is large enough to be resumed.
+    doc: Option<DocId>,
     /// Set while a large file is being written, if its disk allows.
     direct: Mutex<Option<Arc<DirectWriter>>>,
     /// A file takes one writer at a time, and the kernel makes the others spin.
@@ -61,6 +64,7 @@ impl Staged {
             tree,
             file: Mutex::default(),
             size: 0,
+            doc: None,
             direct: Mutex::default(),
             writing: Mutex::default(),
             is_new: replaces.is_none(),
@@ -80,9 +84,12 @@ impl Staged {
         self
     }
 
-    /// Says how large it will be, which lets a large file be written faster.
-    pub fn of_size(mut self, size: u64) -> Self {
-        self.size = size;
+    /// Says what it is of, which lets a large file be written faster, and be resumed.
+    pub fn of(mut self, doc: DocId, size: u64) -> Self {
+        (self.doc, self.size) = ((size >= RESUMED_BYTES_MIN).then_some(doc), size);
+        if let (Some(doc), Some(name)) = (self.doc, self.name.get_mut()) {
+            *name = partial::marked(name, doc);
+        }
         self
     }
 
@@ -171,15 +178,21 @@ impl Staged {
         let opened = if self.stamp.get().is_some() {
             self.tree.staging.open_file(name)?
         } else {
-            let created = self.tree.create_staged(name, self.is_new && !self.flush)?;
-            if self.size >= DIRECT_FILE_BYTES_MIN
-                && let Ok(direct) = self.tree.staging.open_direct(name, self.size)
-            {
-                *self.direct.lock() = Some(DirectWriter::new(created.try_clone()?, direct).into());
-            }
+            let in_bay = self.is_new && !self.flush && self.doc.is_none();
+            let created = self.tree.create_staged(name, in_bay)?;
+            self.write_directly(name, &created)?;
             created
         };
         Ok(file.insert(opened.into()).clone())
+    }
+
+    fn write_directly(&self, name: &str, file: &File) -> io::Result<()> {
+        if self.size >= DIRECT_FILE_BYTES_MIN
+            && let Ok(direct) = self.tree.staging.open_direct(name, self.size)
+        {
+            *self.direct.lock() = Some(DirectWriter::new(file.try_clone()?, direct).into());
+        }
+        Ok(())
     }
 
     fn close(&self) {
@@ -211,6 +224,19 @@ impl Sink for Staged {
 
     fn read_old_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.old.as_ref().ok_or(ErrorKind::Unsupported)?.read_at(offset, buffer)
+    }
+
+    fn resume(&self) -> bool {
+        let mut file = self.file.lock();
+        let Some((doc, name)) = self.doc.zip(self.name.lock().clone()) else { return false };
+        *file = self.tree.resume_partial(doc, &name, self.size).map(Arc::new);
+        // It can be written through the page cache all the same.
+        file.as_ref().map(|file| self.write_directly(&name, file)).is_some()
+    }
+
+    fn read_left_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = self.file.lock().clone().ok_or(ErrorKind::NotFound)?;
+        files::read_at(&file, offset, buffer)
     }
 
     fn finish(&self) -> io::Result<()> {
@@ -247,8 +273,14 @@ impl Source for Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        if let Some(name) = self.name.get_mut() {
-            let _ = self.tree.staging.remove_file(name);
+        let Some(name) = self.name.get_mut().take() else { return };
+        // What has filled the disk must not stay on it.
+        match self.doc.filter(|_| !matches!(self.trouble(), Some(Trouble::Skip(_)))) {
+            Some(doc) => {
+                let _ = self.direct.get_mut().take().map(|direct| direct.finish());
+                self.tree.keep_partial(&name, doc);
+            }
+            None => drop(self.tree.staging.remove_file(&name)),
         }
     }
 }

@@ -17,7 +17,7 @@ use cranny_platform::{
     files,
 };
 
-use super::{Stamp, Tree, Trouble, tree::expect};
+use super::{Stamp, Tree, Trouble, partial, tree::expect};
 use crate::{SkipReason, WaitReason};
 
 /// How many names are tried for a file that is set aside.
@@ -81,6 +81,8 @@ impl Tree {
                 && !self.has_writer(&self.staging, &name);
             if was_displaced && !is_unused {
                 self.set_aside_from((&self.staging, &name), &rescued)?;
+            } else if let Some(doc) = partial::doc_in(&name).filter(|_| !was_displaced) {
+                self.keep_partial(&name, doc);
             } else {
                 self.staging.remove_file(&name)?;
             }

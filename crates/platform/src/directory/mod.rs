@@ -90,6 +90,12 @@ impl Directory {
         Ok(fs::openat(&self.0, &*self.spelled(name), flags, Mode::empty())?.into())
     }
 
+    /// Opens a file that is there already for reading and writing.
+    pub fn open_to_write(&self, name: &str) -> io::Result<File> {
+        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(fs::openat(&self.0, name, flags, Mode::empty())?.into())
+    }
+
     /// Opens a file for writes that pass the page cache by, and gives it its blocks: writes that must
     /// find their own take turns. It fails on systems and disks that cannot do both.
     pub fn open_direct(&self, _name: &str, _size: u64) -> io::Result<File> {

@@ -159,3 +159,26 @@ fn a_put_that_a_restored_disk_has_forgotten_does_not_stop_it() {
         all_see(cluster, &[admin], &["saved".into(), "later".into()]).await;
     });
 }
+
+#[test]
+fn a_queued_write_that_a_twin_has_overtaken_is_not_called_saved_until_it_is_carried() {
+    play(setup(), async |cluster| {
+        let (admin, [one]) = team(cluster, [Writer]).await;
+        let backup = one.snapshot();
+        let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), named(log_of(&one)));
+        one.write("queued", "").await.unwrap_err();
+        let queued = one.space().status().written;
+        one.crash();
+        let two = cluster.clone_from(backup);
+        two.opened().await.unwrap();
+        two.write("two", "bytes").await.unwrap();
+        two.go_away();
+        one.start();
+        sees(cluster, &one, "two").await;
+        cluster.world().sleep(secs(20)).await;
+        assert!(one.space().status().saved < queued);
+        mute.release();
+        until(cluster, "it is saved", || one.space().status().saved >= queued).await;
+        all_see(cluster, &[admin], &["queued".into()]).await;
+    });
+}

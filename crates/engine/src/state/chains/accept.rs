@@ -220,6 +220,10 @@ impl State {
         }
         if sequence > self.chains.get(self.me).head.sequence {
             update.rare.push("a restored disk read its own later manifests");
+            if self.chains.saved < self.chains.get(self.me).head.sequence {
+                self.chains.strand(&mut update.tx);
+                update.standing_changed = true;
+            }
             self.chains.set_saved(&mut update.tx, sequence);
             self.doubts.edit(update, |doubts| doubts.is_restored = true);
         }

@@ -38,6 +38,9 @@ pub(crate) struct Chains {
     pub waiting: BTreeSet<ManifestId>,
     /// How much of this device's chain the stores have acknowledged.
     pub saved: u64,
+    /// What `saved` was when manifests that this disk never wrote overtook its queued ones. Those may
+    /// be on the other side of a fork, and so in no store until they are carried.
+    stranded_after: Option<u64>,
     /// Whether a closing has been read since this device last looked for manifests that it missed.
     pub unchecked: bool,
     /// Log positions to read again, to find the other side of a fork.
@@ -82,6 +85,7 @@ impl Chains {
             chains: tables::values(db, Table::Chain.key(())).collect::<Result<_>>()?,
             waiting: tables::values(db, Table::Waiting.key(())).collect::<Result<_>>()?,
             saved: tables::get(&**db, &Table::Saved.key(()))?.unwrap_or(0),
+            stranded_after: tables::get(&**db, &Table::Saved.key(true))?,
             unchecked: true,
             ..Self::default()
         };
@@ -149,6 +153,25 @@ impl Chains {
         }
         self.saved = self.saved.max(sequence);
         tx.put(Table::Saved.key(()), &self.saved);
+    }
+
+    /// How much of this device's chain it may call saved.
+    pub fn surely_saved(&self) -> u64 {
+        self.stranded_after.unwrap_or(self.saved)
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.stranded_after.is_some()
+    }
+
+    /// Keeps what is queued from counting as saved, whatever comes to follow it.
+    pub fn strand(&mut self, tx: &mut Tx) {
+        tx.put(Table::Saved.key(true), self.stranded_after.get_or_insert(self.saved));
+    }
+
+    /// Notes that the stores hold every manifest of this device's that it knows.
+    pub fn unstrand(&mut self, tx: &mut Tx) {
+        self.stranded_after.take().inspect(|_| tx.remove(Table::Saved.key(true)));
     }
 
     pub fn forget_cursors(&mut self, tx: &mut Tx, open: &BTreeSet<EpochId>) {

@@ -1,0 +1,236 @@
+//! Large uploads that go on from where they were, after an outage, a restart or a change of keys.
+//!
+//! The same file, document and reusable chunks give the same stream. So an upload that is resumed
+//! reads the file again, keeps its reservation, and puts only the blobs that the stores lack.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cranny_format::{
+    DocId, DocPath, Hash,
+    document::{BlobId, Chunk, UploadId},
+    encode,
+    epoch::EpochId,
+    layout::Layout,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Batch, Error, LocalFiles, Result, Source, Space, Traffic,
+    content::{Extent, Item, offload, rebuild},
+    state::uploads::UploadRow,
+    tables::{self, Table},
+};
+
+/// How often progress is made durable. An upload that is over sooner costs no write.
+const RECORD_PAUSE: Duration = Duration::from_secs(2);
+
+/// How far an upload has come.
+#[derive(Clone, Serialize, Deserialize)]
+struct Progress {
+    upload: UploadId,
+    /// The hash of all that decides its stream, apart from the document.
+    recipe: Option<Hash>,
+    doc: DocId,
+    blobs: BTreeMap<u32, Put>,
+}
+
+/// A blob that enough stores have acknowledged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Put {
+    pub hash: Hash,
+    pub size: u32,
+    pub epoch: EpochId,
+}
+
+/// A file that has an upload to itself, while it is being saved.
+pub(crate) struct LargeFile {
+    path: Arc<DocPath>,
+    source: Arc<dyn Source>,
+    recipe: Option<Hash>,
+    doc: DocId,
+    /// It is there once the upload is reserved.
+    progress: Mutex<Option<Progress>>,
+    recorded_at: Mutex<Duration>,
+    /// Where each blob's chunks lie in the file.
+    extents: Mutex<BTreeMap<u32, Vec<Extent>>>,
+}
+
+impl LargeFile {
+    /// Prepares an upload, or takes up the one that was interrupted. That changes the document of
+    /// an item which `is_new`.
+    pub fn new(space: &Space, item: &mut Item, path: &DocPath, is_new: bool) -> Result<Self> {
+        let known = (!is_new).then_some(item.doc);
+        let encoder = (env!("CARGO_PKG_VERSION"), zstd::zstd_safe::version_number());
+        let recipe = item
+            .source
+            .identity()
+            .map(|it| Hash::of(&encode(&(it, known, &item.reusable, encoder))));
+        let mut progress = None;
+        for row in tables::values::<Progress>(&space.db, Table::Interrupted.key(())) {
+            let row = row?;
+            if row.recipe == recipe
+                && space.is_unfinished(row.upload)?
+                && !space.claims.holds(row.upload)
+            {
+                item.doc = row.doc;
+                progress = Some(row);
+            }
+        }
+        Ok(Self {
+            path: Arc::new(path.clone()),
+            source: item.source.clone(),
+            recipe,
+            doc: item.doc,
+            progress: Mutex::new(progress),
+            recorded_at: Mutex::new(space.now()),
+            extents: Mutex::default(),
+        })
+    }
+
+    /// Its upload, if that is reserved.
+    pub fn upload(&self) -> Option<UploadId> {
+        self.progress.lock().as_ref().map(|progress| progress.upload)
+    }
+
+    pub fn begin(&self, upload: UploadId) {
+        let (recipe, doc) = (self.recipe, self.doc);
+        *self.progress.lock() = Some(Progress { upload, recipe, doc, blobs: BTreeMap::new() });
+    }
+
+    pub fn note_chunk(&self, offset: u64, chunk: &Chunk) {
+        let mut extents = self.extents.lock();
+        for blob in chunk.blobs() {
+            extents.entry(blob.index).or_default().push(Extent::new(
+                self.path.clone(),
+                offset,
+                chunk,
+            ));
+        }
+    }
+
+    /// The epoch under which an earlier attempt put this very blob, if the stores still hold it.
+    pub async fn put_before(
+        &self,
+        space: &Space,
+        blob: BlobId,
+        hash: Hash,
+    ) -> Result<Option<EpochId>> {
+        let Some(put) = self.put_of(blob) else { return Ok(None) };
+        if put.hash != hash {
+            // No name may be put with two contents, so the next attempt makes a new upload.
+            *self.progress.lock() = None;
+            space.forget_progress([blob.upload])?;
+            return Err(Error::Waiting("a file has changed since its upload was interrupted"));
+        }
+        let top = space.top().id();
+        for epoch in [put.epoch].into_iter().chain((top != put.epoch).then_some(top)) {
+            if space.has_quorum_of(blob, epoch).await {
+                space.reach.rare("an upload was resumed");
+                return Ok(Some(epoch));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn note_put(&self, space: &Space, blob: BlobId, put: Put) -> Result<()> {
+        self.progress.lock().as_mut().map(|progress| progress.blobs.insert(blob.index, put));
+        let mut recorded_at = self.recorded_at.lock();
+        if space.now() < *recorded_at + RECORD_PAUSE {
+            return Ok(());
+        }
+        *recorded_at = space.now();
+        drop(recorded_at);
+        self.record(space)
+    }
+
+    /// Makes its progress durable, or forgets that if the upload is over.
+    pub fn record(&self, space: &Space) -> Result<()> {
+        let progress = self.progress.lock().clone();
+        let Some(progress) = progress.filter(|it| it.recipe.is_some() && !it.blobs.is_empty())
+        else {
+            return Ok(());
+        };
+        if !space.is_unfinished(progress.upload)? {
+            return space.forget_progress([progress.upload]);
+        }
+        let row = (Table::Interrupted.key(progress.upload).0, Some(encode(&progress)));
+        Ok(space.db.write(Batch::from([row]), true)?)
+    }
+
+    fn put_of(&self, blob: BlobId) -> Option<Put> {
+        self.progress.lock().as_ref()?.blobs.get(&blob.index).copied()
+    }
+}
+
+impl LocalFiles for LargeFile {
+    fn has(&self, path: &DocPath, size: u64) -> bool {
+        *path == *self.path && size == self.source.size()
+    }
+
+    fn read_at(&self, _: &DocPath, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.source.read_at(offset, buffer)
+    }
+}
+
+impl Space {
+    /// Gives up the interrupted uploads that no save has taken up, so that their room can be freed.
+    /// Call it once every file that is still there has been saved.
+    pub fn abandon_uploads(&self) -> Result<()> {
+        let rows = tables::values::<Progress>(&self.db, Table::Interrupted.key(()));
+        let mut uploads = rows.map(|row| row.map(|row| row.upload)).collect::<Result<Vec<_>>>()?;
+        uploads.retain(|upload| !self.claims.holds(*upload));
+        self.forget_progress(uploads)
+    }
+
+    /// Whether a later save may go on with this upload.
+    pub(crate) fn may_resume(&self, upload: UploadId) -> bool {
+        matches!(self.db.get(&Table::Interrupted.key(upload).0), Ok(Some(_)))
+    }
+
+    /// A blob of an upload that this run is making, if it was put under one of `epochs` and its file
+    /// still holds its bytes. That spares a move the download.
+    pub(crate) async fn rebuild_unfinished(
+        &self,
+        blob: BlobId,
+        epochs: &[EpochId],
+    ) -> Option<Bytes> {
+        let file = self.claims.large.lock().get(&blob.upload)?.clone();
+        let put = file.put_of(blob).filter(|put| epochs.contains(&put.epoch))?;
+        let (extents, key) = (file.extents.lock().get(&blob.index)?.clone(), self.content_key());
+        offload(&self.runtime(), move || {
+            let plain = rebuild(&*file, blob, put.size.into(), true, extents)?;
+            (key.hash(&plain) == put.hash).then(|| plain.into())
+        })
+        .await
+    }
+
+    fn forget_progress(&self, uploads: impl IntoIterator<Item = UploadId>) -> Result<()> {
+        let recorded = uploads.into_iter().filter(|upload| self.may_resume(*upload));
+        let rows =
+            Batch::from_iter(recorded.map(|upload| (Table::Interrupted.key(upload).0, None)));
+        if rows.is_empty() { Ok(()) } else { Ok(self.db.write(rows, true)?) }
+    }
+
+    /// Whether an upload is reserved, and nothing has finished, released or freed it.
+    fn is_unfinished(&self, upload: UploadId) -> Result<bool> {
+        let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(upload))?;
+        Ok(row.is_some_and(|row| row.complete.is_none() && !row.released && row.freed.is_empty()))
+    }
+
+    /// Whether as many stores hold a blob as a save needs. One may have lost its disk since.
+    async fn has_quorum_of(&self, blob: BlobId, epoch: EpochId) -> bool {
+        let layout = Layout::new(&self.stratum(epoch), blob);
+        let ranks = self.ranks_to_try(&layout);
+        let mut lacking = layout.scheme.quorum.min(ranks.len()).max(layout.scheme.needed);
+        for rank in ranks {
+            let holds = self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
+            lacking -= usize::from(holds.await == Ok(true));
+            if lacking == 0 {
+                return true;
+            }
+        }
+        false
+    }
+}
