@@ -22,6 +22,13 @@ use crate::{
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REQUESTS_AT_ONCE: usize = 32;
 
+/// What one pass did to a pickup.
+struct Removal {
+    /// The deletions that were confirmed.
+    deleted: Vec<(StoreId, Name)>,
+    has_notice: bool,
+}
+
 impl State {
     /// How far this device has taken a cut-off, counting only if no pickup was announced since.
     pub fn cut_reaches(&self, device: DeviceId, reach: impl Fn(&Cut) -> usize) -> bool {
@@ -99,7 +106,9 @@ impl Space {
         // A pickup whose store is out must not save the others.
         let removals = tickets.iter().map(|ticket| self.remove_pickup(ticket, everywhere));
         let removals = concurrently(REQUESTS_AT_ONCE, removals).await;
-        let deleted = removals.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let removals = removals.into_iter().collect::<Result<Vec<_>>>()?;
+        let is_told = removals.iter().all(|removal| removal.has_notice);
+        let deleted = Vec::from_iter(removals.into_iter().flat_map(|removal| removal.deleted));
         if everywhere {
             self.withdraw_grants(device, &tickets).await?;
         }
@@ -113,7 +122,7 @@ impl Space {
             + if self.keeps(Safeguard::StalenessWait) { staleness } else { Duration::ZERO };
         self.clock().sleep_until(unseen).await;
 
-        let announcements = async {
+        let look_for_announcements = async || {
             self.recheck_epoch().await?;
             self.look_for_closings().await?;
             // The announcement may survive only in a closing by an admin that is revoked too.
@@ -137,13 +146,20 @@ impl Space {
         let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
         let leases = try_concurrently(REQUESTS_AT_ONCE, leases);
         let gone = self.read_back(deleted, Traffic::Control);
-        let (announcements, gone, leases) = tokio::join!(biased; announcements, gone, leases);
+        let (announcements, gone, leases) =
+            tokio::join!(biased; look_for_announcements(), gone, leases);
         // A repair's put may have landed after the deletion, and given the device one more lease.
         let unseen = if announcements.and(gone)? { self.now() } else { unseen };
         let lease = leases?.into_iter().max();
         let lapsed = self.clock().sleep_until(unseen + lease.unwrap_or_default());
         let for_good = self.confirm_powers(homes, &[Power::Undelete], Traffic::Control);
         tokio::join!(biased; lapsed, for_good).1?;
+        if !is_told {
+            // A device that moves its pickup needs a lease S after its announcement is saved. With no
+            // notice to stop it sooner, every announcement that it can act on shows only now.
+            self.reach.rare("a device was cut off with no notice");
+            look_for_announcements().await?;
+        }
         if self.with(|state| state.roster.devices[&device].pickups) > count {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
@@ -177,15 +193,12 @@ impl Space {
         ticket.open_as_owner(id, &owner).ok().or_else(as_admin)
     }
 
-    /// Puts the notice and deletes the shares. Returns the deletions that were confirmed.
-    async fn remove_pickup(
-        &self,
-        ticket: &Ticket,
-        everywhere: bool,
-    ) -> Result<Vec<(StoreId, Name)>> {
+    /// Puts the notice and deletes the shares. Stores that refuse the notice, as full ones do, get
+    /// it in the pass that reaches `everywhere`.
+    async fn remove_pickup(&self, ticket: &Ticket, everywhere: bool) -> Result<Removal> {
         let homes = self.reach.existing(&ticket.homes);
         if homes.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Removal { deleted: Vec::new(), has_notice: true });
         }
         let needed = if everywhere {
             homes.len()
@@ -214,7 +227,10 @@ impl Space {
             Ok(deleted)
         };
         let (notice, deleted) = tokio::join!(biased; notice, deletions);
-        notice.and(deleted)
+        match notice {
+            Err(error) if everywhere || error.is_fatal() || deleted.is_err() => Err(error),
+            notice => Ok(Removal { deleted: deleted?, has_notice: notice.is_ok() }),
+        }
     }
 
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.

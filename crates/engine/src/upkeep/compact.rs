@@ -31,6 +31,7 @@ use crate::{
         catalogue::{ReplacedRow, VersionRow},
         uploads::{self, UploadRow},
     },
+    status::PROMISE,
     tables::{self, Key, Table},
     tasks::try_concurrently,
 };
@@ -47,6 +48,11 @@ const DROPS_WORTH_TRIMMING: u64 = 2000;
 /// reach. Until then each entry is an object, and a request for whoever joins.
 const ENTRIES_WORTH_ARCHIVING: u64 = 1000;
 const ENTRIES_PER_DEVICE: u64 = 8;
+
+/// Stands for the time of the latest compaction, while that has deleted more than it has published.
+const UNFINISHED: u64 = 0;
+/// How soon that is tried again.
+const UNFINISHED_PAUSE: Duration = Duration::from_secs(15);
 
 /// What is garbage at one moment.
 struct Survey {
@@ -71,6 +77,8 @@ impl Space {
     /// Frees what is past the history period and that no unrevoked device can still need, and reaps
     /// crashed uploads. Only an admin frees: a writer says what it no longer needs, and stops there.
     pub async fn compact(&self) -> Result<Compaction> {
+        let _alone = self.duties.compacting.lock().await;
+        self.abandon_uploads()?;
         let mut result = Compaction::default();
         match self.compact_in_order(&mut result).await {
             Err(error) if error.is_full() => {
@@ -107,6 +115,23 @@ impl Space {
             held.extend(Some((device, overdue.held_by(&view))).filter(|(_, bytes)| *bytes > 0));
         }
         Ok(held)
+    }
+
+    /// Publishes what a compaction has deleted from full stores, as soon as they take puts.
+    pub(crate) async fn finish_compaction(&self) -> Result<Next> {
+        let is_due =
+            |state: &State| state.local.compacted_at == UNFINISHED && state.is_acting_admin();
+        if !self.with(is_due) {
+            return Ok(Next::Idle);
+        }
+        let _alone = self.duties.compacting.lock().await;
+        if !self.with(is_due) {
+            return Ok(Next::Idle);
+        }
+        match self.compact_in_order(&mut Compaction::default()).await {
+            Err(error) if error.is_transient() => Ok(Next::After(UNFINISHED_PAUSE)),
+            outcome => outcome.map(|()| Next::Idle),
+        }
     }
 
     /// Asks for a rotation if this is an admin and the logs have grown long.
@@ -167,7 +192,8 @@ impl Space {
     }
 
     /// Deletes garbage from stores that have no room to be told of it first. Garbage stays garbage, so
-    /// all that this risks is old versions that are listed and cannot be read, until the next pass.
+    /// all that this risks is old versions that are listed and cannot be read, until the
+    /// stores take puts again.
     async fn make_room(&self, result: &mut Compaction) -> Result<()> {
         self.settle().await?;
         self.catch_up().await?;
@@ -184,7 +210,11 @@ impl Space {
         }
         // This device needs no published view to know what it will not build on.
         let view = if self.claims.is_reusing() { self.view_of(self.me)? } else { self.heads() };
-        self.delete_blobs(&self.survey(view)?.unneeded_blobs(), result).await
+        let survey = self.survey(view)?;
+        if !survey.census.garbage.is_empty() {
+            self.edit_local(|local| local.compacted_at = UNFINISHED)?;
+        }
+        self.delete_blobs(&survey.unneeded_blobs(), result).await
     }
 
     /// Finds the garbage, given this device's own view.
@@ -224,6 +254,12 @@ impl Space {
     /// Publishes this device's view daily, and compacts daily if it is an admin.
     pub(crate) async fn compact_on_schedule(&self) -> Result<Next> {
         self.clock().sleep(SCHEDULE_PAUSE / 2 + self.clock().jitter(SCHEDULE_PAUSE)).await;
+        // With the stores in reach, a file that is still there would be on its way again.
+        if self.reader.covered().is_some_and(|covered| self.now() < covered + PROMISE)
+            && !self.claims.is_reusing()
+        {
+            self.abandon_uploads()?;
+        }
         let is_due = |last: u64| self.wall().abs_diff(last) >= DAY_SECONDS;
         let (viewed_at, compacted_at) =
             self.with(|state| (state.local.viewed_at, state.local.compacted_at));
@@ -305,7 +341,7 @@ impl Space {
     /// What every such device has seen, as far as the stores hold it.
     fn common_view(&self, own_view: Vector) -> Result<Vector> {
         let mut floor = self.heads();
-        floor.insert(self.me, self.with(|state| state.chains.saved));
+        floor.insert(self.me, self.with(|state| state.chains.surely_saved()));
         for device in self.viewers().into_iter().filter(|_| self.keeps(Safeguard::ViewPins)) {
             let view = if device == self.me { own_view.clone() } else { self.view_of(device)? };
             floor.iter_mut().for_each(|(author, seen)| {

@@ -46,6 +46,7 @@ pub(crate) enum Duty {
     OwnLog,
     Replenish,
     Compact,
+    FinishCompaction,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -56,6 +57,7 @@ pub(crate) struct Duties {
     /// How many of those are in [`Space::run`].
     residents: Mutex<usize>,
     troubles: Mutex<BTreeMap<Duty, Error>>,
+    compacting: tokio::sync::Mutex<()>,
 }
 
 impl Duties {
@@ -83,7 +85,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 23] = [
+    const ALL: [Self; 24] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -107,6 +109,7 @@ impl Duty {
         Self::OwnLog,
         Self::Replenish,
         Self::Compact,
+        Self::FinishCompaction,
     ];
 
     /// Where it stands when requests are scarce.
@@ -128,7 +131,8 @@ impl Duty {
             | Self::Repair
             | Self::OwnLog
             | Self::Replenish
-            | Self::Compact => Urgency::Upkeep,
+            | Self::Compact
+            | Self::FinishCompaction => Urgency::Upkeep,
         }
     }
 
@@ -157,6 +161,7 @@ impl Duty {
             Self::OwnLog => Box::pin(space.watch_own_log()),
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
+            Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
     }
 }
@@ -180,6 +185,7 @@ impl Space {
         self.sweep_litter().await?;
         self.resume_sweeps().await?;
         self.test_credentials().await?;
+        self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.work_while(|| self.owes_work()).await
     }
@@ -251,6 +257,7 @@ impl Space {
         };
         Ok(self.owes_rotation()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
+            || self.with(|state| state.chains.is_stranded())
             || self.owes_archive_check()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)

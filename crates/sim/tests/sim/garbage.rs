@@ -1,8 +1,8 @@
-//! What compaction frees, when, and what it says about that.
+//! What compaction frees, when, and what it says about that, and stores that have no room.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::StoreErrorKind::Full;
+use cranny_engine::{Error, Stage, StoreErrorKind::Full};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Setup, Verb};
 
@@ -69,6 +69,22 @@ fn a_store_that_takes_no_put_until_something_is_deleted_can_be_compacted() {
         let freed = admin.compact().await.unwrap();
         assert_eq!((freed.versions_dropped, freed.blobs_freed), (2, 2));
         assert!(admin.read("film").await.unwrap() == noise(300_002));
+    });
+}
+
+#[test]
+fn a_compaction_that_could_only_delete_is_finished_once_the_stores_take_puts() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        let old = admin.write("plan", "old").await.unwrap();
+        admin.write("plan", "new").await.unwrap();
+        let full = on(cluster, Action::Fail(Full), (&admin, Verb::Put), |_| true);
+        assert!(admin.compact().await.unwrap_err().is_full());
+        admin.start();
+        admin.opened().await.unwrap();
+        full.release();
+        let is_dropped = || admin.space().revision(old).unwrap().is_none();
+        assert!(cluster.world().until(secs(60), is_dropped).await);
     });
 }
 
@@ -145,4 +161,38 @@ fn an_admin_that_only_ever_syncs_keeps_its_log_short() {
         assert!(names.into_iter().filter(|name| is_stored(cluster, *name)).count() < 200);
         admin.start();
     });
+}
+
+#[test]
+fn a_device_is_cut_off_from_stores_that_take_no_put() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let full = cluster.world().rule(Action::Fail(Full), |request| request.verb == Verb::Put);
+        admin.revoke(&laptop).await.unwrap();
+        let is_cut_off = || admin.stage(&laptop) == Some(Stage::CutOff);
+        assert!(cluster.world().until(secs(15), is_cut_off).await);
+        assert!(laptop.sync().await.is_err());
+        full.release();
+        admin.reach(&laptop, Stage::Done).await;
+        until(cluster, "it is told", || laptop.fate() == Some(Error::Revoked)).await;
+    });
+}
+
+#[test]
+fn a_pickup_that_moves_unwarned_during_a_cut_off_is_destroyed_too() {
+    for head_start_ms in (0..8000).step_by(400) {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            // Only the laptop finds room. The checkers try its disk as soon as it is called cut off.
+            let full = on(cluster, Action::Fail(Full), (&admin, Verb::Put), |_| true);
+            cluster.store(2).poke(shares(&laptop)[2], None);
+            laptop.write("plan", "").await.unwrap();
+            cluster.world().sleep(Duration::from_millis(head_start_ms)).await;
+            admin.revoke(&laptop).await.unwrap();
+            admin.reach(&laptop, Stage::CutOff).await;
+            cluster.world().sleep(secs(10)).await;
+            assert!(laptop.sync().await.is_err());
+            full.release();
+        });
+    }
 }

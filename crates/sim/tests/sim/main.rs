@@ -40,5 +40,6 @@ mod shortfalls;
 mod signpost;
 mod silence;
 mod takeovers;
+mod transfers;
 mod vandals;
 mod world;

@@ -1,0 +1,180 @@
+//! Large uploads go on from where they were, however they were interrupted.
+
+use std::{io, sync::Arc, time::Duration};
+
+use cranny_engine::{Change, Result, Source, Stage, Target, VersionRef};
+use cranny_format::{DocPath, Hash, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb, simulate};
+
+use crate::script::*;
+
+const BLOBS: usize = 6;
+
+/// A file whose name for its bytes stays the same, even if those do not.
+struct Film(Vec<u8>);
+
+impl Source for Film {
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn identity(&self) -> Option<Hash> {
+        Some(Hash::default())
+    }
+}
+
+fn film() -> Vec<u8> {
+    noise(BLOBS << 22)
+}
+
+/// Runs a script on one store. The checkers know no write that has a source of its own.
+fn unchecked(script: impl AsyncFnOnce(&Cluster)) {
+    simulate(0, async |world| {
+        script(&Cluster::create(&world, Setup { stores: 1, ..setup() }).await).await;
+    });
+}
+
+async fn save(node: &Node, bytes: Vec<u8>) -> Result<VersionRef> {
+    let (path, source) = (DocPath::new("film").unwrap(), Arc::new(Film(bytes)));
+    let target = Target::File { path, attributes: Default::default(), source };
+    let changes = vec![Change { base: Vec::new(), target }];
+    let saved = node.call(async |space| space.save(changes, |_| Default::default()).await).await;
+    Ok(saved?.remove(0)?.version)
+}
+
+async fn read(node: &Node, version: VersionRef) -> Vec<u8> {
+    node.insist(async |space| space.read(version).await).await.unwrap()
+}
+
+/// Acts on a device's puts of content after the first few.
+fn after_blobs(cluster: &Cluster, action: Action, node: &Node, mut allowed: i32) -> Rule {
+    on(cluster, action, (node, Verb::Put), move |request| {
+        allowed -= i32::from(is_content(request));
+        is_content(request) && allowed < 0
+    })
+}
+
+/// Has the film's upload put four blobs or fewer and fail, and restarts the device.
+async fn interrupt(cluster: &Cluster, node: &Node) -> Rule {
+    let slow = after_blobs(cluster, Action::Hold, node, 4);
+    let puts = on(cluster, Action::Watch, (node, Verb::Put), is_content);
+    save(node, film()).await.unwrap_err();
+    slow.disarm();
+    puts.disarm();
+    node.start();
+    node.opened().await.unwrap();
+    node.write("note", "a manifest that would release the reservation").await.unwrap();
+    puts
+}
+
+#[test]
+fn an_upload_goes_on_after_an_outage_and_a_restart() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        interrupt(cluster, &admin).await;
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let version = save(&admin, film()).await.unwrap();
+        assert_eq!(puts.caught().len(), BLOBS - 4);
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn an_upload_that_is_killed_goes_on_from_its_last_record() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        cluster.store(0).tune(|profile| profile.latency = Duration::from_millis(900));
+        let stuck = after_blobs(cluster, Action::Hold, &admin, 5);
+        let kill = async {
+            caught(cluster, &stuck, 1).await;
+            cluster.world().sleep(secs(5)).await;
+            admin.crash();
+        };
+        tokio::join!(biased; save(&admin, film()), kill).0.unwrap_err();
+        stuck.disarm();
+        admin.start();
+        admin.opened().await.unwrap();
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let version = save(&admin, film()).await.unwrap();
+        assert!(puts.caught().len() < BLOBS);
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn a_resumed_upload_puts_again_what_the_store_has_lost_meanwhile() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        let first = interrupt(cluster, &admin).await.caught()[0].name;
+        cluster.store(0).poke(first, None);
+        cluster.world().sleep(STALENESS).await;
+        let version = save(&admin, film()).await.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn an_upload_starts_over_if_its_bytes_have_changed_unnoticed() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        interrupt(cluster, &admin).await;
+        let mut edited = film();
+        edited[0] ^= 1;
+        assert!(save(&admin, edited.clone()).await.unwrap_err().is_transient());
+        let version = save(&admin, edited.clone()).await.unwrap();
+        assert!(read(&admin, version).await == edited);
+    });
+}
+
+#[test]
+fn what_an_upload_left_is_freed_if_it_is_never_resumed() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        interrupt(cluster, &admin).await;
+        assert_eq!(compact(cluster, &admin).await.bytes_freed, 4 << 22);
+        let version = save(&admin, film()).await.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn an_upload_goes_on_after_a_revocation_has_moved_its_beginning() {
+    unchecked(async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        interrupt(cluster, &admin).await;
+        revoke(&admin, &laptop).await;
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let version = save(&admin, film()).await.unwrap();
+        assert_eq!(puts.caught().len(), BLOBS - 4);
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn a_move_takes_an_upload_that_is_under_way_from_its_file() {
+    unchecked(async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let stalled = after_blobs(cluster, Action::Hold, &admin, 4);
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let revocation = async {
+            caught(cluster, &stalled, 1).await;
+            cluster.world().sleep(secs(1)).await;
+            let sent = Vec::from_iter(puts.caught().into_iter().map(|put| put.name));
+            let gets = on(cluster, Action::Watch, (&admin, Verb::Get), named(sent));
+            let deletions = on(cluster, Action::Watch, (&admin, Verb::Delete), is_move);
+            admin.revoke(&laptop).await.unwrap();
+            caught(cluster, &deletions, 1).await;
+            cluster.world().sleep(secs(1)).await;
+            // Later gets only read the deletions back.
+            assert_eq!(gets.caught().len(), 0);
+            stalled.release();
+            admin.reach(&laptop, Stage::Done).await;
+        };
+        let version = tokio::join!(biased; save(&admin, film()), revocation).0.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
