@@ -40,6 +40,7 @@ mod state;
 mod status;
 pub mod tables;
 mod tasks;
+mod upgrade;
 mod upkeep;
 mod waits;
 

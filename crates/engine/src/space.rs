@@ -38,7 +38,7 @@ use crate::{
         roster::Roster,
     },
     tables::{Table, Tx},
-    upkeep::{Duties, hung::HungPuts},
+    upgrade, upkeep::{Duties, hung::HungPuts},
     waits::Waits,
 };
 
@@ -102,7 +102,7 @@ impl Space {
         let epoch = epochs.last().cloned().map(Arc::new);
         for root in epoch.iter().flat_map(|it| &it.roots) {
             let admitted = &chain.roster().devices()[&root.identity.id()];
-            roster.enrol(&mut tx, root, admitted, None, wall)?;
+            roster.enrol(&mut tx, root, (admitted.member, admitted.first_role), None, wall)?;
         }
         epochs.into_iter().for_each(|epoch| _ = known.adopt(&mut tx, epoch));
         known.restate_exclusions(&mut tx, chain.roster());
@@ -122,7 +122,8 @@ impl Space {
         db: Arc<dyn Db>,
         fresh: bool,
     ) -> Result<Self> {
-        let state = State::load(&db, space, keys.id())?;
+        upgrade::convert_database(&db, space)?;
+let state = State::load(&db, space, keys.id())?;
         if Seat::load(&*db, reach.env.whereabouts, state.local.cloned)? == Seat::Left {
             return Err(Error::Cloned);
         }

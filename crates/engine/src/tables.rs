@@ -134,6 +134,8 @@ pub enum Table {
     Inbox,
     /// The same: how many of this admin's letters every home store has had.
     Sent,
+    /// No key: what format 1 said of authority, until the chain is found.
+    Former,
 }
 
 /// A database key.

@@ -8,7 +8,7 @@ use crate::{
     DeviceId, Hash, MemberId, Signable, Signed, encode,
     enrolment::Role,
     epoch::{Epoch, EpochId, Revocations},
-    keys::Identity,
+    former::Endorsement, keys::Identity,
 };
 
 /// What a chain starts from. The recovery kit signs it.
@@ -47,6 +47,28 @@ pub enum Change {
     Emptied(BTreeSet<EpochId>),
     /// Ends a fork, and begins an epoch.
     Reset(Reset, Rotation),
+    /// Begins the chain of a space of format 1. The rotation admits all who were ever enrolled.
+    Upgrade(Past, Rotation),
+}
+
+/// What format 1 leaves to a chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// Its epochs, lowest first.
+    pub epochs: Vec<EpochId>,
+    /// How many of them, from the lowest, each revoked device may hold keys to.
+    pub held: BTreeMap<DeviceId, usize>,
+    /// The kit's word for the devices that it let in.
+    pub roots: Vec<Signed<Endorsement>>,
+}
+
+/// What the kit has signed for a chain to start from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// The founding.
+    Founded(Signed<Founding>),
+    /// The settings of a space of format 1. They stand for a founding that admits nobody.
+    Upgraded(Signed<Endorsement>),
 }
 
 /// A device that is let in.
@@ -108,7 +130,7 @@ impl Change {
     /// The epoch that it begins, if any.
     pub fn rotation(&self) -> Option<&Rotation> {
         match self {
-            Self::Rotate(rotation) | Self::Reset(_, rotation) => Some(rotation),
+            Self::Rotate(rotation) | Self::Reset(_, rotation) | Self::Upgrade(_, rotation) => Some(rotation),
             _ => None,
         }
     }
@@ -118,7 +140,7 @@ impl Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Its start.
-    pub founding: Signed<Founding>,
+    pub founding: Start,
     /// Its records, oldest first.
     pub records: Vec<Signed<Record>>,
     /// The public keys of the kit and of all who signed.
@@ -132,6 +154,13 @@ pub struct Commit {
     pub epoch: Epoch,
     /// A chain whose last rotation began it.
     pub history: History,
+}
+
+impl History {
+    /// Whether its space began in format 1.
+    pub fn is_upgraded(&self) -> bool {
+        matches!(self.founding, Start::Upgraded(_))
+    }
 }
 
 impl Signable for Founding {

@@ -10,6 +10,7 @@ pub mod document;
 pub mod enrolment;
 pub mod envelope;
 pub mod epoch;
+pub mod former;
 pub mod keys;
 pub mod layout;
 pub mod limits;

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
     DeviceId, Hash,
-    chain::{Admission, Change, Founding, Record, Reset, Rotation},
+    chain::{Admission, Change, Founding, Past, Record, Reset, Rotation},
     enrolment::Role,
     epoch::EpochId,
 };
@@ -46,6 +46,9 @@ impl Chain {
     /// This chain with one more record, whose signature the caller has checked.
     pub fn extend(mut self, record: Record) -> Result<Self, Refusal> {
         require(record.previous == self.head, Refusal::OutOfPlace)?;
+        if self.records.is_empty() {
+            self.roster = Roster::found(&self.founding)?;
+        }
         self.roster = self.roster.apply(record.signer, &record.change)?;
         self.head = record.hash();
         self.records.push((self.head, record.into()));
@@ -55,6 +58,16 @@ impl Chain {
     /// This chain as it would be if `signer` made a change now.
     pub fn with(&self, signer: DeviceId, change: Change) -> Result<Self, Refusal> {
         self.clone().extend(Record { previous: self.head, signer, change })
+    }
+
+    /// A chain that has not begun, with the roster that such an upgrade would start from. Its first
+    /// record replaces that.
+    pub fn presuming(&self, past: &Past, rotation: &Rotation) -> Self {
+        assert!(self.records.is_empty(), "a chain that has begun presumes nothing");
+        let mut chain = self.first(0);
+        let carried = chain.roster.carry_over(self.founding.kit, past, rotation);
+        carried.expect("each device and epoch is listed once");
+        chain
     }
 
     /// The hash of the last record, which stands for all of them.
@@ -153,7 +166,7 @@ impl Chain {
     }
 
     fn keeps_revocations_of(&self, other: &Self) -> bool {
-        other.roster.revoked().all(|id| !self.roster.is_in(id))
+        other.records.is_empty() || other.roster.revoked().all(|id| !self.roster.is_in(id))
     }
 
     /// Adds to a reset the records and epochs that only `rival` has.

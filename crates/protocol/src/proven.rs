@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Hash, Signed, SpaceId,
-    chain::{History, Record, Rotation},
+    chain::{Change, Founding, History, Past, Record, Rotation, Start},
     encode,
     enrolment::Role,
     epoch::{Epoch, EpochId},
@@ -33,11 +33,20 @@ impl Proven {
                 require(known.history.founding == founding, Refusal::Forged)?;
                 let same = known.history.records.iter().zip(&records).take_while(|(a, b)| a == b);
                 let shared = same.count();
+                // A second upgrade could list anyone.
+                let upgrades_again = known.history.is_upgraded() && shared == 0 && known.len() > 0 && !records.is_empty();
+                require(!upgrades_again, Refusal::Forged)?;
                 (known.first(shared), shared)
             }
             None => {
                 let kit = signers.iter().find(|it| it.space() == space).ok_or(Refusal::Forged)?;
-                let first = founding.open(space, kit).map_err(|_| Refusal::Forged)?;
+                let first = match &founding {
+                    Start::Founded(signed) => signed.open(space, kit),
+                    Start::Upgraded(signed) => signed.open(space, kit).map(|settings| {
+                        Founding { kit: kit.id(), settings: settings.0, rotation: Rotation::default() }
+                    }),
+                };
+                let first = first.map_err(|_| Refusal::Forged)?;
                 require(first.kit == kit.id(), Refusal::Forged)?;
                 let history = History { founding, records: Vec::new(), signers: [*kit].into() };
                 (Self { space, chain: Chain::found(first)?, history }, 0)
@@ -58,11 +67,26 @@ impl Proven {
         // Another encoding of the same record would have another hash here than in the chain.
         let is_genuine =
             signed.verify(self.space, &signer).is_ok() && signed.hash() == record.hash();
-        require(is_genuine, Refusal::Forged)?;
+        require(is_genuine && self.endorses_roots(&record), Refusal::Forged)?;
         self.chain = self.chain.extend(record)?;
         self.history.records.push(signed.clone());
         self.history.signers.insert(signer);
         Ok(self)
+    }
+
+    /// Whether the kit did let in each device that an upgrade says it did.
+    fn endorses_roots(&self, record: &Record) -> bool {
+        let Change::Upgrade(past, rotation) = &record.change else { return true };
+        let kit = self.history.signers.iter().find(|it| it.space() == self.space);
+        let endorsed = past.roots.iter().filter_map(|it| Some(it.open(self.space, kit?).ok()?.0));
+        let (endorsed, kit) = (BTreeSet::from_iter(endorsed), self.chain.founding().kit);
+        let mut roots = rotation.admit.iter().filter(|it| it.sponsors.contains(&kit));
+        roots.all(|root| endorsed.contains(&root.papers))
+    }
+
+    /// As [`Chain::presuming`].
+    pub fn presuming(&self, past: &Past, rotation: &Rotation) -> Self {
+        Self { space: self.space, chain: self.chain.presuming(past, rotation), history: self.history.clone() }
     }
 
     /// The chain of its first `count` records.
@@ -110,10 +134,12 @@ impl Proven {
         later.chain(founder).find(|(_, rotation)| rotation.epoch == epoch)
     }
 
-    /// Whether a record of this chain began an epoch on these terms.
+    /// Whether a record of this chain began an epoch on these terms, or took it over from format 1.
     pub fn began(&self, epoch: &Epoch) -> bool {
-        self.rotation(epoch.id())
-            .is_some_and(|(by, it)| by == epoch.issuer && it.terms == epoch.hash())
+        let is_past = matches!(self.chain.records().next().map(|first| &first.change),
+            Some(Change::Upgrade(past, _)) if past.epochs.contains(&epoch.id()));
+        let names = |(by, it): (_, &Rotation)| by == epoch.issuer && it.terms == epoch.hash();
+        (is_past || self.rotation(epoch.id()).is_some_and(names))
             && Hash::of(&encode(&epoch.settings)) == self.chain.founding().settings
             && epoch.is_valid()
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Hash, MemberId,
-    chain::{Admission, Change, Founding, Rotation},
+    chain::{Admission, Change, Founding, Past, Rotation},
     enrolment::Role,
     epoch::EpochId,
 };
@@ -101,6 +101,9 @@ impl Roster {
         let (devices, epochs, rotations) = Default::default();
         let mut roster = Self { kit: founding.kit, devices, epochs, rotations };
 
+        if founding.rotation == Rotation::default() {
+            return Ok(roster);
+        }
         roster.rotate(founding.kit, &founding.rotation)?;
         // The founder hands the first epoch to the kit.
         roster.rotations =
@@ -110,8 +113,15 @@ impl Roster {
 
     /// The roster after one more change.
     pub fn apply(mut self, signer: DeviceId, change: &Change) -> Result<Self, Refusal> {
-        require(self.may_sign(signer), Refusal::NotAnAdmin)?;
+        // Whether an upgrade's signer was an admin in format 1 is known from the grant that leads to it.
+        let is_upgrade = matches!(change, Change::Upgrade(..));
+        require(is_upgrade == self.epochs.is_empty(), Refusal::OutOfPlace)?;
+        require(is_upgrade || self.may_sign(signer), Refusal::NotAnAdmin)?;
         match change {
+            Change::Upgrade(past, rotation) => {
+                self.carry_over(signer, past, rotation)?;
+                self.begin_epoch(signer, rotation.epoch)?;
+            }
             Change::Admit(admissions) => {
                 let mut sponsors = admissions.iter().flat_map(|admission| &admission.sponsors);
                 sponsors.try_for_each(|id| require(self.is_in(*id), Refusal::NotIn(*id)))?;
@@ -146,6 +156,18 @@ impl Roster {
         Ok(self)
     }
 
+    /// Takes in the devices and epochs of format 1.
+    pub(crate) fn carry_over(&mut self, signer: DeviceId, past: &Past, rotation: &Rotation) -> Result<(), Refusal> {
+        past.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))?;
+        self.restate(signer, rotation)?;
+        for (id, held) in &past.held {
+            if let Some(revoked) = &mut self.device(*id)?.revoked {
+                revoked.epochs_held = revoked.epochs_held.min(*held);
+            }
+        }
+        Ok(())
+    }
+
     /// Every device ever admitted.
     pub fn devices(&self) -> &BTreeMap<DeviceId, Device> {
         &self.devices
@@ -178,7 +200,7 @@ impl Roster {
 
     /// The epoch to write in.
     pub fn epoch(&self) -> EpochId {
-        self.epochs.last().expect("a founding begins an epoch").id
+        self.epochs.last().map(|epoch| epoch.id).unwrap_or_default()
     }
 
     /// Every epoch, oldest first.
@@ -229,9 +251,12 @@ impl Roster {
     }
 
     fn rotate(&mut self, signer: DeviceId, rotation: &Rotation) -> Result<(), Refusal> {
+        self.restate(signer, rotation)?;
+        self.begin_epoch(signer, rotation.epoch)
+    }
+
+    fn restate(&mut self, signer: DeviceId, rotation: &Rotation) -> Result<(), Refusal> {
         self.admit(signer, &rotation.admit)?;
-        let count = self.rotations.entry(signer).or_default();
-        *count = count.saturating_add(1);
         for (id, role) in &rotation.roles {
             self.device(*id)?.role = *role;
         }
@@ -242,10 +267,16 @@ impl Roster {
             self.revoke(id, &BTreeSet::new(), false)?;
         }
 
+        Ok(())
+    }
+
+    fn begin_epoch(&mut self, signer: DeviceId, epoch: EpochId) -> Result<(), Refusal> {
+        let count = self.rotations.entry(signer).or_default();
+        *count = count.saturating_add(1);
         require(self.is_in(signer), Refusal::RevokesItsSigner)?;
         require(self.signers().any(|id| id != self.kit), Refusal::LeavesNoAdmin)?;
 
-        self.add_epoch(rotation.epoch)
+        self.add_epoch(epoch)
     }
 
     /// Revoking a device again spares no more, and counts every epoch so far as known to it.

@@ -27,6 +27,8 @@ pub struct World {
 pub struct Device {
     pub dir: PathBuf,
     pub env: Vec<(&'static str, &'static str)>,
+    /// An earlier release to run, in place of this build.
+    pub release: Option<PathBuf>,
 }
 
 /// A command that has ended.
@@ -94,7 +96,7 @@ impl World {
     pub fn unnamed(&self, name: &str) -> Device {
         let dir = self.dir.path().canonicalize().unwrap().join(name);
         fs::create_dir_all(&dir).unwrap();
-        Device { dir, env: Vec::new() }
+        Device { dir, env: Vec::new(), release: None }
     }
 
     /// A device, given as `MEMBER/DEVICE`.
@@ -128,12 +130,12 @@ impl Device {
     /// A command as a script runs it, with its yes given in advance.
     pub fn command(&self, line: &str) -> Command {
         let has_yes = line.split_whitespace().any(|word| ["--json", "--yes", "-y"].contains(&word));
-        self.bare(&if has_yes { line.to_owned() } else { format!("--yes {line}") })
+        self.bare(&if has_yes || self.release.is_some() { line.to_owned() } else { format!("--yes {line}") })
     }
 
     /// A command with no other words than these.
     pub fn bare(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_cranny"));
+        let mut command = Command::new(self.release.as_deref().unwrap_or(env!("CARGO_BIN_EXE_cranny").as_ref()));
         command.args(line.split_whitespace()).current_dir(&self.dir).stdin(Stdio::null());
         command.env_clear().env("HOME", &self.dir).envs(self.env.iter().copied());
         command

@@ -18,3 +18,4 @@ mod slips;
 mod stores;
 mod terminal;
 mod travel;
+mod upgrade;

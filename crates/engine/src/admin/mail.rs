@@ -182,6 +182,8 @@ impl Space {
         for record in chain.records().skip(length) {
             let admitted = match &record.change {
                 Change::Admit(admitted) => &admitted[..],
+// Their papers are in the logs of format 1.
+Change::Upgrade(..) => &[],
                 other => other.rotation().map_or(&[][..], |rotation| &rotation.admit),
             };
             rotates |= record.change.rotation().is_some();

@@ -119,7 +119,8 @@ impl Space {
             if self.with(|state| state.needs_rotation() && !state.knows_everyone()) {
                 self.catch_up().await?;
             }
-            self.decide(&mut outboxes, entrant).await?;
+            self.stop_older_programs().await?;
+self.decide(&mut outboxes, entrant).await?;
         }
         // Others learn of a decision from the ballots too, so publishing need not wait for this.
         let announced = self.send(&mut outboxes, None);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Hash, Signed,
-    chain::{Founding, History, Rotation},
+    chain::{Founding, History, Rotation, Start},
     code::{Kit, Signpost},
     encode,
     enrolment::{Consent, Enrolment, Profile, Request, Role},
@@ -87,7 +87,7 @@ impl Space {
             Rotation { epoch: epoch.id(), admit, terms: epoch.hash(), ..Rotation::default() };
         let founding =
             Founding { kit: kit_keys.id(), settings: Hash::of(&encode(&epoch.settings)), rotation };
-        let founding = Signed::new(&founding, space, &kit_keys);
+        let founding = Start::Founded(Signed::new(&founding, space, &kit_keys));
         let history =
             History { founding, records: Vec::new(), signers: [kit_keys.identity()].into() };
         let chain = Proven::new(space, history, None).expect("a founding with one admin is sound");

@@ -6,7 +6,7 @@ use cranny_format::{
     FormatError, Signed,
     code::Invite,
     enrolment::{Answer, Profile, Welcome},
-    envelope::unwrap,
+    envelope::unwrap, former,
     keys::{DeviceKeys, Secret},
     limits::HOMES_MAX,
     pickup::{Anchor, WardenKey},
@@ -22,7 +22,7 @@ use crate::{
     Env, Error, Result, Space, Traffic,
     reach::{Cover, Need, Reach},
     state::local::Local,
-    tables::Table,
+    tables::Table, upgrade,
 };
 
 /// The sponsor's clock decides when an invite expires. The joiner's may be this far ahead.
@@ -77,10 +77,12 @@ impl Space {
         };
         let db = env.disk.open(&keys.database_key())?;
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();
-        if fresh {
-            let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
+        let wall = env.runtime.wall().as_secs();
+        if let Some(welcome) = open_former_welcome(invite, &keys, &answer).filter(|_| fresh) {
+            let local = Local { floor: welcome.seen, ..Local::new(welcome.member_key, welcome.warden, wall) };
+            upgrade::initialise(&db, invite.space, &local, (welcome.epochs, wall))?;
+        } else if fresh { let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
                 open_welcome(invite, &keys, &answer)?;
-            let wall = env.runtime.wall().as_secs();
             let warden = warden.filter(|it| WardenKey::of(it) == epochs[0].settings.warden);
             let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
             local.pickup_postdates = chain.roster().revoked().collect();
@@ -142,6 +144,12 @@ fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<(
         && welcome.epochs.iter().all(|epoch| chain.began(epoch))
         && welcome.epochs.last().is_some_and(|epoch| chain.vouches_for(epoch));
     if is_sound { Ok((welcome, chain)) } else { Err(FormatError::Forged.into()) }
+}
+
+/// The welcome of a sponsor that runs an older program.
+fn open_former_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Option<former::Welcome> {
+    let signed: Signed<former::Welcome> = unwrap(keys, invite.answer().name, &answer.welcome).ok()?;
+    signed.open(invite.space, &answer.sponsor).ok().filter(|welcome| welcome.to == keys.id())
 }
 
 /// Leaves only the fact that the invite is used. The sponsor deletes that when it expires, and

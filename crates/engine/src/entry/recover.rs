@@ -6,11 +6,11 @@
 use cranny_format::{
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
-    epoch::{Epoch, EpochId},
+    epoch::EpochId, former,
     keys::{DeviceKeys, MemberKey, Secret},
 };
 
-use cranny_protocol::proven::Proven;
+
 
 use super::{
     create::{enrolment, request},
@@ -20,7 +20,7 @@ use crate::{
     Env, Error, Result, Space,
     logs::{Lead, walk},
     reach::Reach,
-    state::{State, local::Local},
+    state::{State, authority::Branch, local::Local}, upgrade,
 };
 
 /// After this many readings, enrolments that are still missing count as erased.
@@ -46,9 +46,10 @@ impl Space {
 
     /// The newest epoch that a kit leads to. This only reads, and fetches no title or document.
     pub async fn try_kit(env: Env, kit: &Kit) -> Result<Option<EpochId>> {
-        let (epochs, _, last) =
-            follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?;
-        Ok(Some(epochs.1[0].id()).max(last))
+        Ok(match follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?.0 {
+            Reached::Chains(chains) => chains.last().map(|it| it.roster().epoch()),
+            Reached::Former(epochs) => epochs.last().map(|it| it.terms().id()),
+        })
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
@@ -58,12 +59,20 @@ impl Space {
         let (space, reach) =
             (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
-        let (epochs, warden, _) = follow_grants(&reach, &kit).await?;
+        let (reached, warden) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
             (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
         let (db, owner) =
             (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
-        Self::initialise(&db, &Local::new(owner.clone(), warden, wall), epochs, wall)?;
+        let local = Local::new(owner.clone(), warden, wall);
+        match reached {
+            // The first look for grants then weighs the others against it.
+            Reached::Chains(chains) => {
+                let epochs = Vec::from_iter(chains[0].epoch.as_deref().cloned());
+                Self::initialise(&db, &local, ((*chains[0].chain).clone(), epochs), wall)?;
+            }
+            Reached::Former(epochs) => upgrade::initialise(&db, space, &local, (epochs, wall))?,
+        }
 
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
         as_kit.read_as_kit().await?;
@@ -133,21 +142,28 @@ impl Space {
     }
 }
 
+/// What a kit's grants lead to.
+enum Reached {
+    /// Every committed chain, lowest first.
+    Chains(Vec<Branch>),
+    /// The epochs of a space that is not upgraded yet, lowest first.
+    Former(Vec<former::Epoch>),
+}
+
 /// Walks from a kit's signpost to the epochs that are in use, and the warden secret.
-async fn follow_grants(
-    reach: &Reach,
-    kit: &Kit,
-) -> Result<((Proven, Vec<Epoch>), Option<Secret>, Option<EpochId>)> {
+async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secret>)> {
     let Signpost { space, issuer, number, ref homes } = kit.signpost;
     let keys = DeviceKeys::new(kit.secret.clone());
     let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
-    let found = walk(reach, &keys, ((space, None), keys.identity()), [first].into()).await?;
-    let Some(first) = found.commits.first() else {
-        return Err(Error::Invalid(
+    let former = upgrade::walk(reach, &keys, (space, keys.identity()), [first.clone()].into()).await?;
+    let leads = &former.onward | &[first].into();
+    let found = walk(reach, &keys, ((space, None), keys.identity()), leads).await?;
+    match (found.commits.is_empty(), former.epochs.is_empty()) {
+        (false, _) => Ok((Reached::Chains(found.commits), found.warden)),
+        (true, false) => Ok((Reached::Former(former.epochs), former.warden)),
+        (true, true) => Err(Error::Invalid(
             "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
-                .into(), ));
-    };
-    // The first look for grants then weighs the others against it.
-    let start = ((*first.chain).clone(), first.epoch.as_deref().cloned().into_iter().collect());
-    Ok((start, found.warden, found.commits.last().map(|it| it.roster().epoch())))
+                .into(),
+        )),
+    }
 }

@@ -28,8 +28,8 @@ use crate::{
 };
 
 /// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
-const LEADS_MAX: usize = 20_000;
-const LEADS_AT_ONCE: usize = 32;
+pub(crate) const LEADS_MAX: usize = 20_000;
+pub(crate) const LEADS_AT_ONCE: usize = 32;
 
 /// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
 const LOOKS_BEFORE_SLOW: u32 = 3;
@@ -305,8 +305,9 @@ impl Space {
 
     async fn walk_grants(&self) -> Result<()> {
         self.reach.hold_lease().await?;
-        let (sent, top) = (self.now(), self.top());
-        let (leads, former) = self.with(|state| (state.leads(), state.former_leads()));
+        let sent = self.now();
+        let (onward, top) = (self.follow_former_format().await?, self.top());
+        let (leads, former) = self.with(|state| (&state.leads() | &onward, state.former_leads()));
         // The lease does not rest on former homes, which may be out. Only a closing waits for them.
         let former = self.clock().timeout(self.epoch_lease_length() / 4, self.walk_from(former));
         let (walk, former, has_sign) =

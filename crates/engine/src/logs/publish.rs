@@ -18,7 +18,7 @@ use crate::{
     reach::Need,
     state::{State, Update, chains::Verified, standing::FORKED},
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
+    upgrade::AWAITS_UPGRADE, upkeep::litter::{Litter, When},
     upkeep::replenish::Shortfall,
 };
 
@@ -92,7 +92,8 @@ impl Space {
         self.hold_epoch().await?;
         let first = self.update(|state, update| {
             let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
-            if state.local.cloned && !draft.facts.is_empty() {
+            if state.awaits_upgrade() { return Err(AWAITS_UPGRADE); }
+if state.local.cloned && !draft.facts.is_empty() {
                 return Err(Error::Cloned);
             }
             // The disk may be a restored backup, and a put that it has forgotten may still land at the

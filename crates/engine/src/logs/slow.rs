@@ -4,7 +4,7 @@
 //! slow flag, and then looks for grants. If that look misses a commit, the flag was there within S of
 //! the commit, and shows by the time that a drain looks for it. The next epoch starts with no flag.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{epoch::EpochId, limits::SLOW_LEASE};
 
@@ -50,12 +50,15 @@ impl Space {
         epoch: EpochId,
         waited: Duration,
     ) -> Result<Option<Duration>> {
+        let below = self.with(|state| &state.epochs.ancestors(epoch) & &state.standing.open);
+        self.slow_leases_left(below, waited).await
+    }
+
+    /// How much longer a slow device can save in any of these epochs.
+    pub(crate) async fn slow_leases_left(&self, epochs: BTreeSet<EpochId>, waited: Duration) -> Result<Option<Duration>> {
         let left = (2 * self.staleness() + SLOW_EPOCH_LEASE).saturating_sub(waited);
         if left.is_zero() || !self.keeps(Safeguard::Drain) {
-            return Ok(None);
-        }
-        let below = self.with(|state| &state.epochs.ancestors(epoch) & &state.standing.open);
-        let looks = below.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
+            return Ok(None); } let looks = epochs.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
             self.reach.has_flag(&stratum.homes, &stratum.key.slow_flag()).await
         });
         Ok(try_concurrently(FLAGS_AT_ONCE, looks).await?.contains(&true).then_some(left))

@@ -236,14 +236,13 @@ impl Space {
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
     async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
         let (identity, count) = self.with(|state| {
-            (state.identity(device), state.authority.roster().rotations().get(&self.me).copied())
-        });
-        let (Some(identity), Some(count)) = (identity, count) else { return Ok(()) };
+            (state.identity(device), state.authority.roster().rotations().get(&self.me).copied()) }); let Some(identity) = identity else { return Ok(()) };
 
         let (pair, top) = (self.keys.pair(&identity), self.top());
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
-        let names = (1..=count + 1).map(|number| pair.grant(self.me, device, number));
+        let names = (1..=count.map_or(0, |it| it + 1)).map(|number| pair.grant(self.me, device, number));
+        let names = names.chain(self.former_names(&pair, tickets));
 
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)

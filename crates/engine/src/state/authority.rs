@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, Update};
 use crate::{
     Db, DiskError, Result,
-    tables::{self, Table, Tx},
+    tables::{self, Table, Tx}, upgrade::Former,
 };
 
 /// A chain, and the terms of its newest epoch unless those were kept from this device.
@@ -40,7 +40,8 @@ pub(crate) struct Authority {
     /// Whether no chain stands in for all the others.
     pub is_forked: bool,
     pub notes: Notes,
-}
+    /// Set in a space of format 1, for as long as [`Self::own`] has no record.
+    pub former: Option<Former>, }
 
 /// What is stored beside the chain.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub(crate) struct Notes {
     pub last_read: BTreeSet<DeviceId>,
     /// Up to which of this admin's numbers every home store has a grant for every device.
     pub granted: u32,
+    /// The last number that this admin gave a grant in format 1. Its stop signs have the next.
+    pub former_grants: u32,
 }
 
 impl Branch {
@@ -77,7 +80,7 @@ impl Branch {
 
 impl Authority {
     pub fn new(own: Branch, notes: Notes) -> Self {
-        Self { own, granted: Vec::new(), told: Vec::new(), is_forked: false, notes }
+        Self { own, granted: Vec::new(), told: Vec::new(), is_forked: false, notes, former: None }
     }
 
     pub fn load(db: &dyn Db, space: SpaceId) -> Result<Self> {
@@ -86,7 +89,8 @@ impl Authority {
         let (history, epoch) = row.ok_or_else(damaged)?;
         let chain = Proven::new(space, history, None).map_err(|_| damaged())?.into();
         let notes = tables::get(db, &Table::Authority.key(true))?.unwrap_or_default();
-        Ok(Self::new(Branch { chain, epoch }, notes))
+        let former = tables::get(db, &Table::Former.key(()))?;
+Ok(Self { former, ..Self::new(Branch { chain, epoch }, notes) })
     }
 
     pub fn store(&self, tx: &mut Tx) {
@@ -177,6 +181,7 @@ impl State {
             notes.published = 0;
         }
         *own = branch;
+if self.authority.former.take().is_some() { update.tx.remove(Table::Former.key(())); }
         self.authority.store(&mut update.tx);
         self.seat_admitted(update)?;
         self.reconsider(update);
@@ -278,6 +283,8 @@ impl State {
     /// Whether the papers of every device that is in have been read.
     pub fn knows_everyone(&self) -> bool {
         let chain = self.authority.roster();
-        chain.devices().keys().all(|id| self.roster.devices.contains_key(id) || !chain.is_in(*id))
+        let granted = self.authority.former.iter().flat_map(Former::recipients);
+        let mut all = chain.devices().keys().copied().filter(|id| chain.is_in(*id)).chain(granted);
+        all.all(|id| self.roster.devices.contains_key(&id))
     }
 }

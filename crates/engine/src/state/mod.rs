@@ -85,11 +85,12 @@ impl State {
     /// Reads the state back from the database.
     pub fn load(db: &Arc<dyn Db>, space: SpaceId, me: DeviceId) -> Result<Self> {
         let local = tables::get(&**db, &Table::Local.key(()))?;
-        let authority = Authority::load(&**db, space)?;
+        let mut authority = Authority::load(&**db, space)?;
         let epochs = Epochs::load(db)?;
         let roster = Roster::load(db)?;
         let archive = Archive::load(db)?;
         let jobs = Jobs::load(db)?;
+authority.presume(&epochs, &roster);
         Ok(Self {
             space,
             me,
@@ -110,8 +111,8 @@ impl State {
 
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
-        let standing =
-            Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
+        self.authority.presume(&self.epochs, &self.roster);
+let standing = Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);

@@ -84,7 +84,7 @@ impl Roster {
         &mut self,
         tx: &mut Tx,
         enrolment: &Enrolment,
-        admitted: &cranny_protocol::roster::Device,
+        (member, first_role): (MemberId, Role),
         sponsor: Option<DeviceId>,
         seen_at: u64,
     ) -> Result<()> {
@@ -98,8 +98,7 @@ impl Roster {
         let device = Device {
             identity: enrolment.identity,
             profile: enrolment.profile.clone(),
-            member: admitted.member,
-            first_role: admitted.first_role,
+            member, first_role,
             sponsor,
             epoch: enrolment.epoch,
             lease: enrolment.lease.min(LEASE_MAX),

@@ -22,7 +22,7 @@ use super::{
     jobs::Jobs,
     roster::{Descendants, Roster},
 };
-use crate::{Error, Result, logs::abandoned::ABANDONED};
+use crate::{Error, Result, logs::abandoned::ABANDONED, upgrade::AWAITS_UPGRADE};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
@@ -72,7 +72,8 @@ impl Standing {
         let in_chain = BTreeSet::from_iter(chain.epochs());
         let top = epochs.records.values().max_by_key(|it| (in_chain.contains(&it.id()), it.id()));
         let top = top.expect("a space has an epoch").clone();
-        let lineage = &epochs.ancestors(top.id()) | &[top.id()].into();
+        let mut lineage = &epochs.ancestors(top.id()) | &[top.id()].into();
+lineage.extend(in_chain.iter().filter(|id| epochs.strata.contains_key(id)));
         let shunned = epochs.strata.keys().filter(|id| !lineage.contains(id)).copied().collect();
         let below = |all: &mut dyn Iterator<Item = EpochId>| -> BTreeSet<_> {
             // What was moved into a branch that is given up is still to be moved.
@@ -92,7 +93,7 @@ impl Standing {
         let descendants = roster.count_requests(&mut revocations, (epochs, &top.stratum), &gone);
         let revoked = &roster.revoked_by(&revocations) | &gone;
         Self {
-            is_clean: !authority.is_forked
+            is_clean: !authority.is_forked && authority.former.is_none()
                 && chain.epoch() == top.id()
                 && revoked.is_subset(&top.stratum.excluded),
             epoch_lease: epoch_lease(roster),
@@ -226,7 +227,8 @@ impl State {
         if self.standing.revoked.contains(&self.me) {
             return Err(Error::Waiting("this device is being revoked"));
         }
-        if self.is_abandoned() {
+        if self.awaits_upgrade() { return Err(AWAITS_UPGRADE); }
+if self.is_abandoned() {
             return Err(ABANDONED);
         }
         if self.acting_admins().next().is_none() {

@@ -89,7 +89,7 @@ impl State {
             papers.push(entrant.clone());
         }
         if rotates {
-            return self.rotation(admit, papers, rng).map(Some);
+            return self.rotation(db, admit, papers, rng).map(Some);
         }
         let change = match self.close_due() {
             _ if !admit.is_empty() => Change::Admit(admit),
@@ -118,28 +118,35 @@ impl State {
     }
 
     /// A rotation, or the reset of a fork. Its key is fresh, never derived from the last.
-    fn rotation(
-        &self,
+    fn rotation( &self, db: &dyn Db,
         admit: Vec<Admission>,
         papers: Vec<Enrolment>,
         rng: &mut impl CryptoRng,
     ) -> Result<Motion> {
         let (sides, key) = (self.authority.sides(), EpochKey(Secret::random(rng)));
-        let parents = BTreeSet::from_iter(sides.iter().map(|side| side.roster().epoch()));
-        let parents = Vec::from_iter(parents);
+        let earlier = match &self.authority.former {
+            Some(former) => former.tips().map(|id| self.epochs.records.get(&id).map(|it| &**it)).collect(),
+            None => sides.iter().map(|side| side.epoch.as_deref()).collect::<Option<Vec<_>>>(),
+        };
+        let earlier = earlier.ok_or(FORKED)?;
+        let parents = Vec::from_iter(BTreeSet::from_iter(earlier.iter().map(|it| it.id())));
         let mut wish =
             Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
         (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.local.role_changes.clone());
-        let next = match self.authority.is_forked {
-            true => self.side_to_reset(&sides, &wish).ok_or(FORKED)?,
-            false => sides[0].chain.chain().with(self.me, Change::Rotate(wish)).map_err(|why| {
-                Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
-            })?,
+        let extend = |change| sides[0].chain.chain().with(self.me, change).map_err(|why| {
+            Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
+        });
+        let next = match &self.authority.former {
+            _ if self.authority.is_forked => self.side_to_reset(&sides, &wish).ok_or(FORKED)?,
+            Some(former) => {
+                let (past, rotation) = self.upgrade(db, former, wish)?;
+                extend(Change::Upgrade(past, rotation))?
+            }
+            None => extend(Change::Rotate(wish))?,
         };
-        let earlier = sides.iter().map(|side| side.epoch.as_deref()).collect::<Option<Vec<_>>>();
-        let epoch = self.terms(next.roster(), &earlier.ok_or(FORKED)?, (key, parents), &papers)?;
+        let epoch = self.terms(next.roster(), &earlier, (key, parents), &papers)?;
         let mut record = next.records().next_back().expect("it was just added").clone();
-        if let Change::Rotate(rotation) | Change::Reset(_, rotation) = &mut record.change {
+        if let Change::Rotate(rotation) | Change::Reset(_, rotation) | Change::Upgrade(_, rotation) = &mut record.change {
             rotation.terms = epoch.hash();
         }
         Ok(Motion { record, epoch: Some(epoch), papers })

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, DocPath, Name, StoreId,
+    DeviceId, DocPath, Name, Signed, StoreId, former,
     chain::Commit,
     document::{BlobId, Chunk},
     epoch::{Epoch, EpochId, Stratum},
@@ -205,9 +205,10 @@ impl Space {
             Some(_) => place
                 .open::<LogEntry>(bytes.clone())
                 .is_ok_and(|e| Verified::new(e, self.space, &signer).is_some()),
-            None => place.open::<Commit>(bytes.clone()).is_ok_and(|it| {
-                it.epoch == *epoch && Proven::new(self.space, it.history, None).is_ok()
-            }),
+            None => match place.open::<Commit>(bytes.clone()) {
+                Ok(it) => it.epoch == *epoch && Proven::new(self.space, it.history, None).is_ok(),
+                Err(_) => place.open::<Signed<former::Epoch>>(bytes.clone()).is_ok_and(|it| it.verify(self.space, &signer).is_ok()),
+            },
         };
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());

@@ -44,6 +44,11 @@ impl State {
         seen_at: u64,
     ) -> Result<()> {
         let (hash, member, role) = (papers.hash(), papers.member, papers.role);
+        if self.awaits_upgrade() {
+            // In format 1, the sponsor's word let a device in.
+            update.standing_changed = true;
+            return self.roster.enrol(&mut update.tx, papers, (member, role), sponsor, seen_at);
+        }
         let applicant = Applicant { device: papers.identity.id(), member, role, sponsor, seen_at };
         if sponsor.is_some() || !self.roster.applicants.contains_key(&hash) {
             update.tx.put(Table::Applicant.key(hash), &(hash, applicant));
@@ -91,7 +96,7 @@ impl State {
             let vouched = sponsor.filter(|it| admitted.sponsors.contains(it));
             let kit = self.authority.own.chain.chain().founding().kit;
             let signer = Some(admitted.signer).filter(|_| !admitted.sponsors.contains(&kit));
-            self.roster.enrol(&mut update.tx, &papers, admitted, signer, seen_at)?;
+            self.roster.enrol(&mut update.tx, &papers, (admitted.member, admitted.first_role), signer, seen_at)?;
             self.roster.note_sponsor(&mut update.tx, device, vouched);
         }
         self.roster.applicants.remove(&hash);

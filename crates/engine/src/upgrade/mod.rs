@@ -1,0 +1,25 @@
+//! Upgrading a space from format 1, where each epoch was its issuer's word and nothing ordered them.
+//!
+//! 1. A device converts its own database when it first opens it. It then reads as before, and queues
+//!    its writes until it finds a chain.
+//! 2. An admin puts a sign that stops older programs where each device looks for its next grant. It
+//!    waits out their leases and reads again, until it finds no new device or epoch.
+//! 3. It proposes the chain's first record, which lists every device and begins an epoch above all the
+//!    old ones. From there on it is a rotation like any other, and moves only what was owed a move.
+
+mod former;
+mod home;
+mod stop;
+mod walk;
+
+pub(crate) use self::{
+    former::Former,
+    home::{convert_database, initialise},
+    walk::walk,
+};
+use crate::Error;
+
+/// Why nothing is written before the chain has begun.
+pub(crate) const AWAITS_UPGRADE: Error = Error::Waiting(
+    "this space was made by an older version; an admin's device must come online with this one to upgrade it",
+);
