@@ -55,6 +55,9 @@ impl Space {
                 true => Err(Error::Missing),
                 false => self.read_pages(&closing).await,
             };
+            // Pages that make no sense are as good as gone, and must not stop a reader for ever.
+            let read =
+                read.map_err(|it| if let Error::Format(_) = it { Error::Missing } else { it });
             if matches!(read, Err(Error::Missing)) {
                 self.take_in_admin_logs().await?;
             }
@@ -65,7 +68,7 @@ impl Space {
                 Err(_) if !state.archive.unread.contains_key(&hash) => Ok(()),
                 Ok(comparison) => state.finish_closing(update, hash, &closing, &comparison),
                 // A later closing holds all that was saved, so this one's pages may be long gone.
-                Err(Error::Missing | Error::Format(_))
+                Err(Error::Missing)
                     if surpassed || state.archive.belows().any(|below| below == closing.below) =>
                 {
                     state.give_up_closing(update, hash, &closing)

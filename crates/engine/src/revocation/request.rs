@@ -82,6 +82,9 @@ impl Space {
         self.update(|state, update| {
             state.require_admin()?;
             let mut stores = state.standing.stores.clone();
+            if stores.get(&spec.id).is_some_and(|known| known.url != spec.url) {
+                return Err(Error::Invalid("the space has that store under another URL; use that one".into()));
+            }
             state.local.store_changes.values().chain([&spec]).for_each(|spec| restate(&mut stores, spec));
             if stores.values().all(|store| store.state != StoreState::Active) {
                 return Err(Error::Invalid("a space needs at least one store; add another first".into()));

@@ -6,19 +6,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use cranny_format::{
     DeviceId, Hash, encode,
-    epoch::EpochId,
+    epoch::{EpochId, Stratum},
     manifest::{Chore, Fact},
 };
 
 use crate::{
     Space,
     reach::Need,
-    state::{State, standing::SMALL_SPACE_DEVICES},
+    state::{State, roster::Device, standing::SMALL_SPACE_DEVICES},
 };
 
 /// The pause between an admin's signs of work, and between others' looks for them.
@@ -77,13 +78,25 @@ impl State {
 
     /// Whether the space has outgrown reading every log directly.
     pub(crate) fn is_large(&self) -> bool {
-        self.headcount_of(*self.standing.open.first().expect("the newest epoch is open"))
-            > SMALL_SPACE_DEVICES
+        let oldest = self.standing.open.first().map(|epoch| &self.epochs.strata[epoch]);
+        let gone = oldest.map_or(0, |stratum| stratum.excluded.len());
+        self.roster.devices.len() > SMALL_SPACE_DEVICES + gone
     }
 
-    /// How many devices may ever have held an epoch while they were in.
+    /// At least as many devices as anyone can have counted in the space, up to an epoch. Relays go on
+    /// from epoch to epoch, so it is the peak that says whether one may have their objects.
     pub(crate) fn headcount_of(&self, epoch: EpochId) -> usize {
-        self.roster.devices.len().saturating_sub(self.epochs.strata[&epoch].excluded.len())
+        let strata = &self.epochs.strata;
+        let entered = |it: &Device| if strata.contains_key(&it.epoch) { it.epoch.depth } else { 0 };
+        let mut entries = Vec::from_iter(self.roster.devices.values().map(entered));
+        entries.sort_unstable();
+        // Among concurrent epochs, a device may know of entries and not count the revocations.
+        let headcount = |stratum: &Arc<Stratum>| {
+            let entered = entries.partition_point(|depth| *depth <= stratum.id.depth);
+            2 * entered.saturating_sub(stratum.excluded.len())
+        };
+        let earlier = strata.values().filter(|stratum| stratum.id.depth <= epoch.depth);
+        earlier.map(headcount).max().unwrap_or(0).min(entries.len())
     }
 
     /// The other admins that have lately been at an unfinished chore like this one.

@@ -2,7 +2,7 @@
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{Name, enrolment::Role::*};
-use cranny_sim::{Action, Cluster, Node, Request, Rule, Setup, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Request, Rule, Setup, Verb, simulate};
 
 use crate::script::*;
 
@@ -383,5 +383,23 @@ fn a_sweep_deletes_a_put_that_its_writer_gave_up() {
         assert!(is_stored(cluster, first_try));
         admin.insist(async |space| space.check(true).await).await.unwrap();
         assert!(!is_stored(cluster, first_try));
+    });
+}
+
+#[test]
+fn a_move_deletes_what_relays_put_after_the_space_has_become_small() {
+    simulate(0, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let (admin, members) = team(&cluster, [Writer; 17]).await;
+        admin.write("before", "").await.unwrap();
+        world.sleep(secs(10)).await;
+        let old = epoch(&admin);
+        admin.revoke_all(&members[..2], NOW).await.unwrap();
+        until(&cluster, "the keys change", || epoch(&members[2]) != old).await;
+        // A relay that has not counted the revocations yet carries its lane over.
+        let board = epoch_key(&admin).board(0).name;
+        cluster.store(0).poke(board, Some(vec![0].into()));
+        revoke(&admin, &members[2]).await;
+        assert!(!is_stored(&cluster, board));
     });
 }
