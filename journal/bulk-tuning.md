@@ -33,6 +33,20 @@ benchmark that took the peak of a 2 GiB move from 557–631 MB to 229–254 MB, 
 A fresh mapping costs more to fault in than to encrypt, so up to 48 MiB of freed blocks are kept for the next
 blob. With an allocator that reused every block, sealing one took 4 ms instead of 11.
 
+A pool of blob buffers would need no unsafe allocator, so one was built, with the same 48 MiB of spares
+for segments, blobs and replies. It is the commit "Try a pool of blob buffers in place of the global
+allocator". These are medians of five alternating runs of `cranny-lab bench --tools cranny --round-trips 40ms`,
+in the dev profile, on tmpfs, on a busy 32-core machine. Wall times varied twofold and favoured neither.
+
+| | peak up | peak down | peak of a move | processor, large | processor, text |
+|---|---|---|---|---|---|
+| the allocator | 261 MB | 270 MB | 254 MB | 13.4 s | 12.5 s |
+| the pool (ten runs) | 267 MB | 303 MB | 350 MB | not measured | not measured |
+| the pool, with glibc mapping every block of 512 KiB or more | 265 MB | 291 MB | 246 MB | 14.1 s | 12.7 s |
+
+Processor time is that of all steps at `--scale 0.5`. The allocator stays, by a little. It also covers
+the buffers of zstd and of the erasure code, which no pool of ours reaches.
+
 A shared budget would let a large upload on a slow link hold up a small save for minutes. So each
 transfer has one place of its own beside the budget.
 

@@ -103,6 +103,12 @@ a slow connection, WebDAV's missing folder and a directory's thread pool all del
 Reasoning through the first draft showed a deadlock: control puts that wait for a lease can fill the
 window through which its renewal must go. Such a put now lends its place after 50 ms.
 
+A put now stops whenever a lease lapses, so a thin link was tried: 10 MB to three stores at 1 Mbit/s
+with 1.5 s of queue. The median of 14 runs was 256 s before and 263 s after, but two of the later runs
+took 390 s. The guess that a failed renewal had thrown their puts away was wrong. A build that retried
+renewals had the second of them, with no renewal failing, so the retries were dropped. In the first, two copies of one
+blob were given up, and the whole upload began again.
+
 What has been written to the kernel, or handed to rclone, is on its way, and can still land late.
 The other designs were not built.
 
