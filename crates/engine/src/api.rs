@@ -394,6 +394,8 @@ pub struct Compaction {
     pub blobs_freed: u64,
     /// Their content in bytes.
     pub bytes_freed: u64,
+    /// Files that were moved out of blobs that are mostly garbage. Those go one history period later.
+    pub files_repacked: u64,
     /// Devices that have not seen some garbage superseded, with the bytes that each holds back.
     pub held: Vec<(DeviceId, u64)>,
 }

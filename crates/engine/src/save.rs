@@ -33,7 +33,7 @@ impl Space {
     /// and [`Self::run`] or [`Self::refresh`] will publish it. If it did not, nothing has changed.
     pub async fn save(
         &self,
-        changes: Vec<Change>,
+        mut changes: Vec<Change>,
         remember: impl FnOnce(&[Outcome]) -> Batch + Send,
     ) -> Result<Vec<Outcome>> {
         if self.with(|state| state.role(self.me)) < Role::Writer && self.is_caught_up() {
@@ -48,7 +48,8 @@ impl Space {
         let mut rng = self.rng();
         let mut fresh = DocId::random(&mut rng);
         let (mut plans, mut items, mut transfer) = (Vec::new(), Vec::new(), Transfer::new(self));
-        for change in &changes {
+        for change in &mut changes {
+            change.base = self.past_repacks(&change.base)?;
             let mut plan = self.plan(change, &mut fresh)?;
             if let (Ok(plan), Target::File { source, path, .. }) = (&mut plan, &change.target) {
                 let reusable = self.reusable(&change.base)?;

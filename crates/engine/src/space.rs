@@ -206,6 +206,7 @@ impl Space {
         state.calendar.observe(clocks);
         let mut update = Update {
             tx: Tx::new(self.db.clone()),
+            me: self.me,
             now: self.now(),
             wall: clocks.wall,
             settled: self.writer.knows_own_log(),

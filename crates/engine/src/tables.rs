@@ -124,6 +124,8 @@ pub enum Table {
     Withheld,
     /// Path: one that this device has said it keeps, in a manifest that may not be saved yet.
     UnconfirmedHolding,
+    /// Document: the id of one in which a version of this device's and another have one parent.
+    Crossed,
 }
 
 /// A database key.

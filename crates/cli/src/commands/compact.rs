@@ -31,6 +31,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "versions_dropped": done.versions_dropped,
             "blobs_freed": done.blobs_freed,
             "bytes_freed": done.bytes_freed,
+            "files_repacked": done.files_repacked,
             "held_garbage": held.collect::<Value>(),
         }),
         format!(
@@ -39,6 +40,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             words::size(done.bytes_freed)
         ),
     );
+    if done.files_repacked > 0 {
+        cx.explain(format!(
+            "Moved {} away from deleted ones. That frees more room after the history period.",
+            words::count(done.files_repacked, "file")
+        ));
+    }
     if session.space.status().role < Role::Admin {
         cx.explain(
             "Only an admin's device frees old versions. This one has said what it no longer needs.",

@@ -118,6 +118,12 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
             row.superseded = Some(Origin { seen_at: update.wall, ..origin });
             count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(parent), &row);
+        } else if row
+            .superseded
+            .is_some_and(|other| [other.author, origin.author].contains(&update.me))
+        {
+            update.tx.put(Table::Crossed.key(version.doc), &version.doc);
+            update.standing_changed = true;
         }
     }
     Ok(())

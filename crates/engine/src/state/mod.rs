@@ -14,6 +14,7 @@ pub(crate) mod forks;
 pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
+pub(crate) mod repacks;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
@@ -60,6 +61,7 @@ pub(crate) struct State {
 /// One atomic change to a [`State`], and what it should tell the rest of the device.
 pub(crate) struct Update {
     pub tx: Tx,
+    pub me: DeviceId,
     /// Monotonic time.
     pub now: Duration,
     /// Wall time in seconds.

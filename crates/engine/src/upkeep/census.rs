@@ -26,13 +26,23 @@ pub(super) type Document = Vec<(VersionRef, VersionRow)>;
 pub(super) struct Census {
     pub garbage: Vec<VersionRef>,
     /// The blobs that kept versions need.
-    pub needed: BTreeSet<BlobId>,
+    pub needed: BTreeMap<BlobId, Demand>,
+}
+
+/// What kept versions need of one blob.
+#[derive(Default)]
+pub(super) struct Demand {
+    pub bytes: u64,
+    /// Whether any of them is young, superseded or in conflict, and so must stay where it is.
+    pub is_pinned: bool,
 }
 
 impl Census {
     /// Counts a document. Every device has seen `floor`, and `cutoff` ends the history period.
     pub fn count(&mut self, versions: &Document, floor: &Vector, cutoff: u64) {
         let mut kept: BTreeSet<VersionId> = versions.iter().map(|(it, _)| it.id).collect();
+        let is_alone = live_files(versions).count() == 1;
+        let mut counted = BTreeSet::new();
         for (version, row) in versions {
             let old = row.superseded.filter(|by| by.seen_at <= cutoff);
             let seen_by_all =
@@ -45,7 +55,15 @@ impl Census {
                 self.garbage.push(*version);
                 continue;
             }
-            self.needed.extend(chunks(row).flat_map(Chunk::blobs));
+            let is_old = row.body.as_ref().is_some_and(|body| body.origin.seen_at <= cutoff);
+            for chunk in chunks(row) {
+                let is_new = counted.insert((chunk.upload, chunk.offset));
+                for blob in chunk.blobs() {
+                    let demand = self.needed.entry(blob).or_default();
+                    demand.bytes += if is_new { bytes_in(blob, chunk) } else { 0 };
+                    demand.is_pinned |= !(row.is_live() && is_alone && is_old);
+                }
+            }
         }
     }
 }
@@ -81,6 +99,17 @@ impl Overdue {
     }
 }
 
+/// A document's live versions that are files.
+pub(super) fn live_files(versions: &Document) -> impl Iterator<Item = &(VersionRef, VersionRow)> {
+    versions.iter().filter(|(_, row)| row.is_live() && row.content().is_some())
+}
+
 fn chunks(row: &VersionRow) -> impl Iterator<Item = &Chunk> {
     row.content().into_iter().flat_map(|content| &content.chunks)
+}
+
+/// How much of a chunk lies in one of its blobs.
+fn bytes_in(blob: BlobId, chunk: &Chunk) -> u64 {
+    let (span, start) = (chunk.span(), u64::from(blob.index) << blob.upload.shift);
+    span.end.min(start + blob.upload.blob_size() as u64) - span.start.max(start)
 }

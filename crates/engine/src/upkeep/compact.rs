@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId,
+    DeviceId, DocId,
     document::{BlobId, UploadId},
     enrolment::Role,
     epoch::EpochId,
@@ -21,6 +21,7 @@ use cranny_format::{
 use super::{
     Next,
     census::{Census, Document, Overdue},
+    repack::sparse_blobs,
 };
 use crate::{
     Compaction, Error, Result, Safeguard, Space, Traffic,
@@ -67,7 +68,7 @@ impl Survey {
     fn unneeded_blobs(&self) -> Vec<(&UploadRow, BlobId)> {
         let blobs = self.uploads.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
         let is_unneeded = |(row, blob): &(&UploadRow, BlobId)| {
-            !self.census.needed.contains(blob) && !row.freed.contains_key(&blob.index)
+            !self.census.needed.contains_key(blob) && !row.freed.contains_key(&blob.index)
         };
         blobs.filter(is_unneeded).collect()
     }
@@ -176,6 +177,11 @@ impl Space {
             for size in batch.iter().filter_map(|(row, blob)| row.blob_size(blob.index)) {
                 result.add_blob(size);
             }
+        }
+        match self.repack(&sparse_blobs(&survey.uploads, &survey.census)).await {
+            // What was freed may not be enough to make room for that.
+            Err(error) if error.is_full() => {}
+            repacked => result.files_repacked += repacked?,
         }
         self.archive_long_logs()?;
         self.update(|state, update| {
@@ -363,6 +369,11 @@ impl Space {
             overdue.count(&document?, cutoff);
         }
         Ok(overdue)
+    }
+
+    /// One document's kept versions.
+    pub(super) fn document(&self, doc: DocId) -> Result<Document> {
+        Ok(self.documents(Table::Version.key(doc)).next().transpose()?.unwrap_or_default())
     }
 
     /// The documents in a part of the version table, read a page at a time.

@@ -4,6 +4,7 @@ mod census;
 mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
+mod repack;
 mod repair;
 pub(crate) mod replenish;
 mod views;
@@ -47,6 +48,7 @@ pub(crate) enum Duty {
     Replenish,
     Compact,
     FinishCompaction,
+    Repacks,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -85,7 +87,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 24] = [
+    const ALL: [Self; 25] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -110,15 +112,19 @@ impl Duty {
         Self::Replenish,
         Self::Compact,
         Self::FinishCompaction,
+        Self::Repacks,
     ];
 
     /// Where it stands when requests are scarce.
     fn urgency(self) -> Urgency {
         match self {
             Self::StateRevocations | Self::CutOff => Urgency::CutOff,
-            Self::Outbox | Self::Admit | Self::Rotate | Self::Forward | Self::Links => {
-                Urgency::Save
-            }
+            Self::Outbox
+            | Self::Repacks
+            | Self::Admit
+            | Self::Rotate
+            | Self::Forward
+            | Self::Links => Urgency::Save,
             Self::News | Self::Rivals => Urgency::News,
             Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
                 Urgency::Move
@@ -161,6 +167,7 @@ impl Duty {
             Self::OwnLog => Box::pin(space.watch_own_log()),
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
+            Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
     }
@@ -185,6 +192,8 @@ impl Space {
         self.sweep_litter().await?;
         self.resume_sweeps().await?;
         self.test_credentials().await?;
+        // It stays due if it fails, and must not keep a revocation from going on.
+        let _ = self.withdraw_repacks().await;
         self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.work_while(|| self.owes_work()).await

@@ -135,8 +135,17 @@ impl Space {
     async fn check_on(&self, store: Option<StoreId>, repair: bool) -> Result<Check> {
         let mut check = Check::default();
         let top = self.top();
+        let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
+        let mut blobs = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = Arc::new(row?);
+            let kept =
+                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
+            blobs.extend(kept.map(|blob| (row.clone(), blob)));
+        }
+        // Some of these may have been put a moment ago, and would look lost.
+        self.clock().sleep(self.staleness()).await;
         if store.is_none_or(|store| top.stratum.homes.contains(&store)) {
-            let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
             let entries = logs
                 .into_iter()
                 .flat_map(|(device, length)| (0..length).map(move |at| Some((device, at))));
@@ -148,13 +157,6 @@ impl Space {
                 check.add(one?);
             }
         }
-        let mut blobs = Vec::new();
-        for row in uploads::stored(&self.db) {
-            let row = Arc::new(row?);
-            let kept =
-                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
-            blobs.extend(kept.map(|blob| (row.clone(), blob)));
-        }
         let checks =
             stream::iter(blobs).map(|(row, blob)| self.check_blob(row, blob, store, repair));
         let (mut checks, mut lost) =
@@ -163,6 +165,10 @@ impl Space {
             let (one, missing) = one?;
             check.add(one);
             lost.extend(missing);
+        }
+        if !lost.is_empty() {
+            // Another device may have freed them meanwhile. It drops their versions first.
+            self.refresh().await?;
         }
         if repair {
             check.repaired += self.restore_blobs(&mut lost).await?;

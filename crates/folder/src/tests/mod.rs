@@ -10,6 +10,7 @@ mod past;
 mod races;
 mod random;
 mod rejoining;
+mod resuming;
 mod traps;
 mod verdicts;
 

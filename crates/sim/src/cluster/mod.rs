@@ -5,6 +5,7 @@ pub(crate) mod history;
 mod links;
 mod node;
 mod past;
+mod repacks;
 pub(crate) mod thief;
 mod travel;
 mod user;

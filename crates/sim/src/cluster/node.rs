@@ -298,7 +298,10 @@ impl Node {
         match event {
             Event::Accepted { heads, versions, .. } => {
                 promises::revocation::check_accepted(self, &versions);
-                versions.iter().for_each(|version| self.history().note_revival(space, *version));
+                for version in versions.iter() {
+                    self.history().note_repack(space, *version, self.0.world.now());
+                    self.history().note_revival(space, *version);
+                }
                 let view = &mut self.state().view;
                 view.versions.extend(versions.iter());
                 for (device, sequence) in heads {

@@ -39,6 +39,15 @@ impl Node {
         self.change(self.entry(path).as_ref(), Some((path, Arc::new(bytes.into())))).await
     }
 
+    /// Creates several files in one save, so that they share blobs.
+    pub async fn write_together(&self, files: Vec<(String, Vec<u8>)>) -> Result<Vec<VersionRef>> {
+        let edit = |(path, bytes): (String, _)| Edit {
+            base: Vec::new(),
+            file: Some((doc_path(&path), Arc::new(bytes))),
+        };
+        self.save(files.into_iter().map(edit).collect()).await
+    }
+
     /// Deletes what the device shows at `path`.
     pub async fn delete(&self, path: &str) -> Result<VersionRef> {
         self.change(Some(&self.entry(path).ok_or(Error::Missing)?), None).await

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::{Error, Stage, StoreErrorKind::Full};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -193,6 +193,71 @@ fn a_pickup_that_moves_unwarned_during_a_cut_off_is_destroyed_too() {
             cluster.world().sleep(secs(10)).await;
             assert!(laptop.sync().await.is_err());
             full.release();
+        });
+    }
+}
+
+/// The bytes of these puts that the first store still holds.
+fn stored(cluster: &Cluster, puts: &Rule) -> usize {
+    let names = BTreeSet::from_iter(puts.caught().into_iter().map(|put| put.name));
+    names.into_iter().filter_map(|name| cluster.store(0).peek(name)).map(|it| it.len()).sum()
+}
+
+/// Saves fifty files of 40 kB together, and deletes all but the first and the last.
+async fn leave_sparse_packs(node: &Node) {
+    let files = (0..50).map(|number| (format!("{number}"), noise(40_000 + number)));
+    node.write_together(files.collect()).await.unwrap();
+    for number in 1..49 {
+        node.delete(&format!("{number}")).await.unwrap();
+    }
+}
+
+#[test]
+fn the_room_of_deleted_files_comes_back_though_their_neighbours_stay() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let puts = cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_content(it));
+        leave_sparse_packs(&writer).await;
+        assert_eq!(compact(cluster, &admin).await.files_repacked, 2);
+        assert_eq!(compact(cluster, &admin).await.files_repacked, 0);
+        assert!(stored(cluster, &puts) < 100_000);
+        for (path, size) in [("0", 40_000), ("49", 40_049)] {
+            assert!(writer.read(path).await.unwrap() == noise(size));
+        }
+    });
+}
+
+#[test]
+fn a_repack_never_undoes_a_deletion_or_conflicts_with_an_edit() {
+    for is_queued_first in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            leave_sparse_packs(&writer).await;
+            writer.sync().await.unwrap();
+            let (edited, deleted) = (writer.entry("0").unwrap(), writer.entry("49").unwrap());
+            let edit = || writer.change(Some(&edited), Some(("0", b"edited".to_vec().into())));
+            let delete = || writer.change(Some(&deleted), None);
+            if is_queued_first {
+                let log = named(log_of(&writer));
+                let slow = on(cluster, Action::Hold, (&writer, Verb::Put), log);
+                let repack = async {
+                    assert_eq!(admin.compact().await.unwrap().files_repacked, 2);
+                    slow.release();
+                };
+                let (edit, delete, ()) = tokio::join!(biased; edit(), delete(), repack);
+                edit.and(delete).unwrap();
+                cluster.world().sleep(PAST_THE_PROMISE).await;
+            } else {
+                assert_eq!(admin.compact().await.unwrap().files_repacked, 2);
+                writer.sync().await.unwrap();
+                edit().await.and(delete().await).unwrap();
+                assert_eq!(writer.entries().len(), 1);
+                admin.sync().await.unwrap();
+            }
+            for node in [&admin, &writer] {
+                assert_eq!(node.entries().len(), 1);
+                assert_eq!(node.read("0").await.unwrap(), b"edited");
+            }
         });
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use cranny_engine::{LocalFiles, Source};
 use cranny_format::{DocPath, enrolment::Role::*};
-use cranny_sim::{Cluster, Node, simulate};
+use cranny_sim::{Action, Cluster, Node, Verb, simulate};
 
 use crate::script::*;
 
@@ -97,5 +97,20 @@ fn a_loss_that_cannot_be_put_back_stays_on_show_until_the_file_is_saved_again() 
         assert!(warns_of(&admin, "have lost new"));
         admin.write("new", "saved again").await.unwrap();
         assert!(!warns_of(&admin, "have lost new"));
+    });
+}
+
+#[test]
+fn a_check_does_not_miss_what_was_saved_while_it_began() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        cluster.world().rule(Action::Stale, |it| it.verb == Verb::Get && is_move(it));
+        let save = async {
+            cluster.world().sleep(STALENESS - secs(1)).await;
+            admin.write("fresh", "bytes").await.unwrap();
+        };
+        let check = admin.call(async |space| space.check(false).await);
+        let check = tokio::join!(biased; check, save).0.unwrap();
+        assert_eq!((check.bad_copies, check.damaged), (0, Vec::new()));
     });
 }

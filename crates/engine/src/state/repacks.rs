@@ -1,0 +1,81 @@
+//! Repacks: versions that only say where their parent's bytes lie now.
+//!
+//! The format has no other way to say so. A repack is known by its id, and gives way to any real
+//! change of what it repeats, so that nobody's edit or deletion meets it as a conflict for long.
+
+use std::collections::BTreeMap;
+
+use cranny_format::{DeviceId, VersionId};
+use rand::CryptoRng;
+
+use super::catalogue::VersionRow;
+use crate::VersionRef;
+
+/// Begins a repack's id. Ids break ties from the lowest, so it never takes a name from an edit.
+const MARK: [u8; 4] = [0xFF; 4];
+
+/// Draws the id of a repack. Little of it is random, so it may be in use.
+pub(crate) fn draw_id(author: DeviceId, rng: &mut impl CryptoRng) -> VersionId {
+    let mut id = VersionId::drawn_by(author, rng);
+    id.0[..MARK.len()].copy_from_slice(&MARK);
+    id
+}
+
+impl VersionRef {
+    /// Whether its id is that of a version which only moves its parent's bytes to other blobs.
+    pub fn is_repack(&self) -> bool {
+        self.id.0.starts_with(&MARK)
+    }
+}
+
+/// One document's kept versions, as far as repacks go.
+pub(crate) struct Repacks {
+    /// What each repack repeats.
+    parents: BTreeMap<VersionId, VersionId>,
+    live: Vec<VersionId>,
+    /// The versions that real changes name as their parents.
+    changed: Vec<VersionId>,
+}
+
+impl Repacks {
+    pub fn of(versions: &[(VersionRef, VersionRow)]) -> Self {
+        let (parents, live, changed) = Default::default();
+        let mut repacks = Self { parents, live, changed };
+        // One in four billion other versions has such an id by chance.
+        let repeats = |row: &VersionRow, parent| {
+            let shown = |row: &VersionRow| row.content().map(|it| it.hash).zip(row.path().cloned());
+            let parent = versions.iter().find(|(version, _)| version.id == parent);
+            shown(row).is_some() && parent.is_none_or(|(_, parent)| shown(parent) == shown(row))
+        };
+        for (version, row) in versions {
+            match row.body.as_ref().map_or(&[][..], |body| &body.parents) {
+                [parent] if version.is_repack() && repeats(row, *parent) => {
+                    repacks.parents.insert(version.id, *parent);
+                    repacks.live.extend(row.is_live().then_some(version.id));
+                }
+                parents => repacks.changed.extend(parents),
+            }
+        }
+        repacks
+    }
+
+    /// The live repacks that repeat the same as `id` does, or `id` itself.
+    pub fn standing_for(&self, id: VersionId) -> impl Iterator<Item = VersionId> {
+        let original = self.original(id);
+        self.live.iter().copied().filter(move |it| self.original(*it) == original)
+    }
+
+    /// The live repacks of what somebody has changed meanwhile.
+    pub fn overtaken(&self) -> Vec<VersionId> {
+        let mut all = Vec::from_iter(self.changed.iter().flat_map(|id| self.standing_for(*id)));
+        all.sort();
+        all.dedup();
+        all
+    }
+
+    fn original(&self, id: VersionId) -> VersionId {
+        let line = std::iter::successors(Some(id), |id| self.parents.get(id).copied());
+        // A thief can make them run in a circle.
+        line.take(self.parents.len() + 1).last().unwrap_or(id)
+    }
+}

@@ -1,0 +1,246 @@
+//! Moving the last live chunks out of blobs that are mostly garbage, so that those can be freed.
+//!
+//! Each file gets a [repack](crate::state::repacks). The version before it passes through the history
+//! period like any other, and a later compaction frees the old blobs.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cranny_format::{
+    DocId, VersionId,
+    document::{BlobId, Body, Chunk, Content, Version},
+    enrolment::Role,
+    manifest::Fact,
+};
+
+use super::{
+    Next,
+    census::{Census, Document, live_files},
+};
+use crate::{
+    Error, Result, Space, VersionRef,
+    blobs::Transfer,
+    content::{self, Item, Wanted},
+    logs::Draft,
+    save::Buffer,
+    state::{
+        State, Update,
+        repacks::{self, Repacks},
+        uploads::UploadRow,
+    },
+    tables::{self, Table},
+};
+
+/// Less garbage than this in a blob may be only its padding, and is not worth a version.
+const GAIN_BYTES_MIN: u64 = 128 << 10;
+/// The most bytes that one manifest moves. They are held in memory.
+const BATCH_BYTES_MAX: u64 = 32 << 20;
+/// The most chunks that one manifest lists, beyond its first file's.
+const BATCH_CHUNKS_MAX: usize = 20_000;
+
+/// A repack that still lists its parent's chunks, and the positions of those that are to move.
+struct Planned {
+    version: Version,
+    moving: Vec<usize>,
+}
+
+impl Planned {
+    fn chunks(&self) -> &[Chunk] {
+        self.version.content().map_or(&[], |content| &content.chunks)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.moving.iter().map(|at| u64::from(self.chunks()[*at].size)).sum()
+    }
+}
+
+/// The blobs of which at least half is garbage, and whose other bytes can all move. So repacking
+/// never writes more than it frees.
+pub(super) fn sparse_blobs(uploads: &[UploadRow], census: &Census) -> BTreeSet<BlobId> {
+    let is_sparse = |row: &UploadRow, blob: &BlobId| {
+        let demand = census.needed.get(blob).filter(|demand| !demand.is_pinned);
+        demand.zip(row.blob_size(blob.index)).is_some_and(|(demand, size)| {
+            size.saturating_sub(demand.bytes) >= demand.bytes.max(GAIN_BYTES_MIN)
+        })
+    };
+    uploads.iter().flat_map(|row| row.blobs().filter(|blob| is_sparse(row, blob))).collect()
+}
+
+impl Space {
+    /// Repacks the files that have chunks in these blobs, and counts them.
+    pub(super) async fn repack(&self, sparse: &BTreeSet<BlobId>) -> Result<u64> {
+        if sparse.is_empty() {
+            return Ok(0);
+        }
+        // The chunks that stay are reused, as in a save.
+        let _pin = self.claims.begin_reuse();
+        let (mut batch, mut bytes, mut chunks, mut repacked) = (Vec::new(), 0, 0, 0);
+        for document in self.documents(Table::Version.key(())) {
+            let Some(planned) = self.plan_repack(&document?, sparse)? else { continue };
+            (bytes, chunks) = (bytes + planned.bytes(), chunks + planned.chunks().len());
+            batch.push(planned);
+            if bytes >= BATCH_BYTES_MAX || chunks >= BATCH_CHUNKS_MAX {
+                repacked += self.publish_repacks(std::mem::take(&mut batch)).await?;
+                (bytes, chunks) = (0, 0);
+            }
+        }
+        Ok(repacked + self.publish_repacks(batch).await?)
+    }
+
+    /// Withdraws the repacks that a change has crossed, if this device wrote either.
+    pub(crate) async fn withdraw_repacks(&self) -> Result<Next> {
+        let crossed = tables::values(&self.db, Table::Crossed.key(())).take(BATCH_CHUNKS_MAX);
+        let crossed: Vec<DocId> = crossed.collect::<Result<_>>()?;
+        if crossed.is_empty() || !self.is_caught_up() || self.with(State::check_writable).is_err() {
+            return Ok(Next::Idle);
+        }
+        let withdrawals = || {
+            let mut facts = Vec::new();
+            for &doc in &crossed {
+                let versions = self.document(doc)?;
+                let parents = Repacks::of(&versions).overtaken();
+                let generations = versions.iter().flat_map(|(_, row)| &row.body);
+                let generation =
+                    generations.map(|it| it.generation.saturating_add(1)).fold(0, u32::max);
+                let id = VersionId::drawn_by(self.me, &mut self.rng());
+                let withdrawal = Version { doc, id, parents, generation, node: None };
+                facts.extend((!withdrawal.parents.is_empty()).then_some(Fact::Version(withdrawal)));
+            }
+            Ok::<_, Error>(facts)
+        };
+        let forget = |_: &mut State, update: &mut Update| {
+            crossed.iter().for_each(|doc| update.tx.remove(Table::Crossed.key(*doc)));
+            Ok(())
+        };
+        let is_done = self.update(|state, update| {
+            let is_done = state.role(self.me) < Role::Writer || withdrawals()?.is_empty();
+            is_done.then(|| forget(state, update)).transpose().map(|_| is_done)
+        })?;
+        if !is_done {
+            self.reach.rare("a repack gave way to a change");
+            self.hold_clean_epoch().await?;
+            self.publish_with(|_| withdrawals().map(Draft::from), forget).await?;
+        }
+        Ok(Next::Again)
+    }
+
+    /// The versions that a change of `base` supersedes: its repacks, if it has any.
+    pub(crate) fn past_repacks(&self, base: &[VersionRef]) -> Result<Vec<VersionRef>> {
+        let mut current = Vec::new();
+        for &version in base {
+            let mut ids = Vec::new();
+            if !self.version_row(version)?.is_live() {
+                ids.extend(Repacks::of(&self.document(version.doc)?).standing_for(version.id));
+            }
+            ids.extend(ids.is_empty().then_some(version.id));
+            current.extend(ids.into_iter().map(|id| VersionRef { id, ..version }));
+        }
+        Ok(current)
+    }
+
+    fn plan_repack(
+        &self,
+        document: &Document,
+        sparse: &BTreeSet<BlobId>,
+    ) -> Result<Option<Planned>> {
+        let Some((old, row)) = live_files(document).next() else { return Ok(None) };
+        let (Some(body), Some(content), Some(path)) = (&row.body, row.content(), row.path()) else {
+            return Ok(None);
+        };
+        let mut room = BATCH_BYTES_MAX;
+        let mut moves = |chunk: &Chunk| {
+            let moves = room > 0 && chunk.blobs().any(|blob| sparse.contains(&blob));
+            room = room.saturating_sub(if moves { chunk.size.into() } else { 0 });
+            moves
+        };
+        let moving =
+            Vec::from_iter((0..content.chunks.len()).filter(|at| moves(&content.chunks[*at])));
+        // Where documents vie for a path, a new version could make them swap names.
+        if moving.is_empty() || self.entries_at(path)?.len() > 1 {
+            return Ok(None);
+        }
+        let version = Version {
+            doc: old.doc,
+            id: self.unused_repack_id(old.doc)?,
+            parents: vec![old.id],
+            generation: body.generation.saturating_add(1),
+            node: body.node.clone(),
+        };
+        Ok(Some(Planned { version, moving }))
+    }
+
+    fn unused_repack_id(&self, doc: DocId) -> Result<VersionId> {
+        loop {
+            let id = repacks::draw_id(self.me, &mut self.rng());
+            if self.db.get(&Table::Version.key(VersionRef { doc, id }).0)?.is_none() {
+                return Ok(id);
+            }
+        }
+    }
+
+    async fn publish_repacks(&self, batch: Vec<Planned>) -> Result<u64> {
+        let (runtime, key, transfer) = (self.runtime(), self.content_key(), Transfer::new(self));
+        let (mut wanted, mut buffers) = (Vec::new(), Vec::new());
+        for chunk in batch.iter().flat_map(|it| it.moving.iter().map(|at| it.chunks()[*at])) {
+            let (content, sink) =
+                (Content { hash: chunk.id, chunks: vec![chunk] }, Buffer::new(chunk.size.into()));
+            buffers.push(sink.clone());
+            wanted.push(Wanted { content, have: None, sink });
+        }
+        let mut loaded =
+            content::load(&runtime, &key, &transfer, wanted).await.into_iter().zip(buffers);
+        let (mut whole, mut items) = (Vec::new(), Vec::new());
+        for planned in batch {
+            let chunks = loaded.by_ref().take(planned.moving.len());
+            let chunks =
+                Vec::from_iter(chunks.map(|(result, buffer)| result.map(|()| buffer.take())));
+            match chunks.into_iter().collect::<Result<Vec<_>>>() {
+                Ok(chunks) => {
+                    let item = |bytes| Item {
+                        doc: planned.version.doc,
+                        source: Arc::new(bytes),
+                        reusable: Vec::new(),
+                    };
+                    items.extend(chunks.into_iter().map(item));
+                    whole.push(planned);
+                }
+                // A damaged file stays as it is, for a repair to find.
+                Err(Error::Missing | Error::Format(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if whole.is_empty() {
+            return Ok(0);
+        }
+        let stored = content::store(&runtime, &key, &transfer, items).await?;
+        let mut moved = stored.contents.into_iter().collect::<Result<Vec<_>>>()?.into_iter();
+        for Planned { version, moving } in &mut whole {
+            let Some(Body::File(content, _)) = version.node.as_mut().map(|node| &mut node.body)
+            else {
+                continue;
+            };
+            for (at, chunk) in std::mem::take(&mut content.chunks).into_iter().enumerate() {
+                let new = moving.binary_search(&at).ok().and_then(|_| moved.next());
+                content.chunks.extend(new.map_or(vec![chunk], |new| new.chunks));
+            }
+        }
+        self.hold_clean_epoch().await?;
+        let mut count = 0;
+        let draft = |state: &State| {
+            state.check_writable()?;
+            let mut facts = Vec::from_iter(stored.uploads.into_iter().map(Fact::Upload));
+            for Planned { version, .. } in whole {
+                if self
+                    .version_row(VersionRef { doc: version.doc, id: version.parents[0] })?
+                    .is_live()
+                {
+                    facts.push(Fact::Version(version));
+                    count += 1;
+                }
+            }
+            Ok(Draft::from(facts))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await?;
+        self.reach.rare("files were repacked");
+        Ok(count)
+    }
+}
