@@ -38,7 +38,8 @@ use crate::{
         roster::Roster,
     },
     tables::{Table, Tx},
-    upgrade, upkeep::{Duties, hung::HungPuts},
+    upgrade,
+    upkeep::{Duties, hung::HungPuts},
     waits::Waits,
 };
 
@@ -123,7 +124,7 @@ impl Space {
         fresh: bool,
     ) -> Result<Self> {
         upgrade::convert_database(&db, space)?;
-let state = State::load(&db, space, keys.id())?;
+        let state = State::load(&db, space, keys.id())?;
         if Seat::load(&*db, reach.env.whereabouts, state.local.cloned)? == Seat::Left {
             return Err(Error::Cloned);
         }
@@ -223,6 +224,7 @@ let state = State::load(&db, space, keys.id())?;
         state.calendar.observe(clocks);
         let mut update = Update {
             tx: Tx::new(self.db.clone()),
+            me: self.me,
             now: self.now(),
             wall: clocks.wall,
             settled: self.writer.knows_own_log(),

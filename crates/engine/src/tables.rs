@@ -124,6 +124,8 @@ pub enum Table {
     Withheld,
     /// Path: one that this device has said it keeps, in a manifest that may not be saved yet.
     UnconfirmedHolding,
+    /// Document: the id of one in which a version of this device's and another have one parent.
+    Crossed,
     /// No key: the chain that this device follows. `true`: what it notes about that.
     Authority,
     /// Hash of its papers: that hash, and a device that the chain has not admitted yet.

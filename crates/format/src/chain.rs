@@ -8,7 +8,8 @@ use crate::{
     DeviceId, Hash, MemberId, Signable, Signed, encode,
     enrolment::Role,
     epoch::{Epoch, EpochId, Revocations},
-    former::Endorsement, keys::Identity,
+    former::Endorsement,
+    keys::Identity,
 };
 
 /// What a chain starts from. The recovery kit signs it.
@@ -130,7 +131,9 @@ impl Change {
     /// The epoch that it begins, if any.
     pub fn rotation(&self) -> Option<&Rotation> {
         match self {
-            Self::Rotate(rotation) | Self::Reset(_, rotation) | Self::Upgrade(_, rotation) => Some(rotation),
+            Self::Rotate(rotation) | Self::Reset(_, rotation) | Self::Upgrade(_, rotation) => {
+                Some(rotation)
+            }
             _ => None,
         }
     }

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, Hash, Name, Signable, Signed, SpaceId, StoreId, encode,
-    enrolment::Enrolment, pickup::Ticket,
+    enrolment::Enrolment,
     epoch::{self, Offer, Revocations, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
     keys::{Identity, MemberKey, PairSecret, Secret},
     manifest::Vector,
     names::EpochKey,
+    pickup::Ticket,
 };
 
 /// An older program quotes this as the address of a store that it cannot reach.
@@ -73,13 +74,23 @@ impl Epoch {
     pub fn terms(&self) -> epoch::Epoch {
         let Self { stratum, ancestors, issuer, admins, roots, stores, settings, .. } = self.clone();
         let strong_credentials = self.strong_credentials.clone();
-        epoch::Epoch { stratum, ancestors, issuer, admins, roots, stores, strong_credentials, settings }
+        epoch::Epoch {
+            stratum,
+            ancestors,
+            issuer,
+            admins,
+            roots,
+            stores,
+            strong_credentials,
+            settings,
+        }
     }
 
     /// The kit's endorsement of the settings, if the epoch is sound and belongs to `space`.
     pub fn endorsed_settings(&self, space: SpaceId) -> Option<&Signed<Endorsement>> {
         let find = |hash: Hash| {
-            let says = |it: &&Signed<_>| it.open(space, &self.settings.kit.0) == Ok(Endorsement(hash));
+            let says =
+                |it: &&Signed<_>| it.open(space, &self.settings.kit.0) == Ok(Endorsement(hash));
             self.endorsements.iter().find(says)
         };
         let is_sound = self.terms().is_valid()

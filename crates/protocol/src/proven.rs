@@ -34,7 +34,10 @@ impl Proven {
                 let same = known.history.records.iter().zip(&records).take_while(|(a, b)| a == b);
                 let shared = same.count();
                 // A second upgrade could list anyone.
-                let upgrades_again = known.history.is_upgraded() && shared == 0 && known.len() > 0 && !records.is_empty();
+                let upgrades_again = known.history.is_upgraded()
+                    && shared == 0
+                    && known.len() > 0
+                    && !records.is_empty();
                 require(!upgrades_again, Refusal::Forged)?;
                 (known.first(shared), shared)
             }
@@ -42,8 +45,10 @@ impl Proven {
                 let kit = signers.iter().find(|it| it.space() == space).ok_or(Refusal::Forged)?;
                 let first = match &founding {
                     Start::Founded(signed) => signed.open(space, kit),
-                    Start::Upgraded(signed) => signed.open(space, kit).map(|settings| {
-                        Founding { kit: kit.id(), settings: settings.0, rotation: Rotation::default() }
+                    Start::Upgraded(signed) => signed.open(space, kit).map(|settings| Founding {
+                        kit: kit.id(),
+                        settings: settings.0,
+                        rotation: Rotation::default(),
                     }),
                 };
                 let first = first.map_err(|_| Refusal::Forged)?;
@@ -86,7 +91,11 @@ impl Proven {
 
     /// As [`Chain::presuming`].
     pub fn presuming(&self, past: &Past, rotation: &Rotation) -> Self {
-        Self { space: self.space, chain: self.chain.presuming(past, rotation), history: self.history.clone() }
+        Self {
+            space: self.space,
+            chain: self.chain.presuming(past, rotation),
+            history: self.history.clone(),
+        }
     }
 
     /// The chain of its first `count` records.

@@ -157,7 +157,12 @@ impl Roster {
     }
 
     /// Takes in the devices and epochs of format 1.
-    pub(crate) fn carry_over(&mut self, signer: DeviceId, past: &Past, rotation: &Rotation) -> Result<(), Refusal> {
+    pub(crate) fn carry_over(
+        &mut self,
+        signer: DeviceId,
+        past: &Past,
+        rotation: &Rotation,
+    ) -> Result<(), Refusal> {
         past.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))?;
         self.restate(signer, rotation)?;
         for (id, held) in &past.held {

@@ -33,13 +33,21 @@ impl Access {
 ///
 /// If one is missing and `CRANNY_TEST_SERVERS` is `required`, as it is in CI.
 pub fn has(programs: &[&str]) -> bool {
+    programs.iter().all(|program| find(program).is_some())
+}
+
+/// Where a program is. If it is missing, the outcome is as for [`has`].
+pub fn find(program: &str) -> Option<std::path::PathBuf> {
     let path = env::var_os("PATH").unwrap_or_default();
-    let is_missing = |name: &&&str| !env::split_paths(&path).any(|dir| dir.join(name).is_file());
-    let Some(missing) = programs.iter().find(is_missing) else { return true };
+    if let Some(found) =
+        env::split_paths(&path).map(|dir| dir.join(program)).find(|it| it.is_file())
+    {
+        return Some(found);
+    }
     let is_required = env::var("CRANNY_TEST_SERVERS").is_ok_and(|value| value == "required");
-    assert!(!is_required, "{missing} is not on the PATH");
+    assert!(!is_required, "{program} is not on the PATH");
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
     // The test harness would hide `eprintln!`.
-    let _ = writeln!(std::io::stderr(), "SKIPPED {test}: {missing} is not on the PATH");
-    false
+    let _ = writeln!(std::io::stderr(), "SKIPPED {test}: {program} is not on the PATH");
+    None
 }

@@ -130,12 +130,17 @@ impl Device {
     /// A command as a script runs it, with its yes given in advance.
     pub fn command(&self, line: &str) -> Command {
         let has_yes = line.split_whitespace().any(|word| ["--json", "--yes", "-y"].contains(&word));
-        self.bare(&if has_yes || self.release.is_some() { line.to_owned() } else { format!("--yes {line}") })
+        self.bare(&if has_yes || self.release.is_some() {
+            line.to_owned()
+        } else {
+            format!("--yes {line}")
+        })
     }
 
     /// A command with no other words than these.
     pub fn bare(&self, line: &str) -> Command {
-        let mut command = Command::new(self.release.as_deref().unwrap_or(env!("CARGO_BIN_EXE_cranny").as_ref()));
+        let mut command =
+            Command::new(self.release.as_deref().unwrap_or(env!("CARGO_BIN_EXE_cranny").as_ref()));
         command.args(line.split_whitespace()).current_dir(&self.dir).stdin(Stdio::null());
         command.env_clear().env("HOME", &self.dir).envs(self.env.iter().copied());
         command

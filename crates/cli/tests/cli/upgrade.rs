@@ -2,13 +2,11 @@
 //!
 //! It is looked for on the PATH as `cranny-format-1`. `.ci/run` builds it.
 
-use std::{path::PathBuf, thread};
-
 use crate::harness::{Device, World, field, until};
 
 /// Devices that run the old program: an admin with one saved file, and others that it has let in.
 fn old_space<const N: usize>(world: &World, names: [&str; N]) -> Option<(String, [Device; N])> {
-    let release: PathBuf = cranny_testkit::program("cranny-format-1")?;
+    let release = cranny_testkit::find("cranny-format-1")?;
     let devices = names.map(|name| {
         let device = Device { release: Some(release.clone()), ..world.unnamed(name) };
         device.ok(&format!("init {name} --member {name}"));
@@ -54,7 +52,9 @@ fn an_old_program_saves_nothing_after_the_upgrade_and_loses_nothing() {
 #[test]
 fn a_member_who_upgrades_first_follows_the_old_admin_and_waits_to_save() {
     let world = World::new();
-    let Some((_, [desk, laptop, lost])) = old_space(&world, ["desk", "laptop", "lost"]) else { return };
+    let Some((_, [desk, laptop, lost])) = old_space(&world, ["desk", "laptop", "lost"]) else {
+        return;
+    };
     let laptop = upgraded(laptop);
     desk.ok("revoke lost --since now");
     desk.write("news/draft.txt", "under new keys");
@@ -120,13 +120,13 @@ fn a_revocation_under_way_is_finished_after_the_upgrade() {
 #[test]
 fn two_admins_that_upgrade_at_once_begin_one_chain_and_lose_no_save_of_a_running_old_program() {
     let world = World::new();
-    let Some((_, [desk, deputy, writer])) = old_space(&world, ["desk", "deputy", "writer"]) else { return };
+    let Some((_, [desk, deputy, writer])) = old_space(&world, ["desk", "deputy", "writer"]) else {
+        return;
+    };
     desk.ok("role news deputy admin");
     deputy.ok("sync");
     let admins = [upgraded(desk), upgraded(deputy)];
-    let (mut saved, _daemons) = (Vec::new(), thread::scope(|scope| {
-        admins.each_ref().map(|admin| scope.spawn(|| admin.daemon())).map(|it| it.join().unwrap())
-    }));
+    let (mut saved, _daemons) = (Vec::new(), admins.each_ref().map(|admin| admin.start("run")));
     until("the old program to stop saving", || {
         let path = format!("news/{}.txt", saved.len());
         writer.write(&path, "saved");

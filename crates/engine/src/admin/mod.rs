@@ -120,7 +120,7 @@ impl Space {
                 self.catch_up().await?;
             }
             self.stop_older_programs().await?;
-self.decide(&mut outboxes, entrant).await?;
+            self.decide(&mut outboxes, entrant).await?;
         }
         // Others learn of a decision from the ballots too, so publishing need not wait for this.
         let announced = self.send(&mut outboxes, None);

@@ -6,7 +6,8 @@ use cranny_format::{
     FormatError, Signed,
     code::Invite,
     enrolment::{Answer, Profile, Welcome},
-    envelope::unwrap, former,
+    envelope::unwrap,
+    former,
     keys::{DeviceKeys, Secret},
     limits::HOMES_MAX,
     pickup::{Anchor, WardenKey},
@@ -22,7 +23,8 @@ use crate::{
     Env, Error, Result, Space, Traffic,
     reach::{Cover, Need, Reach},
     state::local::Local,
-    tables::Table, upgrade,
+    tables::Table,
+    upgrade,
 };
 
 /// The sponsor's clock decides when an invite expires. The joiner's may be this far ahead.
@@ -79,9 +81,13 @@ impl Space {
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();
         let wall = env.runtime.wall().as_secs();
         if let Some(welcome) = open_former_welcome(invite, &keys, &answer).filter(|_| fresh) {
-            let local = Local { floor: welcome.seen, ..Local::new(welcome.member_key, welcome.warden, wall) };
+            let local = Local {
+                floor: welcome.seen,
+                ..Local::new(welcome.member_key, welcome.warden, wall)
+            };
             upgrade::initialise(&db, invite.space, &local, (welcome.epochs, wall))?;
-        } else if fresh { let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
+        } else if fresh {
+            let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
                 open_welcome(invite, &keys, &answer)?;
             let warden = warden.filter(|it| WardenKey::of(it) == epochs[0].settings.warden);
             let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
@@ -147,8 +153,13 @@ fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<(
 }
 
 /// The welcome of a sponsor that runs an older program.
-fn open_former_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Option<former::Welcome> {
-    let signed: Signed<former::Welcome> = unwrap(keys, invite.answer().name, &answer.welcome).ok()?;
+fn open_former_welcome(
+    invite: &Invite,
+    keys: &DeviceKeys,
+    answer: &Answer,
+) -> Option<former::Welcome> {
+    let signed: Signed<former::Welcome> =
+        unwrap(keys, invite.answer().name, &answer.welcome).ok()?;
     signed.open(invite.space, &answer.sponsor).ok().filter(|welcome| welcome.to == keys.id())
 }
 

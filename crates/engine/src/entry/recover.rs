@@ -6,11 +6,10 @@
 use cranny_format::{
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
-    epoch::EpochId, former,
+    epoch::EpochId,
+    former,
     keys::{DeviceKeys, MemberKey, Secret},
 };
-
-
 
 use super::{
     create::{enrolment, request},
@@ -20,7 +19,8 @@ use crate::{
     Env, Error, Result, Space,
     logs::{Lead, walk},
     reach::Reach,
-    state::{State, authority::Branch, local::Local}, upgrade,
+    state::{State, authority::Branch, local::Local},
+    upgrade,
 };
 
 /// After this many readings, enrolments that are still missing count as erased.
@@ -155,7 +155,8 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     let Signpost { space, issuer, number, ref homes } = kit.signpost;
     let keys = DeviceKeys::new(kit.secret.clone());
     let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
-    let former = upgrade::walk(reach, &keys, (space, keys.identity()), [first.clone()].into()).await?;
+    let former =
+        upgrade::walk(reach, &keys, (space, keys.identity()), [first.clone()].into()).await?;
     let leads = &former.onward | &[first].into();
     let found = walk(reach, &keys, ((space, None), keys.identity()), leads).await?;
     match (found.commits.is_empty(), former.epochs.is_empty()) {

@@ -55,10 +55,16 @@ impl Space {
     }
 
     /// How much longer a slow device can save in any of these epochs.
-    pub(crate) async fn slow_leases_left(&self, epochs: BTreeSet<EpochId>, waited: Duration) -> Result<Option<Duration>> {
+    pub(crate) async fn slow_leases_left(
+        &self,
+        epochs: BTreeSet<EpochId>,
+        waited: Duration,
+    ) -> Result<Option<Duration>> {
         let left = (2 * self.staleness() + SLOW_EPOCH_LEASE).saturating_sub(waited);
         if left.is_zero() || !self.keeps(Safeguard::Drain) {
-            return Ok(None); } let looks = epochs.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
+            return Ok(None);
+        }
+        let looks = epochs.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
             self.reach.has_flag(&stratum.homes, &stratum.key.slow_flag()).await
         });
         Ok(try_concurrently(FLAGS_AT_ONCE, looks).await?.contains(&true).then_some(left))

@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::{State, Update};
 use crate::{
     Db, DiskError, Result,
-    tables::{self, Table, Tx}, upgrade::Former,
+    tables::{self, Table, Tx},
+    upgrade::Former,
 };
 
 /// A chain, and the terms of its newest epoch unless those were kept from this device.
@@ -41,7 +42,8 @@ pub(crate) struct Authority {
     pub is_forked: bool,
     pub notes: Notes,
     /// Set in a space of format 1, for as long as [`Self::own`] has no record.
-    pub former: Option<Former>, }
+    pub former: Option<Former>,
+}
 
 /// What is stored beside the chain.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -90,7 +92,7 @@ impl Authority {
         let chain = Proven::new(space, history, None).map_err(|_| damaged())?.into();
         let notes = tables::get(db, &Table::Authority.key(true))?.unwrap_or_default();
         let former = tables::get(db, &Table::Former.key(()))?;
-Ok(Self { former, ..Self::new(Branch { chain, epoch }, notes) })
+        Ok(Self { former, ..Self::new(Branch { chain, epoch }, notes) })
     }
 
     pub fn store(&self, tx: &mut Tx) {
@@ -181,7 +183,9 @@ impl State {
             notes.published = 0;
         }
         *own = branch;
-if self.authority.former.take().is_some() { update.tx.remove(Table::Former.key(())); }
+        if self.authority.former.take().is_some() {
+            update.tx.remove(Table::Former.key(()));
+        }
         self.authority.store(&mut update.tx);
         self.seat_admitted(update)?;
         self.reconsider(update);

@@ -15,6 +15,7 @@ pub(crate) mod forks;
 pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
+pub(crate) mod repacks;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
@@ -63,6 +64,7 @@ pub(crate) struct State {
 /// One atomic change to a [`State`], and what it should tell the rest of the device.
 pub(crate) struct Update {
     pub tx: Tx,
+    pub me: DeviceId,
     /// Monotonic time.
     pub now: Duration,
     /// Wall time in seconds.
@@ -90,7 +92,7 @@ impl State {
         let roster = Roster::load(db)?;
         let archive = Archive::load(db)?;
         let jobs = Jobs::load(db)?;
-authority.presume(&epochs, &roster);
+        authority.presume(&epochs, &roster);
         Ok(Self {
             space,
             me,
@@ -112,7 +114,8 @@ authority.presume(&epochs, &roster);
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
         self.authority.presume(&self.epochs, &self.roster);
-let standing = Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
+        let standing =
+            Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);

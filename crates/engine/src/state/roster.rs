@@ -98,7 +98,8 @@ impl Roster {
         let device = Device {
             identity: enrolment.identity,
             profile: enrolment.profile.clone(),
-            member, first_role,
+            member,
+            first_role,
             sponsor,
             epoch: enrolment.epoch,
             lease: enrolment.lease.min(LEASE_MAX),

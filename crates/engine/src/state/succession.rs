@@ -118,14 +118,18 @@ impl State {
     }
 
     /// A rotation, or the reset of a fork. Its key is fresh, never derived from the last.
-    fn rotation( &self, db: &dyn Db,
+    fn rotation(
+        &self,
+        db: &dyn Db,
         admit: Vec<Admission>,
         papers: Vec<Enrolment>,
         rng: &mut impl CryptoRng,
     ) -> Result<Motion> {
         let (sides, key) = (self.authority.sides(), EpochKey(Secret::random(rng)));
         let earlier = match &self.authority.former {
-            Some(former) => former.tips().map(|id| self.epochs.records.get(&id).map(|it| &**it)).collect(),
+            Some(former) => {
+                former.tips().map(|id| self.epochs.records.get(&id).map(|it| &**it)).collect()
+            }
             None => sides.iter().map(|side| side.epoch.as_deref()).collect::<Option<Vec<_>>>(),
         };
         let earlier = earlier.ok_or(FORKED)?;
@@ -133,9 +137,11 @@ impl State {
         let mut wish =
             Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
         (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.local.role_changes.clone());
-        let extend = |change| sides[0].chain.chain().with(self.me, change).map_err(|why| {
-            Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
-        });
+        let extend = |change| {
+            sides[0].chain.chain().with(self.me, change).map_err(|why| {
+                Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
+            })
+        };
         let next = match &self.authority.former {
             _ if self.authority.is_forked => self.side_to_reset(&sides, &wish).ok_or(FORKED)?,
             Some(former) => {
@@ -146,7 +152,10 @@ impl State {
         };
         let epoch = self.terms(next.roster(), &earlier, (key, parents), &papers)?;
         let mut record = next.records().next_back().expect("it was just added").clone();
-        if let Change::Rotate(rotation) | Change::Reset(_, rotation) | Change::Upgrade(_, rotation) = &mut record.change {
+        if let Change::Rotate(rotation)
+        | Change::Reset(_, rotation)
+        | Change::Upgrade(_, rotation) = &mut record.change
+        {
             rotation.terms = epoch.hash();
         }
         Ok(Motion { record, epoch: Some(epoch), papers })

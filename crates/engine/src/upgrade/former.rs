@@ -112,13 +112,14 @@ impl Former {
         for (id, role) in changes.filter(|(id, _)| is_known(id)) {
             roles.entry(*id).and_modify(|it: &mut Role| *it = (*it).min(*role)).or_insert(*role);
         }
-        let admit = roster.devices.iter().filter(|(id, _)| is_known(id)).map(|(id, it)| Admission {
-            device: *id,
-            member: it.member,
-            role: it.first_role,
-            sponsors: [it.sponsor.unwrap_or(kit)].into(),
-            papers: Hash::default(),
-        });
+        let admit =
+            roster.devices.iter().filter(|(id, _)| is_known(id)).map(|(id, it)| Admission {
+                device: *id,
+                member: it.member,
+                role: it.first_role,
+                sponsors: [it.sponsor.unwrap_or(kit)].into(),
+                papers: Hash::default(),
+            });
         let past = Past { held: held.collect(), epochs: lineage, roots: self.endorsements.clone() };
         (past, Rotation { revoke, roles, admit: admit.collect(), ..Rotation::default() })
     }
@@ -147,7 +148,11 @@ impl State {
     }
 
     /// Takes in the epochs that older programs have committed, lowest first.
-    pub(super) fn adopt_former(&mut self, update: &mut Update, found: Vec<former::Epoch>) -> Result<()> {
+    pub(super) fn adopt_former(
+        &mut self,
+        update: &mut Update,
+        found: Vec<former::Epoch>,
+    ) -> Result<()> {
         for epoch in found {
             let terms = epoch.terms();
             let Some(former) = &mut self.authority.former else { break };
@@ -157,7 +162,10 @@ impl State {
                 continue;
             }
             former.add(&mut update.tx, &self.epochs, epoch);
-            terms.roots.iter().try_for_each(|it| self.note_papers(update, it, None, update.wall))?;
+            terms
+                .roots
+                .iter()
+                .try_for_each(|it| self.note_papers(update, it, None, update.wall))?;
             self.reconsider(update);
         }
         Ok(())
@@ -180,7 +188,12 @@ impl State {
     }
 
     /// What the chain's first record says of format 1, with this admin's `wish` on top.
-    pub fn upgrade(&self, db: &dyn Db, former: &Former, wish: Rotation) -> Result<(Past, Rotation)> {
+    pub fn upgrade(
+        &self,
+        db: &dyn Db,
+        former: &Former,
+        wish: Rotation,
+    ) -> Result<(Past, Rotation)> {
         let (kit, mut revoke) = (self.standing.top.settings.kit.0.id(), former.revocations());
         accumulate(&mut revoke, &self.standing.revocations);
         let (past, mut rotation) = former.summary((&self.epochs, &self.roster), kit, revoke);

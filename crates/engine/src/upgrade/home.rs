@@ -44,8 +44,8 @@ struct FormerLocal {
     role_changes: BTreeMap<DeviceId, Role>,
     rotate_from: Option<EpochId>,
     trim: bool,
-unshares: BTreeSet<DocId>,
-last_rotation: (u32, BTreeSet<DeviceId>),
+    unshares: BTreeSet<DocId>,
+    last_rotation: (u32, BTreeSet<DeviceId>),
     _grants_incomplete: BTreeSet<u32>,
     _commits_sent: BTreeMap<EpochId, Stratum>,
     resurfaced: BTreeSet<(EpochId, StoreId)>,
@@ -59,7 +59,9 @@ pub(crate) fn convert_database(db: &Arc<dyn Db>, space: SpaceId) -> Result<()> {
     if tables::any(&**db, &Table::Authority.key(()))? {
         return Ok(());
     }
-    let Some(old) = tables::get::<FormerLocal>(&**db, &Table::Local.key(()))? else { return Ok(()) };
+    let Some(old) = tables::get::<FormerLocal>(&**db, &Table::Local.key(()))? else {
+        return Ok(());
+    };
     let local = Local {
         member_key: old.member_key,
         warden: old.warden,
@@ -91,7 +93,8 @@ pub(crate) fn initialise(
     local: &Local,
     (records, wall): (Vec<former::Epoch>, u64),
 ) -> Result<()> {
-    let (mut tx, mut roster, mut epochs) = (Tx::new(db.clone()), Roster::default(), Epochs::default());
+    let (mut tx, mut roster, mut epochs) =
+        (Tx::new(db.clone()), Roster::default(), Epochs::default());
     for terms in records.iter().map(former::Epoch::terms) {
         for root in &terms.roots {
             roster.enrol(&mut tx, root, (root.member, root.role), None, wall)?;
@@ -110,8 +113,10 @@ fn begin(
     records: Vec<former::Epoch>,
 ) -> Result<()> {
     let endorsed = records.iter().map(|it| Some((it.endorsed_settings(space)?, it.terms())));
-    let (settings, terms) =
-        endorsed.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).ok_or(FormatError::Forged)?;
+    let (settings, terms) = endorsed
+        .collect::<Option<Vec<_>>>()
+        .and_then(|mut all| all.pop())
+        .ok_or(FormatError::Forged)?;
     let history = History {
         founding: Start::Upgraded(settings.clone()),
         records: Vec::new(),

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
-    enrolment::Role, pickup::Ticket, envelope::wrap,
+    enrolment::Role,
+    envelope::wrap,
     epoch::EpochId,
     former::Grant,
     keys::{PairSecret, Secret},
     names::EpochKey,
+    pickup::Ticket,
 };
 
 use crate::{
@@ -40,7 +42,8 @@ impl State {
         let mut firsts = vec![(self.standing.top.settings.kit.0.id(), count + 1)];
         for device in self.active() {
             let papers: Option<Papers> = tables::get(db, &Table::Enrolment.key(device))?;
-            let Some(handed) = papers.map(|it| it.enrolment).filter(|_| !former.has_granted(device))
+            let Some(handed) =
+                papers.map(|it| it.enrolment).filter(|_| !former.has_granted(device))
             else {
                 firsts.push((device, count + 1));
                 continue;
@@ -51,11 +54,15 @@ impl State {
             if !self.is_kit() && device != self.me && role != Some(Role::Admin) {
                 return Err(UNHEARD);
             }
-            firsts.push((device, handed.rotations.get(&self.me).map_or(0, |it| count.min(*it)) + 1));
+            firsts
+                .push((device, handed.rotations.get(&self.me).map_or(0, |it| count.min(*it)) + 1));
         }
-        let numbers = firsts.into_iter().flat_map(|(to, first)| (first..=last).map(move |it| (to, it)));
+        let numbers =
+            firsts.into_iter().flat_map(|(to, first)| (first..=last).map(move |it| (to, it)));
         let homes = self.open_homes();
-        Ok(numbers.flat_map(|(to, it)| homes.iter().map(move |homes| (to, it, homes.clone()))).collect())
+        Ok(numbers
+            .flat_map(|(to, it)| homes.iter().map(move |homes| (to, it, homes.clone())))
+            .collect())
     }
 }
 
@@ -77,7 +84,8 @@ impl Space {
                 state.authority.note(update, |it| it.former_grants = it.former_grants.max(last));
                 Ok(())
             })?;
-            try_concurrently(SIGNS_AT_ONCE, due.iter().map(|sign| self.put_stop_sign(sign))).await?;
+            try_concurrently(SIGNS_AT_ONCE, due.iter().map(|sign| self.put_stop_sign(sign)))
+                .await?;
             put.extend(due);
             open = now_open;
             self.wait_out_leases(&open).await?;
@@ -88,10 +96,16 @@ impl Space {
     /// The names of all that this admin can have put for a device in format 1.
     pub(crate) fn former_names(&self, pair: &PairSecret, tickets: &[Ticket]) -> Vec<Name> {
         let last = self.with(|state| {
-            state.authority.own.chain.history().is_upgraded().then_some(state.authority.notes.former_grants + 1)
+            state
+                .authority
+                .own
+                .chain
+                .history()
+                .is_upgraded()
+                .then_some(state.authority.notes.former_grants + 1)
         });
         let grants = (1..=last.unwrap_or(0)).map(|it| pair.former_grant(self.space, self.me, it));
-grants.chain(last.and(tickets.first()).map(Ticket::former_introduction)).collect()
+        grants.chain(last.and(tickets.first()).map(Ticket::former_introduction)).collect()
     }
 
     async fn put_stop_sign(&self, (to, number, homes): &Sign) -> Result<()> {

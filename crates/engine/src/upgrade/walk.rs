@@ -41,7 +41,9 @@ pub(crate) async fn walk(
     let (mut walk, mut wardens) = (Walk::default(), Vec::new());
     while !next.is_empty() && seen.len() < LEADS_MAX {
         let looks = std::mem::take(&mut next).into_iter().map(|it| follow(reach, keys, space, it));
-        for (lead, grant, epoch) in try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten() {
+        for (lead, grant, epoch) in
+            try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten()
+        {
             next.insert(Lead { number: lead.number.saturating_add(1), ..lead.clone() });
             let Some(offer) = grant.offer else { continue };
             let homes = Vec::from_iter(offer.homes.iter().map(|home| home.id));
@@ -70,10 +72,12 @@ async fn follow(
 ) -> Result<Option<(Lead, Grant, Option<Epoch>)>> {
     let name = reach.pair(keys, &lead.issuer).former_grant(space, lead.issuer.id(), lead.number);
     let open = |bytes: Bytes| {
-        let grant = unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
+        let grant =
+            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
         (grant.to == keys.id() && grant.number == lead.number).then_some(grant)
     };
-    let found = reach.find(&lead.homes, name, reach.for_absence(Need::Quorum), Traffic::Control, open);
+    let found =
+        reach.find(&lead.homes, name, reach.for_absence(Need::Quorum), Traffic::Control, open);
     let grants = found.await?.values.into_iter().filter(|grant| !grant.is_stop());
     let Some(grant) = grants.max_by_key(|grant| grant.offer.is_some()) else { return Ok(None) };
     let epoch = match &grant.offer {
@@ -109,7 +113,8 @@ impl Space {
             return Ok(leads);
         }
         let whose = (self.space, self.top().settings.kit.0);
-        let Walk { epochs, warden, mut onward } = walk(&self.reach, &self.keys, whose, leads).await?;
+        let Walk { epochs, warden, mut onward } =
+            walk(&self.reach, &self.keys, whose, leads).await?;
         self.update(|state, update| {
             state.adopt_former(update, epochs)?;
             if state.local.warden.is_none() && warden.is_some() {

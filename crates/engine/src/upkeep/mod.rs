@@ -4,6 +4,7 @@ mod census;
 mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
+mod repack;
 mod repair;
 pub(crate) mod replenish;
 mod views;
@@ -47,6 +48,7 @@ pub(crate) enum Duty {
     Replenish,
     Compact,
     FinishCompaction,
+    Repacks,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -85,7 +87,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 24] = [
+    const ALL: [Self; 25] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -110,15 +112,19 @@ impl Duty {
         Self::Replenish,
         Self::Compact,
         Self::FinishCompaction,
+        Self::Repacks,
     ];
 
     /// Where it stands when requests are scarce.
     fn urgency(self) -> Urgency {
         match self {
             Self::StateRevocations | Self::CutOff => Urgency::CutOff,
-            Self::Outbox | Self::Admit | Self::Govern | Self::Forward | Self::Links => {
-                Urgency::Save
-            }
+            Self::Outbox
+            | Self::Repacks
+            | Self::Admit
+            | Self::Govern
+            | Self::Forward
+            | Self::Links => Urgency::Save,
             Self::News | Self::Report => Urgency::News,
             Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
                 Urgency::Move
@@ -139,7 +145,9 @@ impl Duty {
     fn step(self, space: &Space) -> futures::future::BoxFuture<'_, Result<Next>> {
         let needs_chain = !matches!(self, Self::News | Self::CutOff | Self::Govern | Self::Archive);
         match self {
-            _ if needs_chain && space.with(State::awaits_upgrade) => Box::pin(async { Ok(Next::Idle) }),
+            _ if needs_chain && space.with(State::awaits_upgrade) => {
+                Box::pin(async { Ok(Next::Idle) })
+            }
             Self::News => Box::pin(space.poll_news()),
             Self::Outbox => Box::pin(async { space.flush().await.map(|()| Next::Idle) }),
             Self::Admit => Box::pin(space.admit_joiners()),
@@ -165,6 +173,7 @@ impl Duty {
             Self::OwnLog => Box::pin(space.watch_own_log()),
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
+            Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
     }
@@ -184,9 +193,13 @@ impl Space {
         self.catch_up_once().await?;
         if self.with(State::awaits_upgrade) {
             let owes_cuts = |state: &State| !state.cuts_owed().is_empty();
-            let is_owed = || self.with(State::awaits_upgrade) && (self.owes_decision() || self.with(owes_cuts));
+            let is_owed = || {
+                self.with(State::awaits_upgrade) && (self.owes_decision() || self.with(owes_cuts))
+            };
             self.work_while(|| Ok(is_owed())).await?;
-            if self.with(State::awaits_upgrade) { return Ok(()); }
+            if self.with(State::awaits_upgrade) {
+                return Ok(());
+            }
         }
         self.admit_joiners().await?;
         if self.with(|state| !state.local.intents.is_empty()) {
@@ -195,6 +208,8 @@ impl Space {
         self.sweep_litter().await?;
         self.resume_sweeps().await?;
         self.test_credentials().await?;
+        // It stays due if it fails, and must not keep a revocation from going on.
+        let _ = self.withdraw_repacks().await;
         self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.work_while(|| self.owes_work()).await

@@ -96,7 +96,13 @@ impl State {
             let vouched = sponsor.filter(|it| admitted.sponsors.contains(it));
             let kit = self.authority.own.chain.chain().founding().kit;
             let signer = Some(admitted.signer).filter(|_| !admitted.sponsors.contains(&kit));
-            self.roster.enrol(&mut update.tx, &papers, (admitted.member, admitted.first_role), signer, seen_at)?;
+            self.roster.enrol(
+                &mut update.tx,
+                &papers,
+                (admitted.member, admitted.first_role),
+                signer,
+                seen_at,
+            )?;
             self.roster.note_sponsor(&mut update.tx, device, vouched);
         }
         self.roster.applicants.remove(&hash);
