@@ -50,7 +50,7 @@ fn an_old_program_saves_nothing_after_the_upgrade_and_loses_nothing() {
 }
 
 #[test]
-fn a_member_who_upgrades_first_follows_the_old_admin_and_waits_to_save() {
+fn a_member_who_upgrades_first_keeps_working_beside_the_old_admin() {
     let world = World::new();
     let Some((_, [desk, laptop, lost])) = old_space(&world, ["desk", "laptop", "lost"]) else {
         return;
@@ -59,16 +59,20 @@ fn a_member_who_upgrades_first_follows_the_old_admin_and_waits_to_save() {
     desk.ok("revoke lost --since now");
     desk.write("news/draft.txt", "under new keys");
     desk.ok("sync");
-    laptop.write("news/mine.txt", "waits for an admin");
-    let waiting = laptop.exits(75, "sync --timeout 5s");
+    laptop.write("news/mine.txt", "saved in format 1");
+    laptop.ok("sync");
+    desk.ok("sync");
+    assert_eq!(desk.read("news/mine.txt").unwrap(), "saved in format 1");
+    let waiting = laptop.exits(75, "invite news --mine --timeout 5s");
     assert!(waiting.err.contains("to upgrade it"), "{waiting:?}");
     assert_eq!(laptop.read("news/draft.txt").unwrap(), "under new keys");
 
     let desk = upgraded(desk);
     desk.ok("sync");
+    laptop.write("news/mine.txt", "saved in format 2");
     laptop.ok("sync");
     desk.ok("sync");
-    assert_eq!(desk.read("news/mine.txt").unwrap(), "waits for an admin");
+    assert_eq!(desk.read("news/mine.txt").unwrap(), "saved in format 2");
     assert_eq!(laptop.state_of("news", "lost"), ["revoked"]);
     upgraded(lost).exits(77, "sync");
 }

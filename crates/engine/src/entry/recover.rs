@@ -34,6 +34,7 @@ impl Space {
     pub fn signpost(&self) -> Result<Signpost> {
         self.with(|state| {
             state.check_writable()?;
+            state.check_upgraded()?;
             let top = &state.standing.top;
             Ok(Signpost {
                 space: self.space,

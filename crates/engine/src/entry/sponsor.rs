@@ -129,6 +129,7 @@ impl Space {
     }
 
     fn offer(&self, terms: InviteTerms, only: Option<DeviceTag>) -> Result<Invite> {
+        self.with(State::check_upgraded)?;
         let mut rng = self.rng();
         self.update(|state, update| {
             let role = state.role(self.me);

@@ -18,7 +18,6 @@ use crate::{
     reach::Need,
     state::{State, Update, chains::Verified, standing::FORKED},
     tables::{self, Table},
-    upgrade::AWAITS_UPGRADE,
     upkeep::litter::{Litter, When},
     upkeep::replenish::Shortfall,
 };
@@ -93,9 +92,7 @@ impl Space {
         self.hold_epoch().await?;
         let first = self.update(|state, update| {
             let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
-            if state.awaits_upgrade() {
-                return Err(AWAITS_UPGRADE);
-            }
+
             if state.local.cloned && !draft.facts.is_empty() {
                 return Err(Error::Cloned);
             }

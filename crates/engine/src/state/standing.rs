@@ -22,7 +22,7 @@ use super::{
     jobs::Jobs,
     roster::{Descendants, Roster},
 };
-use crate::{Error, Result, logs::abandoned::ABANDONED, upgrade::AWAITS_UPGRADE};
+use crate::{Error, Result, logs::abandoned::ABANDONED};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
@@ -94,7 +94,7 @@ impl Standing {
         let revoked = &roster.revoked_by(&revocations) | &gone;
         Self {
             is_clean: !authority.is_forked
-                && authority.former.is_none()
+                && authority.former.as_ref().is_none_or(|former| former.tips().count() == 1)
                 && chain.epoch() == top.id()
                 && revoked.is_subset(&top.stratum.excluded),
             epoch_lease: epoch_lease(roster),
@@ -228,9 +228,7 @@ impl State {
         if self.standing.revoked.contains(&self.me) {
             return Err(Error::Waiting("this device is being revoked"));
         }
-        if self.awaits_upgrade() {
-            return Err(AWAITS_UPGRADE);
-        }
+
         if self.is_abandoned() {
             return Err(ABANDONED);
         }

@@ -44,6 +44,7 @@ impl State {
             return self.may_reset();
         }
         !self.standing.is_clean()
+            || self.awaits_upgrade()
             || self.wants_rotation()
             || self.has_unshared_cancellations()
             || self.admissions_due().iter().any(|admission| admission.role == Role::Admin)

@@ -15,7 +15,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Db, Result,
+    Db, Error, Result,
     logs::Lead,
     state::{
         State, Update,
@@ -145,6 +145,13 @@ impl State {
     /// Whether this device has yet to find the chain that an upgrade begins.
     pub fn awaits_upgrade(&self) -> bool {
         self.authority.former.is_some()
+    }
+
+    /// Fails until it has.
+    pub fn check_upgraded(&self) -> Result<()> {
+        (!self.awaits_upgrade()).then_some(()).ok_or(Error::Waiting(
+            "this space was made by an older version; an admin's device must come online with this one to upgrade it",
+        ))
     }
 
     /// Takes in the epochs that older programs have committed, lowest first.

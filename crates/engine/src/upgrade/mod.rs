@@ -1,7 +1,7 @@
 //! Upgrading a space from format 1, where each epoch was its issuer's word and nothing ordered them.
 //!
-//! 1. A device converts its own database when it first opens it. It then reads as before, and queues
-//!    its writes until it finds a chain.
+//! 1. A device converts its own database when it first opens it. It then reads and saves beside older
+//!    programs until it finds a chain, and lets nobody in.
 //! 2. An admin puts a sign that stops older programs where each device looks for its next grant. It
 //!    waits out their leases and reads again, until it finds no new device or epoch.
 //! 3. It proposes the chain's first record, which lists every device and begins an epoch above all the
@@ -17,9 +17,3 @@ pub(crate) use self::{
     home::{convert_database, initialise},
     walk::walk,
 };
-use crate::Error;
-
-/// Why nothing is written before the chain has begun.
-pub(crate) const AWAITS_UPGRADE: Error = Error::Waiting(
-    "this space was made by an older version; an admin's device must come online with this one to upgrade it",
-);

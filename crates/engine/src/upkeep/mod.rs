@@ -143,7 +143,15 @@ impl Duty {
     }
 
     fn step(self, space: &Space) -> futures::future::BoxFuture<'_, Result<Next>> {
-        let needs_chain = !matches!(self, Self::News | Self::CutOff | Self::Govern | Self::Archive);
+        let needs_chain = matches!(
+            self,
+            Self::Admit
+                | Self::Drain
+                | Self::Volunteer
+                | Self::Clear
+                | Self::Report
+                | Self::Compact
+        );
         match self {
             _ if needs_chain && space.with(State::awaits_upgrade) => {
                 Box::pin(async { Ok(Next::Idle) })
@@ -191,17 +199,10 @@ impl Space {
     /// and rotations as far as this device can.
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
-        if self.with(State::awaits_upgrade) {
-            let owes_cuts = |state: &State| !state.cuts_owed().is_empty();
-            let is_owed = || {
-                self.with(State::awaits_upgrade) && (self.owes_decision() || self.with(owes_cuts))
-            };
-            self.work_while(|| Ok(is_owed())).await?;
-            if self.with(State::awaits_upgrade) {
-                return Ok(());
-            }
+        self.work_while(|| Ok(self.with(State::awaits_upgrade) && self.owes_decision())).await?;
+        if !self.with(State::awaits_upgrade) {
+            self.admit_joiners().await?;
         }
-        self.admit_joiners().await?;
         if self.with(|state| !state.local.intents.is_empty()) {
             self.mend_revocation_trail().await?;
         }
