@@ -19,9 +19,8 @@ It keeps both instead, because the writer never saw what would be lost.
 ## Replacing a file without losing a write
 
 Checking a file and then renaming over it leaves a gap. Cranny exchanges the two files, checks the
-one that came out, and swaps back if it was written to. That still loses a write through a handle
-that was open, so the old file is kept for five seconds and checked again. A write lease would
-detect open handles exactly, but it is Linux-only and signals the process; it was not built.
+one that came out, and swaps back if it was written to or is open for writing: see
+[files-in-use.md](files-in-use.md).
 
 **Wrong guess:** that the index could be written without flushing after a download, since equal
 bytes would be adopted again. A test that cuts the power at each step showed deleted and moved files
@@ -37,6 +36,34 @@ authors merge. They get the same bytes, so their versions are twins. Two things 
   are then the two conflicting versions. Versions with the same parents and result now count as one.
 - A user who had seen a conflict and edited the winner could make it mergeable, and the other side's
   lines then appeared unasked. Once a conflict copy is on an author's disk, it is theirs to settle.
+
+Three authors who each edited their own line twice a second ended with about 90 conflict copies. There
+were four causes, and with all four mended the same run ends with none:
+
+- Crossed merges have several newest common ancestors, and any one of them as the base makes a line
+  look changed on both sides. The base is now their merge, made recursively and kept for the next.
+  Replaying each missing edit as a patch needs no recursion, but would drop what a user changed while
+  settling a conflict by hand.
+- An author whose version a colleague had merged no longer counted as one, and showed the next conflict
+  at once. Whoever is still at work on the document, or is missing from a side, now merges too.
+- A merge under way counted as one that had failed.
+- A version can arrive before its parent, and then what that supersedes looks live.
+
+Merging by lines gave TOML and JSON with doubled keys, and broken SVG. A parser for each format would
+catch only broken syntax, in the formats that it knows. Only prose is merged now.
+
+## Whose document a path holds
+
+After `mv current published; mv next current` no path looks empty, so the second file was saved as an
+edit of the first, and a link to that opened it. Surveys now report where recorded inodes have gone,
+and the moves that share a path go in one manifest. An editor that keeps the old file as `NAME.bak`
+makes the same pattern, and is told apart by that name alone. A file moved over another still continues
+it, because editors save that way too, except where a link would then show it.
+
+A folder has no identity in the format, so carrying `evict` and `--only` through a rename rests on
+inference: the files turned up under the same names in a folder that held nothing before. It is made
+when a file would be fetched or removed, not when the news comes, since a command that only looks also
+consumes news.
 
 ## Faults that random work found
 

@@ -133,7 +133,8 @@ impl Device {
             self.renew_tag_if_out()?;
             self.forget(old.id).await?;
         }
-        std::fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
+        cranny_platform::files::create_private_dir_if_absent(&folder)
+            .map_err(Error::at(&folder))?;
         Ok(Slot::new(folder, selection, &mut self.rng()))
     }
 

@@ -64,14 +64,9 @@ impl Session {
     pub fn doc_path(&self, path: &Path) -> Result<Option<DocPath>> {
         let path = resolve(path)?;
         let inner = path.strip_prefix(&self.root).map_err(|_| Error::NoSpace(path.clone()))?;
-        match inner.to_str().map(|text| (text, DocPath::new(text))) {
-            Some(("", _)) => Ok(None),
-            Some((_, Ok(doc))) => Ok(Some(doc)),
-            Some((_, Err(error))) => {
-                Err(Error::Invalid(format!("{path:?} is not synced: {error}")))
-            }
-            None => Err(Error::Invalid(format!("{path:?} is not synced: its name is not UTF-8"))),
-        }
+        let text = cranny_platform::directory::as_text(inner.as_os_str());
+        let doc = (!text.is_empty()).then(|| DocPath::new(&text)).transpose();
+        doc.map_err(|error| Error::Invalid(format!("{path:?} is not synced: {error}")))
     }
 
     /// Whether the catalogue has a file at a path, or anything below it.

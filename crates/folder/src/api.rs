@@ -199,6 +199,10 @@ pub enum SkipReason {
     LooksTemporary,
     #[error("a link, pipe or device has taken a document's place; move that away")]
     Supplanted,
+    #[error(
+        "these settings could make Git or Mercurial run a program; if you trust them, fetch them with `cranny get`"
+    )]
+    WouldRun,
 }
 
 impl SkipReason {

@@ -3,8 +3,8 @@
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, Skipped, Waiting, disk::Local, ignores::IGNORE_FILE,
-    plan::Wish, workers::offload,
+    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, Waiting, disk::Local,
+    ignores::IGNORE_FILE, plan::Wish, workers::offload,
 };
 
 /// Each path that waits to be evicted takes memory, and each slice ends with idle workers.
@@ -76,6 +76,9 @@ impl Folder {
             return Err(Error::NotFound(path.clone()));
         }
         shared.space.note_holding([Some(path.clone())])?;
+        if let Some((version, SkipReason::WouldRun)) = shared.index.failures()?.remove(path) {
+            shared.state.lock().accepted.insert(version);
+        }
         self.wish(&paths, Wish::Get);
         let all = paths.clone();
         shared

@@ -52,6 +52,7 @@ mod tally;
 mod tests;
 mod travel;
 mod vanished;
+mod vetting;
 mod watch;
 mod workers;
 

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cranny_engine::{Entry, Fetch, Revision, VersionRef};
+use cranny_engine::{Entry, Fetch, Revision, Source, VersionRef};
 use cranny_format::DocPath;
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     limits::SINGLE_FLUSHES_MAX,
     loans::Loan,
     plan::Step,
+    vetting::{self, SETTINGS_BYTES_MAX},
     workers::{map_all, offload},
 };
 
@@ -83,7 +84,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         let (old, have) = change.similar.clone().map(|(p, stamp, have)| ((p, stamp), have)).unzip();
         let old =
             old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
-        let staged = Staged::new(tree.clone(), file.attributes, change.case.facts.stamp().as_ref());
+        let attributes = vetting::attributes(&change.case.path, file.attributes);
+        let staged = Staged::new(tree.clone(), attributes, change.case.facts.stamp().as_ref());
         let staged = staged.of(version.doc, file.size).under(change.loan.clone());
         let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
         fetches.push(Fetch { version, have, sink: staged.clone() });
@@ -110,6 +112,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
             }
             match (result, staged.trouble()) {
                 _ if change.loan.is_recalled() => {}
+                (Ok(()), _) if !may_arrive(&shared, &tree, &change.case, &*staged) => {
+                    report.troubles.push((path, SkipReason::WouldRun.into()));
+                }
                 (Ok(()), _) => items.push((change, Some(staged))),
                 (Err(_), Some(trouble)) => report.troubles.push((path, trouble)),
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
@@ -144,6 +149,19 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         Ok(report)
     })
     .await
+}
+
+/// Whether a finished download runs nothing by itself, or the user has asked for it all the same.
+fn may_arrive(shared: &Shared, tree: &Tree, case: &Case, download: &dyn Source) -> bool {
+    let is_accepted = |entry: &Entry| shared.state.lock().accepted.contains(&entry.version);
+    if !vetting::may_be_settings(&case.path) || case.facts.entry.as_ref().is_some_and(is_accepted) {
+        return true;
+    }
+    let old = case.facts.stamp().map(|stamp| tree.head(&case.path, &stamp, SETTINGS_BYTES_MAX));
+    let mut new = vec![0; download.size().min(SETTINGS_BYTES_MAX) as usize];
+    download.size() <= SETTINGS_BYTES_MAX
+        && download.read_at(0, &mut new).and(download.finish()).is_ok()
+        && vetting::are_harmless(&case.path, &new, &old.unwrap_or_default())
 }
 
 /// Notes what failed and what no longer does, for a later run that only looks.
@@ -270,8 +288,8 @@ impl Placing<'_> {
             let arriving = change.case.facts.entry.as_ref().and_then(|entry| entry.file);
             match (self.tree.displace(&case.path, &stamp), arriving) {
                 (Ok(file), Some(arriving)) if change.moved_from.is_some() => {
-                    *staged =
-                        Some(Staged::reuse(self.tree.clone(), file, arriving.attributes).into());
+                    let attributes = vetting::attributes(&change.case.path, arriving.attributes);
+                    *staged = Some(Staged::reuse(self.tree.clone(), file, attributes).into());
                 }
                 (Ok(file), _) => self.gone.push(file),
                 (Err(trouble), _) => {
@@ -324,7 +342,8 @@ impl Placing<'_> {
         Ok(match (&case.step, staged, old.zip(shown)) {
             (Step::SetAside, ..) => self.tree.set_aside(path).map(|()| (None, None))?,
             (Step::Retouch, _, Some((old, shown))) => {
-                let stamp = self.tree.retouch(path, &old, shown.attributes)?;
+                let attributes = vetting::attributes(path, shown.attributes);
+                let stamp = self.tree.retouch(path, &old, attributes)?;
                 // A write just before the new time was set would leave no trace in the stamp.
                 (self.record(case, Some(stamp), false), None)
             }

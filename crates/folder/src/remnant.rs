@@ -38,10 +38,13 @@ pub fn judge(facts: &Facts, now: &Stamp) -> Verdict {
 fn since(synced: &Stamp, now: &Stamp) -> Verdict {
     // A disk that keeps no time of birth may number its files afresh at each mount.
     let is_real_disk = now.born_ns != 0;
-    let has_old_time = now.modified_ns == synced.modified_ns || now.modified_ns < synced.changed_ns;
+    let has_same_time = now.modified_ns == synced.modified_ns;
+    let has_old_time = has_same_time || now.modified_ns < synced.changed_ns;
+    // After the clock is put back, an edit has an old time too, though never the very same.
+    let is_untouched = is_real_disk && has_same_time && now.changed_ns <= synced.changed_ns;
     if !has_old_time || is_real_disk && !now.is_same_file(synced) || now.size > synced.size {
         Verdict::Edited
-    } else if is_real_disk && now.size < synced.size && now.changed_ns <= synced.changed_ns {
+    } else if is_untouched && now.size < synced.size {
         Verdict::Remnant
     } else {
         Verdict::IfBlank
@@ -59,7 +62,8 @@ mod tests {
         let stamp =
             |size, modified_ns, changed_ns| Stamp { size, modified_ns, changed_ns, ..synced };
         for (now, verdict) in [
-            (stamp(4, 45, 45), Verdict::Remnant),
+            (stamp(4, 10, 50), Verdict::Remnant),
+            (stamp(4, 45, 45), Verdict::IfBlank),
             (stamp(0, 10, 90), Verdict::IfBlank),
             (stamp(9, 10, 90), Verdict::IfBlank),
             (Stamp { inode: 2, born_ns: 0, ..stamp(4, 10, 10) }, Verdict::IfBlank),

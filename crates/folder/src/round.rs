@@ -23,6 +23,7 @@ use crate::{
     push::Outgoing,
     shuffles::guard_links,
     vanished::Arrival,
+    vetting,
 };
 
 /// A round in progress.
@@ -382,7 +383,9 @@ fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
     for case in others {
         let wanted = case.facts.entry.as_ref().and_then(|entry| entry.file);
         let wanted = wanted.filter(|_| case.step == Step::Fetch).map(|file| file.hash);
-        let moved_from = spare.get_mut(&wanted).and_then(Vec::pop);
+        let moved_from = spare
+            .get_mut(&wanted)
+            .and_then(|all| all.pop_if(|from| vetting::may_move(&from.path, &case.path)));
         let same = wanted.and_then(|hash| replaced.get(&hash)).cloned();
         let similar = same.or_else(|| local(&case).map(|(_, old)| old));
         all.push(Incoming::new(case, moved_from, similar));

@@ -66,6 +66,8 @@ pub struct State {
     /// The tally that an earlier enrolment left in the folder.
     pub former: HashSet<Fingerprint>,
     pub wishes: HashMap<DocPath, Wish>,
+    /// Versions that could run a program, and that the user has asked for since being told so.
+    pub accepted: HashSet<VersionRef>,
     /// Large files that jobs have hashed for the next round.
     pub hashes: HashMap<DocPath, (Stamp, Hash)>,
     /// Documents that may have concurrent versions, each with the versions that just arrived.
@@ -142,6 +144,7 @@ impl State {
             adoption: Adoption::default(),
             former: HashSet::new(),
             wishes: HashMap::new(),
+            accepted: HashSet::new(),
             hashes: HashMap::new(),
             disputed: BTreeMap::new(),
             merges: Merges::default(),

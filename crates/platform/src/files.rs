@@ -28,6 +28,12 @@ pub fn create_private_dir(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Like [`create_private_dir`], but one that is there and those above it keep their usual permissions.
+pub fn create_private_dir_if_absent(dir: &Path) -> io::Result<()> {
+    dir.parent().map(fs::create_dir_all).transpose()?;
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)
+}
+
 /// Options that create a file that only this user can read.
 pub fn private_file() -> OpenOptions {
     let mut options = OpenOptions::new();

@@ -21,7 +21,7 @@ const OWNER_FILE: &str = "owner";
 pub fn mark(root: &Path, owner: &str) -> Result<()> {
     let client = root.join(CLIENT_DIRECTORY);
     let write = || -> io::Result<()> {
-        fs::create_dir_all(root)?;
+        files::create_private_dir_if_absent(root)?;
         if fs::symlink_metadata(&client).is_ok() {
             fs::remove_dir_all(&client)?;
         }

@@ -1,6 +1,9 @@
 //! Faults that have cost the users of other sync products their data.
 
-use std::{os::unix::fs::symlink, process::Command};
+use std::{
+    os::unix::fs::{PermissionsExt, symlink},
+    process::Command,
+};
 
 use cranny_engine::StoreErrorKind;
 use cranny_platform::quirks::FULL;
@@ -283,5 +286,78 @@ fn lost_content_is_reported_and_spares_the_old_file() {
         assert_eq!(a.mend(&a.space().check(true).await.unwrap()).await, Ok(vec![path("story")]));
         sync_all(&[a, b]).await;
         assert_eq!(b.contents(), ["new"]);
+    });
+}
+
+fn mode(desk: &Desk, name: &str) -> u32 {
+    fs::metadata(desk.at(name)).unwrap().permissions().mode() & 0o777
+}
+
+fn set_mode(desk: &Desk, name: &str, mode: u32) {
+    fs::set_permissions(desk.at(name), fs::Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn nothing_arrives_open_to_other_accounts_that_was_not() {
+    with_two(async |a, b| {
+        a.write("sources/deep/names", "1");
+        fs::create_dir(a.at("empty")).unwrap();
+        ["sources", "empty"].iter().for_each(|name| set_mode(a, name, 0o700));
+        set_mode(a, "sources/deep/names", 0o666);
+        sync_all(&[a, b]).await;
+        assert_eq!(["", "sources", "empty"].map(|name| mode(b, name)), [0o700; 3]);
+        assert_eq!(mode(b, "sources/deep/names"), 0o664);
+
+        set_mode(b, "", 0o2770);
+        a.rename("sources", "moved");
+        sync_all(&[a, b]).await;
+        assert_eq!(mode(b, "moved") & 0o057, 0o050);
+    });
+}
+
+#[test]
+fn a_hook_never_arrives_able_to_run() {
+    with_two(async |a, b| {
+        let hooks = ["p/.git/hooks/pre-commit", "p/.git/hooks/pre-push", "bare/Hooks/update"];
+        for (name, mode) in [(hooks[0], 0o755), ("script", 0o755), (hooks[2], 0o644)] {
+            a.write(name, name);
+            set_mode(a, name, mode);
+        }
+        sync_all(&[a, b]).await;
+        assert_eq!(mode(b, "script"), 0o755);
+        a.rename("script", hooks[1]);
+        set_mode(a, hooks[2], 0o755);
+        sync_all(&[a, b]).await;
+        b.write(hooks[0], "edited");
+        sync_all(&[b, a]).await;
+        assert_eq!(hooks.map(|name| mode(b, name)), [0o644; 3]);
+        assert_eq!(hooks.map(|name| mode(a, name)), [0o644, 0o755, 0o755]);
+    });
+}
+
+#[test]
+fn settings_that_name_a_program_arrive_only_when_asked_for() {
+    with_two(async |a, b| {
+        let (config, usual) = ("p/.git/config", "[core]\nbare = false\n");
+        let running = format!("{usual}fsmonitor = ./x\n");
+        a.write(config, usual);
+        a.write("plain", &running);
+        sync_all(&[a, b]).await;
+        a.write(config, &running);
+        a.rename("plain", "bare/config");
+        sync_all(&[a, b]).await;
+        b.restart().await;
+        b.scan().await.unwrap();
+        assert_eq!(
+            b.skipped(),
+            ["bare/config", config].map(|it| (it.into(), SkipReason::WouldRun))
+        );
+        assert!(b.get(&path("p")).await.is_err());
+        assert_eq!(b.contents(), [usual]);
+
+        b.get(&path(config)).await.unwrap();
+        a.write(config, format!("{running}[user]\nname = Ana"));
+        sync_all(&[a, b]).await;
+        assert_eq!(b.read(config), a.read(config));
     });
 }

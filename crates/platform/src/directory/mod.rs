@@ -120,9 +120,12 @@ impl Directory {
         self.create_with(name, OFlags::RDWR | OFlags::EXCL)
     }
 
-    /// Makes a directory with the user's usual permissions.
+    /// Makes a directory that only this user can enter or, if this one is marked as a group's by
+    /// its set-group-id bit, also that group as far as the user usually allows.
     pub fn make_directory(&self, name: &str) -> io::Result<()> {
-        Ok(fs::mkdirat(&self.0, &*self.spelled(&found_as(self, name)), Mode::from_raw_mode(0o777))?)
+        let is_groups = Mode::from_raw_mode(fs::fstat(&self.0)?.st_mode).contains(Mode::SGID);
+        let mode = if is_groups { Mode::RWXU | Mode::RWXG } else { Mode::RWXU };
+        Ok(fs::mkdirat(&self.0, &*self.spelled(&found_as(self, name)), mode)?)
     }
 
     /// Makes a directory that only this user can enter.

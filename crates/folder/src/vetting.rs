@@ -1,0 +1,130 @@
+//! Keeping what a colleague saves from running on this computer unasked. Nothing here does I/O.
+//!
+//! Git runs a repository's hooks, and the commands in its settings, at a mere `git status` or a
+//! shell's prompt. So hooks arrive without the right to run, and settings arrive only if each new
+//! line is known to be harmless.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{DocPath, document::Attributes};
+
+/// Settings larger than this are refused unread.
+pub const SETTINGS_BYTES_MAX: u64 = 1 << 20;
+
+/// The keys that name no program, by section.
+const HARMLESS_KEYS: [(&str, &str); 13] = [
+    (
+        "core",
+        "repositoryformatversion filemode bare logallrefupdates ignorecase precomposeunicode \
+         symlinks autocrlf eol safecrlf quotepath sparsecheckout sparsecheckoutcone",
+    ),
+    ("remote", "url pushurl fetch push tagopt prune mirror gh-resolved"),
+    ("branch", "remote pushremote merge rebase description vscode-merge-base"),
+    ("user", "name email"),
+    ("extensions", "objectformat refstorage worktreeconfig"),
+    ("init", "defaultbranch"),
+    ("pull", "rebase ff"),
+    ("push", "default autosetupremote"),
+    ("fetch", "prune"),
+    ("submodule", "url active"),
+    ("lfs", "repositoryformatversion"),
+    ("paths", "default default-push"),
+    ("ui", "username"),
+];
+
+/// How the names of Git's sections that can name a program begin. Any folder can be a repository, so
+/// a file called `config` that has one of these is taken for its settings.
+const GIT_SECTIONS: &str = "alias browser core credential diff filter gc gpg guitool hook imap include \
+                            instaweb interactive lfs man merge pager protocol remote sendemail \
+                            sequence submodule tar trailer uploadpack url";
+
+/// The time and permissions that an arriving file gets.
+pub fn attributes(path: &DocPath, Attributes { modified_ns, mode }: Attributes) -> Attributes {
+    let path = path.as_str().to_lowercase();
+    let mut parts = path.rsplit('/');
+    let name = parts.next().unwrap_or_default();
+    let is_hook = parts.next() == Some("hooks") && !name.contains('.');
+    // Nor may it let other accounts here change what this device then signs.
+    let denied = if is_hook || name.ends_with(".desktop") { 0o113 } else { 0o002 };
+    Attributes { modified_ns, mode: mode & !denied }
+}
+
+/// Whether a file at this path may hold commands for a version control program.
+pub fn may_be_settings(path: &DocPath) -> bool {
+    ["config", "config.worktree", "hgrc"].iter().any(|it| path.file_name().eq_ignore_ascii_case(it))
+}
+
+/// Whether a file may be moved between these paths without being read.
+pub fn may_move(from: &DocPath, to: &DocPath) -> bool {
+    !may_be_settings(to) || from.file_name() == to.file_name()
+}
+
+/// Whether new settings hold nothing that could run a program, beyond what the old ones held.
+pub fn are_harmless(path: &DocPath, new: &[u8], old: &[u8]) -> bool {
+    let [new, old] = [new, old].map(String::from_utf8_lossy);
+    let lowercase = new.to_lowercase();
+    let is_gits = GIT_SECTIONS.split(' ').any(|section| lowercase.contains(&format!("[{section}")));
+    let is_settings = is_gits || path.file_name().eq_ignore_ascii_case("hgrc");
+    !is_settings || doubtful_lines(&new).is_subset(&doubtful_lines(&old))
+}
+
+/// Each line that is not plainly a harmless setting, with the heading above it.
+fn doubtful_lines(text: &str) -> BTreeSet<(&str, &str)> {
+    let (mut heading, mut doubtful) = ("", BTreeSet::new());
+    for line in text.split(['\n', '\r']).map(str::trim) {
+        let inside = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+        let is_harmless = match (inside, line.split_once('=')) {
+            // This joins lines, and hides quotes.
+            _ if line.contains('\\') => false,
+            _ if line.is_empty() || line.starts_with(['#', ';']) => true,
+            (Some(inside), _) => {
+                heading = inside;
+                !inside.contains(['[', ']'])
+            }
+            (None, Some((key, value))) => {
+                let section = heading.split(' ').next().unwrap_or_default();
+                let is_listed = |(name, keys): &(&str, &str)| {
+                    name.eq_ignore_ascii_case(section)
+                        && keys.split(' ').any(|it| it.eq_ignore_ascii_case(key.trim()))
+                };
+                // An address like `ext::sh` names a program.
+                HARMLESS_KEYS.iter().any(is_listed) && !value.contains("::")
+            }
+            (None, None) => false,
+        };
+        doubtful.extend((!is_harmless).then_some((heading, line)));
+    }
+    doubtful
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_that_could_run_a_program_are_told_from_the_usual_ones() {
+        let passes = |path: &str, new: &str, old: &str| {
+            are_harmless(&path.parse().unwrap(), new.as_bytes(), old.as_bytes())
+        };
+        let usual = "[core]\n\tbare = false\n[remote \"origin\"]\n\turl = git@example.org:a.git\n";
+        assert!(passes(".git/config", usual, ""));
+        assert!(passes("ssh/config", "Host desk\n  User ana\n", ""));
+        for line in [
+            "[core]\nfsmonitor = ./x",
+            "[CORE]\nHooksPath=x",
+            "[user][core] pager = x",
+            "[core] editor = x ;[user]",
+            "[include]\npath = ../x",
+            "[remote \"a\"]\nurl = ext::x",
+            "[alias]\nst = !x",
+        ] {
+            let text = format!("{usual}{line}\n");
+            assert!(
+                !passes(".git/config", &text, usual) && !passes("bare/config", line, ""),
+                "{line}"
+            );
+            assert!(passes(".git/config", &format!("{text}[user]\nname = Ana"), &text), "{line}");
+        }
+        assert!(!passes(".hg/hgrc", "[extensions]\nx = x.py", ""));
+    }
+}
