@@ -151,6 +151,7 @@ fn a_new_program_joins_through_an_old_admin() {
     let Some((_, [desk])) = old_space(&world, ["desk"]) else { return };
     let laptop = world.device("ben/laptop");
     desk.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
     assert_eq!(laptop.read("news/draft.txt").unwrap(), "first words");
     upgraded(desk).ok("sync");
     laptop.write("news/mine.txt", "mine");
