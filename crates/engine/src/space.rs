@@ -182,6 +182,11 @@ impl Space {
         self.reader.is_caught_up()
     }
 
+    /// Fails with the reason if the space has stopped on this device.
+    pub fn check_running(&self) -> Result<()> {
+        self.reach.check_running()
+    }
+
     /// Lets the last copies of acknowledged puts finish, then stops everything.
     pub async fn close(&self) {
         if self.reach.check_running().is_ok() && self.has_twin() {

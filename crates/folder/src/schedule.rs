@@ -188,7 +188,10 @@ impl Shared {
             round::run(&shared, &tree, acting);
             Ok(())
         });
-        let done = done.await;
+        // A revoked device's database is gone, which is no fault of its disk.
+        let done = done
+            .await
+            .map_err(|error| self.space.check_running().map_or_else(Error::from, |()| error));
         let mut state = self.state.lock();
         state.round = None;
         match done {

@@ -161,3 +161,16 @@ fn what_a_power_cut_left_of_a_file_is_fetched_again_and_not_published() {
         });
     }
 }
+
+#[test]
+fn a_revoked_device_does_not_blame_its_disk() {
+    with_two(async |a, b| {
+        a.start(Watch::Nudges);
+        b.sync().await;
+        let space = b.space().clone();
+        a.space().revoke(&[space.device()], None).unwrap();
+        assert_eq!(space.run().await, cranny_engine::Error::Revoked);
+        assert_eq!(b.scan().await, Err(cranny_engine::Error::Revoked.into()));
+        assert_eq!(b.status().paused, None);
+    });
+}
