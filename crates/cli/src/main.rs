@@ -64,9 +64,6 @@ impl Globals {
     }
 }
 
-#[global_allocator]
-static ALLOCATOR: memory::Allocator = memory::Allocator;
-
 fn main() -> ExitCode {
     memory::share_pools();
     let Cli { command, globals } = Cli::parse();

@@ -169,6 +169,7 @@ impl Session {
             self.remember_files(files.files)?;
         }
         self.folder.note_finished_revocations()?;
+        cranny_format::buffers::release();
         cranny_platform::memory::release_freed();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }

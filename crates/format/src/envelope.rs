@@ -97,7 +97,7 @@ impl Place {
     /// Reverses [`Self::seal_bytes`], in place when `sealed` is not shared.
     pub fn open_bytes(&self, sealed: Bytes) -> Result<Bytes, FormatError> {
         match self.open_payload(sealed)? {
-            (buffer, span, false) => Ok(Bytes::from(buffer).slice(span)),
+            (buffer, span, false) => Ok(crate::buffers::share(buffer).slice(span)),
             (.., true) => Err(FormatError::Malformed),
         }
     }
@@ -107,7 +107,7 @@ impl Place {
         rng.fill_bytes(&mut salt);
         let size = sealed_size(payload.len());
         let length = u32::try_from(payload.len()).expect("payloads are far below 4 GiB");
-        let mut sealed = Vec::with_capacity(size);
+        let mut sealed = crate::buffers::take(size);
         sealed.push(FORMAT_VERSION);
         sealed.extend_from_slice(&salt);
         sealed.extend_from_slice(&length.to_le_bytes());
@@ -119,7 +119,7 @@ impl Place {
             .seal_in_place_separate_tag(only_nonce(), Aad::empty(), &mut sealed[HEADER_BYTES..])
             .expect("the payload is within AES-GCM's limit");
         sealed.extend_from_slice(tag.as_ref());
-        sealed.into()
+        crate::buffers::share(sealed)
     }
 
     /// Returns the decrypted buffer, the payload's span in it, and whether that is compressed.

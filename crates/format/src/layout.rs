@@ -103,7 +103,7 @@ impl Scheme {
                 reed_solomon_simd::decode(self.needed, parity_count, data.clone(), parity).ok()?;
             data.extend(restored.iter().map(|(rank, bytes)| (*rank, &bytes[..])));
         }
-        Some(data.into_values().collect::<Vec<_>>().concat().into())
+        Some(crate::buffers::join(&Vec::from_iter(data.into_values())))
     }
 }
 

@@ -36,12 +36,12 @@ impl Cutter {
         if !self.rest.is_empty() {
             let rest = std::mem::take(&mut self.rest);
             let reach = segment.len().min(CHUNK_BYTES_MAX - rest.len());
-            let mut joined = [&rest, &segment[..reach]].concat();
+            let mut joined = cranny_format::buffers::join(&[&rest, &segment[..reach]]);
             // The search is one byte short of seeing a cut at the very end of a segment.
             let length = self.first_cut(&joined).max(rest.len());
             joined.truncate(length);
             segment = segment.slice(length - rest.len()..);
-            chunks.push(joined.into());
+            chunks.push(joined);
         }
         while !segment.is_empty() {
             let length = self.first_cut(&segment);

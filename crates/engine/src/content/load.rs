@@ -207,15 +207,16 @@ impl Job {
             for Straddler { need, parts } in edge.into_iter().map(Arc::as_ref) {
                 let span = span_in(blob, &need.chunk);
                 let whole = part(&need.chunk).map(|part| {
-                    let (start, copy) =
-                        copy.get_or_insert_with(|| (span.start, Bytes::copy_from_slice(&part)));
+                    let (start, copy) = copy.get_or_insert_with(|| {
+                        (span.start, cranny_format::buffers::join(&[&part]))
+                    });
                     let mut parts = parts.lock();
                     parts.insert(blob, copy.slice(span.start - *start..span.end - *start));
                     (parts.len() == need.chunk.blobs().count())
                         .then(|| Vec::from_iter(std::mem::take(&mut *parts).into_values()))
                 });
                 if let Some(parts) = whole.transpose() {
-                    write(need, parts.map(|parts| parts.concat().into()));
+                    write(need, parts.map(|parts| cranny_format::buffers::join(&parts)));
                 }
             }
         }

@@ -141,18 +141,20 @@ impl Job {
 
     fn read(&self, span: Span) -> Result<Segment> {
         let item = &self.items[span.item];
-        let mut bytes = vec![0; span.length];
+        let mut bytes = cranny_format::buffers::take(span.length);
+        bytes.resize(span.length, 0);
         item.source.read_at(span.offset, &mut bytes).map_err(local_error)?;
+        let bytes = cranny_format::buffers::share(bytes);
         if !span.is_whole() {
             let hash = self.key.hash_segment(span.offset, &bytes);
-            return Ok(Segment::Part(bytes.into(), hash));
+            return Ok(Segment::Part(bytes, hash));
         }
         item.source.finish().map_err(local_error)?;
         let file_hash = Some(self.key.hash(&bytes));
         let chunks = match bytes.len() {
             0 => Vec::new(),
-            1..=CHUNK_BYTES_MIN => vec![bytes.into()],
-            _ => Cutter::new(&self.key, item.doc).push(bytes.into(), true),
+            1..=CHUNK_BYTES_MIN => vec![bytes],
+            _ => Cutter::new(&self.key, item.doc).push(bytes, true),
         };
         Ok(Segment::Whole(Run { chunks, file_hash }))
     }
@@ -276,14 +278,14 @@ async fn put_all(
         .map(|(room, Packed { id, parts })| async move {
             let (key, copy) = (key.clone(), blobs.budget().admit_copy(id).await);
             let (hash, plain) = offload(runtime, move || {
-                let plain = parts.concat();
+                let plain = cranny_format::buffers::join(&parts);
                 drop(parts);
                 (key.hash(&plain), plain)
             })
             .await;
             drop(copy);
             let size = plain.len() as u64;
-            let epoch = blobs.put(id, plain.into()).await?;
+            let epoch = blobs.put(id, plain).await?;
             drop(room);
             Ok((id, Put { hash, size, epoch }))
         })

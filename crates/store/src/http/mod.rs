@@ -131,7 +131,7 @@ pub(crate) async fn read(response: Response<Incoming>, terms: &Terms) -> Result<
     if announced > allowed as u64 && !cuts_short {
         return Err(too_large());
     }
-    let mut body = Vec::with_capacity(allowed.min(announced as usize));
+    let mut body = cranny_format::buffers::take(allowed.min(announced as usize));
     while let Some(frame) = incoming.frame().await {
         if let Some(data) = frame.map_err(|error| explain(&error))?.data_ref() {
             let room = allowed - body.len();
