@@ -51,6 +51,7 @@ impl History {
     /// A thief's edits count like anyone's, if its role allows them and their ids are new.
     fn note_forgery(&mut self, world: &World, stolen: &Node, forgery: &Forgery) {
         let author = self.devices[&stolen.machine().id()];
+        self.impersonated.insert(author);
         self.cases.entry(author).or_default().puppets.extend(forgery.puppet.clone());
         for claim in &forgery.rightful {
             let Claim::Version { version, parents, .. } = claim else {

@@ -69,6 +69,8 @@ pub(crate) struct History {
     /// When each device that left for a journey began to read its log back, and when it stopped.
     pub journeys: BTreeMap<DeviceId, Range<Duration>>,
     pub strikes: Vec<Strike>,
+    /// The devices whose chains a thief has continued, or forked.
+    pub impersonated: BTreeSet<DeviceId>,
     /// The writes that a thief signed. Nothing is known of their content.
     pub forged: BTreeSet<VersionRef>,
     /// What else a thief has signed that its role allowed.

@@ -6,7 +6,7 @@ use cranny_engine::{Error, Space};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::demand;
+use super::{demand, limits::lock_out};
 use crate::{Cluster, Node};
 
 /// How long copies get to notice each other in a healthy world.
@@ -16,7 +16,12 @@ const SYNC_EVERY: Duration = Duration::from_secs(10);
 impl Cluster {
     /// Heals the world, and checks that the copies of each device stop before anyone revokes them.
     pub(crate) async fn await_clones(&self) {
+        if self.history().cloned.is_empty() {
+            return;
+        }
         self.heal();
+        // What has just been started again opens meanwhile.
+        self.world().sleep(SYNC_EVERY).await;
         let deadline = self.world().now() + NOTICE_TIME_MAX;
         while let Some(why) = self
             .nodes()
@@ -24,7 +29,8 @@ impl Cluster {
             .find_map(|node| saves_beside_a_twin(self, node).or_else(|| hides_a_loss(self, node)))
         {
             demand!(Progress, self.world().now() < deadline, "{why}");
-            let nodes = self.nodes();
+            // Nobody touches a copy, which must find out by itself.
+            let nodes = Vec::from_iter(self.nodes().into_iter().filter(|it| !is_running_copy(it)));
             // A failure shows in the next round.
             drop(timeout(SYNC_EVERY, join_all(nodes.iter().map(Node::sync))).await);
             self.world().sleep(SYNC_EVERY).await;
@@ -52,7 +58,7 @@ pub(crate) fn check_stopped(node: &Node, space: &Space, fate: &Error) {
 /// Objects to a copy that runs on although the others lack a write that it called saved.
 fn hides_a_loss(cluster: &Cluster, node: &Node) -> Option<String> {
     let mut others = cluster.nodes();
-    others.retain(|it| it.device() != node.device() && !it.is_leaving());
+    others.retain(|it| it.device() != node.device() && !it.is_leaving() && lock_out(it).is_none());
     let others = Vec::from_iter(others.iter().filter_map(Node::try_space));
     let (is_copy, entered_at) = (is_running_copy(node), node.state().entered_at);
     let history = node.history();

@@ -35,6 +35,8 @@ pub(crate) struct Harm {
     touched: BTreeSet<Name>,
     /// The log entries that one copy of a device put, and another took for its own litter.
     cut_by_twins: BTreeSet<Name>,
+    /// The devices under whose numbers a thief may have signed other manifests.
+    impersonated: BTreeSet<DeviceId>,
     manifests: BTreeMap<Hash, Hidden>,
     enrolments: BTreeMap<DeviceId, Hidden>,
 }
@@ -75,7 +77,8 @@ impl Harm {
     fn assess(ledger: &Ledger, history: &History) -> Self {
         let sources = history.sources();
         let (records, is_honest) = (Records::read(ledger, &sources), |it| sources.is_honest(it));
-        let mut harm = Self { records, ..Self::default() };
+        let mut harm =
+            Self { records, impersonated: history.impersonated.clone(), ..Self::default() };
         let thieves: BTreeSet<_> = history.harmful_strikes().map(|strike| strike.from).collect();
         for (name, marks) in ledger.all() {
             let is_put = |it: &Mark| it.request.verb == Verb::Put && is_honest(it.request.from);
@@ -149,7 +152,10 @@ impl Harm {
         };
         let closings = self.closings();
         let rotations = self.records.rotations.iter();
-        let mut lost = rotations.filter_map(|it| Some((it, self.lost_epoch(it, &closings)?)));
+        // No admin takes up the epoch of an issuer that it cannot find enrolled.
+        let unvouched = |it: &Rotation| self.enrolment(it.issuer).filter(|it| it.until == NEVER);
+        let cause = |it| self.lost_epoch(it, &closings).or(unvouched(it).map(|it| it.excuse));
+        let mut lost = rotations.filter_map(|it| Some((it, cause(it)?)));
         lost.find(|(rotation, _)| is_in(rotation)).map(|(_, excuse)| excuse)
     }
 
@@ -241,7 +247,9 @@ impl Harm {
         for (author, chain) in chains {
             let mut gap: Option<Hidden> = enrolments.get(&author).copied();
             for rivals in chain.values() {
-                let own = |it: &Statement| hidden(it, &holders[&it.hash], &closings);
+                let own = |it: &Statement| {
+                    hidden(it, &holders[&it.hash], &closings, self.impersonated.contains(&author))
+                };
                 for statement in rivals.values() {
                     let Some(hidden) = longer(gap, own(statement)) else { continue };
                     manifests.insert(statement.hash, hidden);
@@ -346,6 +354,14 @@ impl Harm {
         blobs.collect::<BTreeSet<_>>().into_iter()
     }
 
+    /// Whether another manifest may have this one's number. A closing does not say which it holds.
+    fn may_have_a_rival(&self, statement: &Statement) -> bool {
+        let Statement { author, sequence, hash, .. } = *statement;
+        let is_rival =
+            |it: &Statement| (it.author, it.sequence) == (author, sequence) && it.hash != hash;
+        self.impersonated.contains(&author) || self.records.statements().any(|(_, it)| is_rival(it))
+    }
+
     fn hidden(&self) -> impl Iterator<Item = (&Statement, Hidden)> {
         self.records.statements().filter_map(|(_, it)| Some((it, *self.manifests.get(&it.hash)?)))
     }
@@ -356,13 +372,8 @@ impl Harm {
         self.hidden().filter(move |(statement, hidden)| {
             let closes = |it: &&Closing| self.records.follows(it.archive.below, statement.epoch);
             let mut closers = closings.iter().filter(closes).peekable();
-            // A closing's heads do not say which side of a fork it holds.
-            let is_rival = |it: &Statement| {
-                (it.author, it.sequence) == (statement.author, statement.sequence)
-                    && it.hash != statement.hash
-            };
             hidden.excuse == TwinOverwrote
-                || self.records.statements().any(|(_, it)| is_rival(it))
+                || self.may_have_a_rival(statement)
                 || closers.peek().is_none()
                 || closers.any(|it| !it.is_intact || !it.archive.covers(statement))
         })
@@ -374,6 +385,7 @@ fn hidden(
     statement: &Statement,
     holders: &[(&Entry, Option<Excuse>)],
     closings: &[Closing],
+    is_impersonated: bool,
 ) -> Option<Hidden> {
     let archives = || closings.iter().filter(|it| it.archive.covers(statement));
     let archived_after = |time| archives().find(|it| it.is_intact && it.at > time).map(|it| it.at);
@@ -381,7 +393,8 @@ fn hidden(
         let excuse = (*excuse)?;
         let carried = holders.iter().find(|(it, excuse)| excuse.is_none() && it.at > entry.at);
         // A closing's heads do not say which side of a fork it holds.
-        let archived = archived_after(entry.at).filter(|_| excuse != TwinOverwrote);
+        let archived =
+            archived_after(entry.at).filter(|_| excuse != TwinOverwrote && !is_impersonated);
         let until = carried.map(|(it, _)| it.at).into_iter().chain(archived).min();
         Some(Hidden { excuse, until: until.unwrap_or(NEVER), with_archive: false })
     });

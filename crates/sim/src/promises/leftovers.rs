@@ -8,7 +8,7 @@ use cranny_format::{DeviceId, Name};
 use super::{
     Excuse::{self, *},
     harm::NEVER,
-    revocation::may_hide_a_pickup,
+    revocation::{may_have_pickup_back, may_hide_a_pickup},
 };
 use crate::{Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim};
 
@@ -54,12 +54,15 @@ pub(super) fn excuse_for(
     } else if copy.was_on_its_way(&history) {
         Some(PutOnItsWay)
     } else if copy.is_from_a_backup() {
-        (moment != Moment::End).then_some(BackupBroughtBack)
+        // A sweep finds only what is on record.
+        let is_unswept = (moment != Moment::End).then_some(BackupBroughtBack);
+        is_unswept.or_else(|| copy.is_unrecorded(node, &history))
     } else if copy.was_deleted() {
         None
     } else {
         (copy.is_unrecorded(node, &history))
             .or_else(|| copy.is_of_a_blind_recovery(node, &history))
+            .or_else(|| copy.is_by_a_device_let_back_in(&history))
             .or_else(|| copy.is_by_the_revoked(&history))
             .or_else(|| copy.is_of_an_epoch_that_missed(entered_at, &mut history))
     }
@@ -164,6 +167,13 @@ impl Leftover<'_> {
         let hidden =
             history.harm(self.world).enrolment(*history.devices.get(&node.machine().id())?);
         hidden.filter(|it| is_the_kits && it.until > first.at).map(|it| it.excuse)
+    }
+
+    /// A device that is cut off runs again if its shares come back, and writes where nobody reads.
+    fn is_by_a_device_let_back_in(&self, history: &History) -> Option<Excuse> {
+        let device = *history.devices.get(&self.put.request.from)?;
+        history.cases.get(&device)?.cut_off_at.filter(|at| *at < self.put.request.sent_at)?;
+        may_have_pickup_back(self.world, history, device)
     }
 
     fn is_by_the_revoked(&self, history: &History) -> Option<Excuse> {

@@ -23,7 +23,10 @@ pub(crate) fn check_history(node: &Node, space: &Space, path: &DocPath) {
     let position = |version: &VersionRef| listed.iter().position(|it| it.version == *version);
     let history = node.history();
     for (version, write) in kept(&history, space).filter(|(_, it)| it.path.as_ref() == Some(path)) {
-        let mut later = write.children.iter().filter(|child| child.doc == version.doc);
+        let mut later = write
+            .children
+            .iter()
+            .filter(|it| it.doc == version.doc && !history.forged.contains(it));
         let is_in_order = |at| later.all(|child| position(child).is_none_or(|child| child < at));
         demand!(
             Retention,

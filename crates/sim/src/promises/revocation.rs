@@ -20,7 +20,7 @@ use super::{
     limits::may_be_unenrolled,
 };
 use crate::{
-    Exchange, Node, Verb, World,
+    Exchange, Mark, Node, Verb, World,
     cluster::{
         history::History,
         thief::{crack_at_once, eavesdrop},
@@ -179,7 +179,8 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
     let harmless: Vec<_> = tickets
         .flat_map(|ticket| {
             let shares = (0..ticket.homes.len()).map(|index| ticket.share_name(index));
-            shares.chain([ticket.notice().name])
+            // The parity key opens only what lies under a share's name.
+            shares.chain([ticket.notice().name, ticket.parity_key().name])
         })
         .collect();
     let fetched = world.with_log(|log| {
@@ -209,16 +210,17 @@ pub(super) fn may_have_pickup_back(
     device: DeviceId,
 ) -> Option<Excuse> {
     let cut_off_at = history.cases[&device].cut_off_at.unwrap_or_default();
-    let asked_at = history.cases[&device].asked_at.unwrap_or(cut_off_at);
     let anchors = history.anchors[&device].iter();
     anchors.filter(|anchor| was_served_pickup(world, anchor, cut_off_at)).find_map(|anchor| {
-        let mut homes = anchor.homes.iter().map(|it| u32::from_be_bytes(it.id.0) as usize);
-        let is_restored = homes.any(|home| world.store(home).damage().restored_at > Some(asked_at));
-        let is_put_back = world.with_ledger(|ledger| {
-            let names = (0..anchor.homes.len()).map(|index| anchor.ticket.share_name(index));
-            let mut writes = names.flat_map(|name| ledger.of(name)).map(|mark| mark.request);
-            writes.any(|it| it.verb == Verb::Put && history.is_thief(it.from))
+        let names = (0..anchor.homes.len()).map(|index| anchor.ticket.share_name(index));
+        let writes =
+            world.with_ledger(|it| Vec::from_iter(names.flat_map(|name| it.of(name)).cloned()));
+        let is_restored = writes.iter().any(|Mark { request, at, .. }| {
+            request.verb == Verb::Delete
+                && world.store(request.store).damage().restored_at >= Some(*at)
         });
+        let mut puts = writes.iter().map(|mark| mark.request).filter(|it| it.verb == Verb::Put);
+        let is_put_back = puts.any(|put| history.is_thief(put.from));
         (is_restored.then_some(BackupBroughtBack))
             .or(is_put_back.then_some(ThiefTouched))
             .or_else(|| may_hide_a_pickup(world, history, device))

@@ -31,15 +31,15 @@ impl Cluster {
         let is_opening = |node: &&Node| {
             node.try_space().is_none() && node.fate().is_none() && !node.state().away
         };
-        if let Some(node) = nodes.iter().filter(is_opening).find(|node| node.device().is_some()) {
-            return Err(format!("{node} does not open"));
-        }
+        let opening = nodes.iter().filter(is_opening).find(|node| node.device().is_some());
+        let all_open = opening.map_or(Ok(()), |node| Err(format!("{node} does not open")));
         // Admins that have revoked each other ask for the kit, like a space with no admin.
         let is_admin = |node: &&&Node| {
             let Status { role, warnings, .. } = node.space().status();
             role == Role::Admin && !warnings.iter().any(|warning| warning.contains("recovery kit"))
         };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
+            all_open?;
             if !self.is_recovering() {
                 self.recover();
             }
@@ -55,6 +55,7 @@ impl Cluster {
         if self.history().has_forged_epochs {
             self.look_over_stores(&space).map_err(|error| error.to_string())?;
         }
+        all_open?;
         for device in self.devices_to_revoke(admin) {
             let report = space.revocation(device);
             if report.as_ref().is_none_or(|report| !report.undecided.is_empty()) {

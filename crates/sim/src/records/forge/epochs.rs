@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use cranny_format::{
-    Signed,
+    DeviceId, Signed,
     enrolment::Role,
     envelope::wrap,
     epoch::{Epoch, EpochId, Grant, Offer},
@@ -39,8 +39,12 @@ impl Forger {
         let commit = Signed::new(&epoch, self.space, &self.signer);
         let draft = self.seal(&self.signer.draft(number), &valid);
         let mut objects = vec![draft, self.seal(&valid.stratum.key.commit(), &commit)];
-        let staying =
-            self.enrolments.iter().filter(|(id, _)| !parent.stratum.excluded.contains(id));
+        // Thieves do not help each other, so a puppet that no admin has let in gets no key.
+        let stays = |id: &DeviceId| {
+            parent.recipients.contains(id)
+                || !parent.stratum.excluded.contains(id) && !self.puppets.contains(id)
+        };
+        let staying = self.enrolments.iter().filter(|(id, _)| stays(id));
         let recipients = staying.map(|(_, it)| (it.identity, it.wrap_key.clone()));
         for (to, wrap_key) in recipients.chain([parent.settings.kit.clone()]) {
             let grant = Grant { to: to.id(), number, offer: Some(offer.clone()) };
