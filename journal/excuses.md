@@ -1,0 +1,71 @@
+# Exact excuses, and a thief who signs
+
+## The problem
+
+The [first sweeps](sweeps.md) passed partly because the checkers forgave much. Once a run had a vandal or
+a clone, whole promises went unchecked in it, and some runs skipped the final checks. The thief only
+deleted and overwrote, and never signed. Stores failed fast, and never went silent.
+
+## What was decided
+
+- **Three sweeps.** A run is drawn against honest faults, a thief or clones, and may plead only that
+  threat's [excuses](../docs/testing.md#excuses).
+- **An excuse needs evidence.** Stores keep a ledger of puts and deletes. A checker forgives one object or
+  write, and only if the ledger shows who touched the name that it hung on. Sweeps count each use.
+- **No run skips the final checks.** Where no admin can mend the space, each device is checked alone.
+- **Forgery goes through serde.** Hand-written attacks would cover only the fields that we had thought of,
+  and would go with the format. The thief traces a record's shape and changes one place in it.
+
+## Each check fails on the old engine
+
+The present simulator was built against the engine of `2dfd085`, and ran seeds 2000000..2010500. Of 3,500
+each, 7 failed against faults, 29 against a thief and 11 against clones. A forgery is named by the label
+that the run printed, and was not in each case traced further.
+
+| check | seeds that fail there |
+|---|---|
+| 30 s with a silent store | 2003922, 2004927, 2006350, 2008523, 2008529, 2008583, 2009091 |
+| no excuse for a joiner with two shares | 2000775, 2002080, 2002453, 2004011, 2005260, 2007775, 2008629 |
+| no excuse for a put by the revoked device | 2001527, 2009726 |
+| a backdated `Drop` | 2001994, 2002147, 2006149, 2010142 |
+| an enrolment with a copied key | 2000473, 2003653 |
+| an epoch that calls an ancestor emptied | 2000014, 2003836 |
+| a version under another's id | 2000044, 2008249, 2009206 |
+| a changed store address, or head in a closing | 2000257, 2007271 |
+| of two copies that save, one stops | 2004719, and 2100106 with `--against clones` |
+
+Two checks were not seen to fail there. That a stopped copy keeps its files fails only on planted damage,
+in `checkers.rs`. That a copy whose write is lost stops has failed in no run that was traced to a real loss.
+
+## Sweeps
+
+Each line is the first run of new seeds. The simulator changed between lines, as the engine did.
+
+| engine | seeds of each | faults | thief | clones | |
+|---|---:|---:|---:|---:|---|
+| about `2dfd085` | 3,520 | 2 | 10 | 7 | no signing yet; 7 of the thief's were the simulator's own |
+| about `5d7b861` | 3,200 | 2 | 1 | 14 | no signing yet |
+| the first forger | 1,200 | | 59 | | mostly bugs in the forger |
+| the second | 1,600 | | 10 | | epochs were not really changed |
+| the third | 1,600 | | 25 | | mostly made-up credentials, which users now cancel |
+| `c3b78de` | 2,400 | 5 | 21 | 6 | a further range timed out with 13 failures |
+| `3607f9e` | 3,200 | 3 | 25 | 3 | |
+| `01a0284` | 3,700 | 2 | 23 | 5 | |
+| `998d954` | 3,000 | 1 | 16 | 4 | |
+| with `0e3b177` | 3,700 | 10 | 32 | 12 | a regression: `done` left relays' boards |
+| `41743b4` | 1,700 | 8 | 9 | 7 | the same, which `eefa313` mends |
+
+## What the thief found
+
+- An admin committed an epoch that excluded itself.
+- A stolen admin's plan of a move could leave an epoch out.
+- `done` did not wait for the thief's own device if that was also revoked by name.
+- A writer could sign other bytes under another's version id. Ids now name their author.
+- Nothing compared a stolen admin's epoch with its parent: see [signed lies](signed-lies.md).
+
+## Wrong turns
+
+- `serde_reflection::Value` cannot give back a map, so changed epochs silently failed to decode and the
+  sweep looked good. They are now encoded again by hand, and CI asserts that each trick is played.
+- Two thieves granted keys to each other's puppets, which no single revocation can undo.
+- Copies were judged before a restarted one had opened.
