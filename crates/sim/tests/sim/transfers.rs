@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use cranny_engine::{Change, Result, Source, Stage, Target, VersionRef};
 use cranny_format::{DocPath, Hash, enrolment::Role::*};
-use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb, simulate};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, StoreProfile, Verb, simulate};
 
 use crate::script::*;
 
@@ -34,7 +34,8 @@ fn film() -> Vec<u8> {
 /// Runs a script on one store. The checkers know no write that has a source of its own.
 fn unchecked(script: impl AsyncFnOnce(&Cluster)) {
     simulate(0, async |world| {
-        script(&Cluster::create(&world, Setup { stores: 1, ..setup() }).await).await;
+        let profile = StoreProfile { staleness: Duration::from_millis(500), ..setup().profile };
+        script(&Cluster::create(&world, Setup { stores: 1, profile, ..setup() }).await).await;
     });
 }
 
@@ -163,12 +164,13 @@ fn a_move_takes_an_upload_that_is_under_way_from_its_file() {
         let revocation = async {
             caught(cluster, &stalled, 1).await;
             cluster.world().sleep(secs(1)).await;
+            // The closing's pages are content too. The move comes before the stalled puts time out.
+            stalled.disarm();
             let sent = Vec::from_iter(puts.caught().into_iter().map(|put| put.name));
-            let gets = on(cluster, Action::Watch, (&admin, Verb::Get), named(sent));
-            let deletions = on(cluster, Action::Watch, (&admin, Verb::Delete), is_move);
+            let gets = on(cluster, Action::Watch, (&admin, Verb::Get), named(sent.clone()));
+            let deletions = on(cluster, Action::Watch, (&admin, Verb::Delete), named(sent));
             admin.revoke(&laptop).await.unwrap();
             caught(cluster, &deletions, 1).await;
-            cluster.world().sleep(secs(1)).await;
             // Later gets only read the deletions back.
             assert_eq!(gets.caught().len(), 0);
             stalled.release();
