@@ -22,7 +22,8 @@ pub(crate) enum Wait {
     LastSaves,
 
     Pickup,
-
+    /// The keys are due to change.
+    Rotation,
     StartJob,
     TakeOver,
     Volunteer,

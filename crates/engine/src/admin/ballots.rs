@@ -2,7 +2,7 @@
 
 use cranny_format::{Hash, Signed, enrolment::Enrolment};
 use cranny_protocol::{
-    agreement::{Ballot, Outcome},
+    agreement::{Ballot, Outcome, Tally},
     letter::Records,
 };
 
@@ -24,12 +24,12 @@ impl Space {
     ) -> Result<()> {
         let (place, head) =
             self.with(|state| (state.authority.place(), state.authority.own.head()));
+        let Some(wish) = self.proposal(entrant)? else { return Ok(()) };
         let leads = self.admin.leads_after.lock().take() == Some(head)
             && !self.with(|it| it.authority.is_forked);
-        let mut ballot = match self.proposal(entrant)? {
-            Some(wish) if leads => Ballot::lead(self.me, wish),
-            Some(_) => Ballot::open(self.me, &self.read_votes(place).await?),
-            None => return Ok(()),
+        let mut ballot = match leads {
+            true => Ballot::lead(self.me, wish),
+            false => Ballot::open(self.me, &self.read_votes(place).await?),
         };
         while self.is_undecided(place) {
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
@@ -51,14 +51,25 @@ impl Space {
                 Outcome::Next(next) => next,
                 Outcome::Outbid => {
                     self.reach.rare("a ballot was outbid");
-                    // The rival needs two steps, and a moment to say that it has finished.
-                    let step = self.staleness() + self.reach.lease_length() / 2;
-                    self.clock().sleep(3 * step + self.clock().jitter(2 * step)).await;
-                    Ballot::open(self.me, &self.read_votes(place).await?)
+                    Ballot::open(self.me, &self.back_off(place).await?)
                 }
             };
         }
         Ok(())
+    }
+
+    /// Watches a rival until it has decided, or has had time for two steps and for saying so.
+    async fn back_off(&self, place: Hash) -> Result<Tally<Records>> {
+        let pause = self.reach.lease_length() / 2;
+        let step = self.staleness() + pause;
+        let until = self.now() + 3 * step + self.clock().jitter(2 * step);
+        loop {
+            self.clock().sleep(pause).await;
+            let seen = self.read_votes(place).await?;
+            if self.now() >= until || !self.is_undecided(place) {
+                return Ok(seen);
+            }
+        }
     }
 
     fn is_undecided(&self, place: Hash) -> bool {
@@ -66,7 +77,7 @@ impl Space {
     }
 
     /// Reads the mailboxes, and the grants too, since a thief can erase a letter that it has sent.
-    async fn read_votes(&self, place: Hash) -> Result<cranny_protocol::agreement::Tally<Records>> {
+    async fn read_votes(&self, place: Hash) -> Result<Tally<Records>> {
         let peers = self.with(State::peers);
         let (mail, lease) =
             tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.recheck_epoch());

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use self::mail::Outboxes;
 use crate::{
     Result, Space,
+    reach::Need,
     state::{State, authority::Branch},
     upkeep::Next,
     waits::Wait,
@@ -34,6 +35,8 @@ pub(crate) struct Admin {
     /// The record that this run has just signed and decided, after which it may lead once.
     leads_after: Mutex<Option<Hash>>,
     is_rotating: Mutex<bool>,
+    /// Whether it has read what earlier runs decided.
+    has_recalled: Mutex<bool>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
 }
@@ -64,6 +67,12 @@ impl State {
         self.unpublished().filter(|_| is_close).map(|_| self.authority.own.clone())
     }
 
+    /// The number of this admin's next rotation, if one is needed.
+    fn rotation_due(&self) -> Option<u32> {
+        let made = self.authority.roster().rotations().get(&self.me).copied().unwrap_or(0);
+        self.needs_rotation().then_some(made.saturating_add(1))
+    }
+
     /// Whether the chain's newest epoch is this admin's own, and has no commit.
     fn owes_commit(&self) -> bool {
         let epoch = self.authority.own.epoch.as_ref();
@@ -77,11 +86,13 @@ impl Space {
     /// Takes the chain one step on, if it needs that and it is this admin's turn.
     pub(crate) async fn govern(&self) -> Result<Next> {
         if !self.owes_decision() {
+            if self.recall_decisions().await? {
+                return Ok(Next::Again);
+            }
             self.waits.reset_all(Wait::Decide);
             return Ok(Next::Idle);
         }
-        let (epoch, turn) =
-            self.with(|state| (state.authority.roster().epoch(), state.turn_to_decide()));
+        let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
         let step = 3 * self.staleness() + TAKEOVER_STEP;
         if let Some(wait) = self.wait_left(step * turn, Wait::Decide, epoch) {
             return Ok(Next::After(wait));
@@ -90,8 +101,28 @@ impl Space {
             return Ok(Next::Again);
         }
         self.advance_chain(None).await?;
-        self.waits.reset_all(Wait::Decide);
+        // The signer of a rotation that turns out to lack its commit has had its turn already.
+        if self.with(State::is_committed) {
+            self.waits.reset_all(Wait::Decide);
+        }
         Ok(Next::Again)
+    }
+
+    /// Reads this admin's letters to itself once in a run, and returns whether it has just done so.
+    /// The disk may be a backup, and a thief may have erased the commit of a rotation that it forgot.
+    async fn recall_decisions(&self) -> Result<bool> {
+        let may_read =
+            self.is_resident() && self.is_caught_up() && self.with(State::is_acting_admin);
+        if !may_read || *self.admin.has_recalled.lock() {
+            return Ok(false);
+        }
+        self.settle().await?;
+        let mut own = self.with(State::peers);
+        own.retain(|peer| peer.identity.id() == self.me);
+        let _alone = self.admin.outboxes.lock().await;
+        self.read_mail(&own, Need::Quorum).await?;
+        *self.admin.has_recalled.lock() = true;
+        Ok(true)
     }
 
     /// Whether the chain needs something that this admin can do.
@@ -120,7 +151,11 @@ impl Space {
                 self.catch_up().await?;
             }
             self.stop_older_programs().await?;
-            self.decide(&mut outboxes, entrant).await?;
+            let decision = self.decide(&mut outboxes, entrant);
+            match self.with(State::rotation_due) {
+                Some(number) => self.at_work(Chore::Rotation(number), decision).await?,
+                None => decision.await?,
+            }
         }
         // Others learn of a decision from the ballots too, so publishing need not wait for this.
         let announced = self.send(&mut outboxes, None);

@@ -108,6 +108,8 @@ impl Space {
             place.seal(&Commit { epoch, history: own.chain.history().clone() }, &mut self.rng());
         let needed =
             if everywhere { stratum.homes.len() } else { write_quorum(stratum.homes.len()) };
+        // This run may end before it learns that the put came late.
+        self.sweep_once_emptied(&stratum, place.name)?;
         let put = self.reach.put_until(&cover, &stratum.homes, place.name, commit, needed).await;
         self.sweep_if_followed(&stratum, place.name).await.and(put.map(drop))
     }

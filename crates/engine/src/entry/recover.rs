@@ -87,6 +87,9 @@ impl Space {
         as_kit.let_in(&root).await?;
         // The pickup shows meanwhile.
         as_kit.gather_branches(&root).await;
+        // The ballots may have shown an epoch whose commit a thief had erased. If this fails, the
+        // new device reads that epoch.
+        let _ = as_kit.refresh().await;
         as_kit.update(|state, update| {
             state.edit_local(update, |local| local.pickup_postdates = top.stratum.excluded.clone());
             state

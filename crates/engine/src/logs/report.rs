@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cranny_format::{envelope::wrap, epoch::Report, keys::Identity};
 
 use super::EpochLease;
-use crate::{Result, Safeguard, Space, reach::Cover, tasks::try_concurrently};
+use crate::{Result, Safeguard, Space, tasks::try_concurrently};
 
 const REPORTS_AT_ONCE: usize = 32;
 
@@ -49,8 +49,9 @@ impl Space {
             let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
             let sealed = place.seal(&Report { epoch: epoch.id(), offer }, &mut rng);
             for homes in homes {
+                // One that was sent after the next epoch's would replace it.
                 self.reach
-                    .put_quorum(&Cover::READ_LEASE, homes, place.name, sealed.clone())
+                    .put_quorum(&self.cover(lease), homes, place.name, sealed.clone())
                     .await?;
             }
             Ok(())

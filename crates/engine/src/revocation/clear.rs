@@ -33,6 +33,8 @@ const HEARTBEATS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(3
 const LONG_JOB: Duration = Duration::from_secs(120);
 /// For how many drains' time a volunteer watches for its job, which may wait for an earlier one.
 const DRAINS_WATCHED: u32 = 3;
+/// For how long a job goes on while the keys are due to change.
+const ROTATION_PATIENCE: Duration = Duration::from_secs(15);
 const STORES_AT_ONCE: usize = 64;
 
 impl Space {
@@ -81,7 +83,7 @@ impl Space {
 
     /// Does this device's share of the active job. An admin also starts and finishes jobs.
     pub(crate) async fn clear(&self) -> Result<Next> {
-        if !self.is_caught_up() || self.with(|state| state.check_writable().is_err()) {
+        if !self.is_caught_up() || !self.may_clear() {
             return Ok(Next::Idle);
         }
         let is_admin = self.with(State::is_acting_admin);
@@ -132,6 +134,17 @@ impl Space {
         };
         self.report(&job, &finished, false).await?;
         result.map(|()| Next::Again)
+    }
+
+    /// Whether this device can save, or is likely to soon. Only a blob's new copy has to wait for a
+    /// rotation, and in a stream of revocations one is under way for half the time.
+    fn may_clear(&self) -> bool {
+        let (top, is_writable, is_stuck) = self.with(|state| {
+            let is_out = state.standing.revoked.contains(&self.me);
+            let is_stuck = is_out || state.authority.is_forked || state.is_abandoned();
+            (state.standing.top.id(), state.check_writable().is_ok(), is_stuck)
+        });
+        is_writable || !is_stuck && self.wait_left(ROTATION_PATIENCE, Wait::Rotation, top).is_some()
     }
 
     /// How long a helper may be silent before others take its pieces.

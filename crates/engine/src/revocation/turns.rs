@@ -1,7 +1,7 @@
 //! Whose turn it is, when several devices could do the same work.
 //!
-//! An admin that steps in too soon makes a rival epoch, and the merges can then race in the same
-//! way. No fixed wait suits both a quick rotation and one of 10,000 grants. So in a large space an
+//! An admin that steps in too soon overtakes a rotation, and its own can then be overtaken in the
+//! same way. No fixed wait suits both a quick rotation and one of 10,000 grants. So in a large space an
 //! admin says in its log that it is at work, and the others wait for as long as it goes on saying so.
 
 use std::{
@@ -113,7 +113,7 @@ impl State {
         };
         let signs = self.jobs.signs.0.iter().filter(|&(&(admin, chore), &[first, last])| {
             // Where the work is slow, so are its signs.
-            let is_recent = now < last + SIGN_PAUSE + LOOK_PAUSE + (last - first) / 2;
+            let is_recent = now < last + SIGN_PAUSE + LOOK_PAUSE + (last - first) / 3;
             chore.is_like(like)
                 && is_recent
                 && now < first + CHORE_TIME_MAX

@@ -97,6 +97,11 @@ impl Space {
         {
             return Ok(());
         }
+        self.sweep_once_emptied(epoch, name)
+    }
+
+    /// Remembers to delete an object from an epoch's home stores when that has been emptied.
+    pub(crate) fn sweep_once_emptied(&self, epoch: &Stratum, name: Name) -> Result<()> {
         self.update(|_, update| {
             Litter { name, stores: epoch.homes.clone(), when: When::Emptied(epoch.id) }
                 .record(update);
