@@ -1,6 +1,6 @@
 //! A thief destroys pages of the archive.
 
-use cranny_engine::Stage;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, Node, Rule, Verb};
 
@@ -31,9 +31,8 @@ async fn mend_beside_a_closing(cluster: &Cluster) -> ([Node; 3], Rule) {
     ([ana, ben, writer], closing)
 }
 
-async fn assert_a_device_can_join(cluster: &Cluster, sponsor: &Node) {
-    let joiner = cluster.begin_join(sponsor, Writer, true).await.unwrap();
-    sees(cluster, &joiner, "plan").await;
+async fn assert_catches_up(cluster: &Cluster, joiner: &Node) {
+    sees(cluster, joiner, "plan").await;
     until(cluster, "the joiner catches up", || joiner.space().is_caught_up()).await;
 }
 
@@ -50,7 +49,7 @@ fn later_closings_do_not_inherit_lost_pages_from_a_concurrent_one() {
         let rewrites = cluster.rare_paths()["the archive was rewritten"];
         ben.insist(async |space| space.check(true).await).await.unwrap();
         assert_eq!(cluster.rare_paths()["the archive was rewritten"], rewrites, "pages are lost");
-        assert_a_device_can_join(cluster, &ana).await;
+        assert_catches_up(cluster, &cluster.begin_join(&ana, Writer, true).await.unwrap()).await;
     });
 }
 
@@ -58,9 +57,16 @@ fn later_closings_do_not_inherit_lost_pages_from_a_concurrent_one() {
 fn a_joiner_reads_the_whole_one_of_two_concurrent_closings_while_no_admin_is_online() {
     play(setup(), async |cluster| {
         let ([ana, _, writer], closing) = mend_beside_a_closing(cluster).await;
+        // It is let in, and reads no page until both closings are out.
+        let joiner = cluster.begin_join(&writer, Writer, true).await.unwrap();
+        let pages = on(cluster, Action::Fail(Unreachable), (&joiner, Verb::Get), is_content);
+        joiner.opened().await.unwrap();
+        joiner.crash();
+        pages.release();
         ana.machine().pause();
         closing.release();
         cluster.world().sleep(secs(30)).await;
-        assert_a_device_can_join(cluster, &writer).await;
+        joiner.start();
+        assert_catches_up(cluster, &joiner).await;
     });
 }

@@ -1,4 +1,4 @@
-//! Rotations that run beside each other, or beside a join. Every device must end in one epoch.
+//! Rotations that overlap each other, or a join. Every device must end in one epoch.
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
@@ -10,7 +10,7 @@ use cranny_sim::{Action, Cluster, NOW, Node, Request, Setup, Verb};
 use crate::script::*;
 
 #[test]
-fn branches_with_no_home_store_in_common_are_merged_for_both() {
+fn an_admin_that_wakes_in_its_rotation_follows_one_that_retired_its_home_store() {
     play(Setup { stores: 1, ..setup() }, async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
         let add = |admin: &Node| {
@@ -27,22 +27,21 @@ fn branches_with_no_home_store_in_common_are_merged_for_both() {
         until(cluster, "a rotation", || epoch(&ana) != first).await;
         grant.release();
         ben.machine().resume();
-        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        agree(cluster, &ben, &ana).await;
         ben.write("plan", "").await.unwrap();
         sees(cluster, &ana, "plan").await;
     });
 }
 
 #[test]
-fn a_joiner_that_a_rotation_missed_reads_on_with_no_admin_online() {
+fn a_device_that_asked_to_join_during_a_rotation_reads_on_with_no_admin_online() {
     play(setup(), async |cluster| {
         let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
         let begin = || admin.space().set_role(other.id(), ReadOnly);
-        let (grant, new) = hold_rotation(cluster, &admin, &other, begin).await;
-        let joiner = cluster.join_mine(&writer, Writer).await;
-        let commit = on(cluster, Action::Watch, (&admin, Verb::Put), named([new.commit().name]));
+        let (grant, _) = hold_rotation(cluster, &admin, &other, begin).await;
+        let joiner = apply(cluster, &writer).await;
         grant.release();
-        caught(cluster, &commit, 3).await;
+        joiner.opened().await.unwrap();
         admin.crash();
         cluster.world().sleep(PAST_THE_PROMISE).await;
         writer.write("plan", "").await.unwrap();
@@ -67,10 +66,10 @@ fn a_grant_that_an_abandoned_rotation_left_on_one_store_is_completed() {
             half.release();
             revoke(&ana, &laptop).await;
             ben.start();
-            until(cluster, "it starts anew", || {
-                took(cluster, "an overtaken rotation was abandoned")
-            })
-            .await;
+            agree(cluster, &ben, &ana).await;
+            let before = epoch(&ben);
+            ben.space().set_role(sleeper.id(), ReadOnly).unwrap();
+            until(cluster, "Ben's next rotation", || epoch(&ben) != before).await;
             cluster.world().sleep(secs(5)).await;
             let first = grants(&ben, &sleeper)[0];
             assert!(cluster.world().stores().iter().all(|store| store.peek(first).is_some()));
@@ -79,12 +78,12 @@ fn a_grant_that_an_abandoned_rotation_left_on_one_store_is_completed() {
 }
 
 #[test]
-fn a_settled_admin_finds_its_introduction_though_the_ring_was_overwritten() {
+fn an_admin_that_lacks_two_grants_leaves_nobody_behind_though_a_ring_was_overwritten() {
     play(setup(), async |cluster| {
         let (ana, [ben, deputy, other]) = team(cluster, [Admin, Writer, Writer]).await;
         let lost = grants(&ana, &ben);
         [&ben, &deputy, &other].into_iter().for_each(Node::crash);
-        // Two rotations make Ana's branch the one to write in. Ben never hears of it.
+        // Ben gets no grant of Ana's two rotations.
         for (device, role) in [(&deputy, Admin), (&other, ReadOnly)] {
             let before = epoch(&ana);
             ana.space().set_role(device.id(), role).unwrap();
@@ -102,18 +101,13 @@ fn a_settled_admin_finds_its_introduction_though_the_ring_was_overwritten() {
         cluster.world().sleep(secs(90)).await;
         ben.go_away();
 
-        // A note of rivals is left only if the merge is slow.
         let key = epoch_key(&heir);
-        let note = named([key.rivals().name]);
-        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         let late = on(cluster, Action::Late, (&heir, Verb::Put), named([key.bell().name]));
         heir.write("queued", "").await.unwrap_err();
         heir.machine().pause();
-        let ring = on(cluster, Action::Watch, (&deputy, Verb::Put), named([key.bell().name]));
         deputy.start();
-        caught(cluster, &ring, 3).await;
+        deputy.opened().await.unwrap();
         deputy.write("plan", "").await.unwrap();
-        assert!(took(cluster, "concurrent epochs were merged"));
         deputy.machine().pause();
         late.release();
         cluster.world().sleep(2 * STALENESS).await;
@@ -168,8 +162,11 @@ fn a_restored_admin_does_not_reuse_the_number_of_a_commit_that_a_thief_erased() 
         laptop.crash();
         cluster.world().sleep(STALENESS).await;
         ben.start();
-        until(cluster, "Ben rotates", || ben.try_space().is_some() && epoch(&ben) != first).await;
-        // Ana may have closed her epoch, and then looks only for the next number.
+        agree(cluster, &ben, &ana).await;
+        let restored = epoch(&ben);
+        ben.space().set_role(laptop.id(), Writer).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != restored).await;
+        // Ana looks only for the next number.
         assert_eq!(ben.space().signpost().unwrap().number, 2);
         ana.machine().resume();
         sees(cluster, &ben, "plan").await;
@@ -208,7 +205,7 @@ fn a_reader_finds_a_branch_on_the_former_home_with_no_admin_online() {
 }
 
 #[test]
-fn a_resumed_rotation_reaches_a_device_that_joined_since_its_draft() {
+fn a_resumed_rotation_reaches_a_device_that_asked_to_join_since_it_was_decided() {
     play(setup(), async |cluster| {
         let (admin, [writer]) = team(cluster, [Writer]).await;
         let first = epoch(&admin);
@@ -217,12 +214,11 @@ fn a_resumed_rotation_reaches_a_device_that_joined_since_its_draft() {
         admin.space().set_role(writer.id(), ReadOnly).unwrap();
         caught(cluster, &outage, 1).await;
         writer.go_away();
-        let joiner = cluster.join(&admin, ReadOnly).await;
-        // The admin is gone before the rotation that would make up for this one.
-        let next = admin.steal_keys().unwrap().device_keys().unwrap().draft(3).name;
-        on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named([next]));
+        let joiner = cluster.begin_join(&admin, ReadOnly, false).await.unwrap();
+        cluster.world().sleep(2 * STALENESS).await;
         outage.release();
-        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        joiner.opened().await.unwrap();
+        assert_eq!(epoch(&admin).depth, first.depth + 1, "no rotation makes up for this one");
         admin.write("plan", "").await.unwrap();
         admin.crash();
         sees(cluster, &joiner, "plan").await;
@@ -250,18 +246,20 @@ fn an_admin_that_is_demoted_during_its_rotation_leaves_no_commit() {
             commit.release();
             ben.machine().resume();
             cluster.world().sleep(secs(60)).await;
-            assert!(!is_stored(cluster, rival.commit().name));
             assert!(is_on_its_way || puts.caught().is_empty());
             let joiner = cluster.join_mine(&ben, Writer).await;
             assert_eq!(epoch(&joiner), epoch(&ana));
+            // Its epoch is part of the chain, so the next move takes a commit that did land.
+            revoke(&ana, &other).await;
+            assert!(!is_stored(cluster, rival.commit().name));
         });
     }
 }
 
-/// An admin is paused with its commit on its way. It wakes, and merges, after an admin that it does
+/// An admin is paused with its commit on its way. It wakes after an admin that it does
 /// not know has revoked the laptop. Returns the founder, a joiner that is read-only, and the
 /// grants that the laptop has been sent since.
-async fn merge_beside_an_unknown_admin(cluster: &Cluster) -> (Node, Node, Vec<Request>) {
+async fn wake_beside_an_unknown_admin(cluster: &Cluster) -> (Node, Node, Vec<Request>) {
     let (ana, [sleeper, other, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
     let begin = || sleeper.space().set_role(other.id(), ReadOnly);
     let (grant, rival) = hold_rotation(cluster, &sleeper, &other, begin).await;
@@ -285,17 +283,17 @@ async fn merge_beside_an_unknown_admin(cluster: &Cluster) -> (Node, Node, Vec<Re
 }
 
 #[test]
-fn a_merge_keeps_the_revocations_and_demotions_of_an_admin_that_it_does_not_know() {
+fn a_late_commit_keeps_the_revocations_and_demotions_of_an_admin_that_it_does_not_know() {
     play(setup(), async |cluster| {
-        let (_, joiner, granted) = merge_beside_an_unknown_admin(cluster).await;
+        let (_, joiner, granted) = wake_beside_an_unknown_admin(cluster).await;
         assert_eq!((joiner.space().status().role, granted.len()), (ReadOnly, 0));
     });
 }
 
 #[test]
-fn a_late_joiner_hears_an_admin_whose_rotations_a_merge_did_not_count() {
+fn a_late_joiner_hears_an_admin_whose_rotations_a_late_commit_did_not_count() {
     play(setup(), async |cluster| {
-        let (ana, joiner, _) = merge_beside_an_unknown_admin(cluster).await;
+        let (ana, joiner, _) = wake_beside_an_unknown_admin(cluster).await;
         let before = epoch(&ana);
         ana.space().set_role(joiner.id(), Admin).unwrap();
         cluster.world().sleep(PAST_THE_PROMISE).await;
@@ -304,7 +302,7 @@ fn a_late_joiner_hears_an_admin_whose_rotations_a_merge_did_not_count() {
 }
 
 #[test]
-fn an_unfinished_upload_is_deleted_from_a_tip_of_less_depth_than_its_reservation() {
+fn an_unfinished_upload_is_deleted_though_an_earlier_commit_landed_after_its_reservation() {
     play(setup(), async |cluster| {
         let (ana, [ben, writer, laptop, other]) =
             team(cluster, [Admin, Writer, Writer, Writer]).await;
@@ -327,7 +325,7 @@ fn an_unfinished_upload_is_deleted_from_a_tip_of_less_depth_than_its_reservation
         writer.write("first", "saved").await.unwrap();
         commit.release();
         writer.sync().await.unwrap();
-        assert!(epoch(&writer).depth < deep.depth);
+        assert_eq!(epoch(&writer), deep);
 
         let blob = on(cluster, Action::Watch, (&writer, Verb::Put), is_content);
         on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), named(log_of(&writer)));
@@ -342,34 +340,35 @@ fn an_unfinished_upload_is_deleted_from_a_tip_of_less_depth_than_its_reservation
 }
 
 #[test]
-fn limit_an_epoch_stays_if_it_missed_the_admin_that_revokes_all_its_holders() {
+fn an_epoch_is_emptied_though_it_missed_the_admin_that_revokes_all_its_holders() {
     play(setup(), async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
         let add_store = |admin: &Node| {
             admin.space().set_store(cluster.world().add_store(cluster.setup().profile).spec())
         };
         let (grant, missed) = hold_rotation(cluster, &ana, &ben, || add_store(&ana)).await;
+        let commit = on(cluster, Action::Hold, (&ana, Verb::Put), named([missed.commit().name]));
+        grant.release();
+        caught(cluster, &commit, 3).await;
         ana.machine().pause();
         let unread = log_of(&ben);
         let (old, joiner) = (epoch(&ben), cluster.join(&ben, Admin).await);
         add_store(&ben).unwrap();
         until(cluster, "it is named", || epoch(&ben) != old).await;
-        let commit = on(cluster, Action::Watch, (&ana, Verb::Put), named([missed.commit().name]));
         on(cluster, Action::Fail(Unreachable), (&ana, Verb::Get), named(unread));
         ben.go_away();
-        grant.release();
+        commit.release();
         ana.machine().resume();
-        caught(cluster, &commit, 3).await;
+        until(cluster, "the commit lands", || is_stored(cluster, missed.commit().name)).await;
         ana.go_away();
         joiner.revoke_all(&[ana.clone(), ben], NOW).await.unwrap();
         joiner.reach(&ana, Stage::Done).await;
-        assert!(is_stored(cluster, missed.commit().name));
+        assert!(!is_stored(cluster, missed.commit().name));
     });
 }
 
-/// This pins a limit. Admins do not agree on the next epoch, so `done` covers those that its admin knows.
 #[test]
-fn limit_an_entry_in_a_branch_that_no_admin_knows_stays_until_its_writer_is_back() {
+fn done_covers_an_epoch_of_which_its_admin_has_no_grant() {
     play(setup(), async |cluster| {
         let (ana, [ben, writer, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
         let (first, lost) = (epoch(&ana), grants(&ben, &ana));
@@ -392,10 +391,7 @@ fn limit_an_entry_in_a_branch_that_no_admin_knows_stays_until_its_writer_is_back
         ana.opened().await.unwrap().revoke(&[ben.id()], NOW).unwrap();
         let is_done = || ana.space().revocation(ben.id()).unwrap().stage == Stage::Done;
         until(cluster, "done", is_done).await;
-        assert!(is_stored(cluster, entry));
-
-        writer.start();
-        sees(cluster, &ana, "plan").await;
-        until(cluster, "the entry is deleted", || !is_stored(cluster, entry)).await;
+        assert!(!is_stored(cluster, entry));
+        assert!(ana.entry("plan").is_some());
     });
 }

@@ -30,14 +30,14 @@ fn a_clone_that_stops_hands_over_the_epoch_whose_grants_its_twin_overwrites() {
         let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
         other.crash();
         let (old, log, machine) = (epoch(&admin), named(log_of(&admin)), admin.machine().clone());
-        let draft = named([admin.steal_keys().unwrap().device_keys().unwrap().draft(2).name]);
+        let ballot = named(letters(cluster, &admin));
         let clone = cluster.clone_from(admin.snapshot());
         clone.opened().await.unwrap();
         clone.call(async |space| space.refresh().await).await.unwrap();
         let blind = on(cluster, Action::Fail(Unreachable), (&clone, Verb::Get), log);
         admin.write("original", "").await.unwrap();
-        // The original has found no draft, and is frozen as it puts its own.
-        let late = on(cluster, Action::Hold, (&admin, Verb::Put), draft);
+        // The original has found no ballot, and is frozen as it puts its own.
+        let late = on(cluster, Action::Hold, (&admin, Verb::Put), ballot);
         admin.space().set_role(other.id(), ReadOnly).unwrap();
         caught(cluster, &late, 3).await;
         machine.pause();

@@ -4,11 +4,10 @@ use cranny_engine::{Remedy, Stage, StoreErrorKind};
 use cranny_format::{enrolment::Role, epoch::StoreSpec};
 use cranny_sim::{Cluster, Node, Setup, SimStore, simulate};
 
-use crate::script::secs;
+use crate::script::{epoch, secs};
 
 /// Two admins and a laptop, in a space whose fourth store, not a home, can list under `token`.
 struct Scene {
-    cluster: Cluster,
     store: SimStore,
     admins: [Node; 2],
     laptop: Node,
@@ -21,7 +20,7 @@ fn with_listing(test: impl AsyncFnOnce(&Scene)) {
         let second = cluster.join(&first, Role::Admin).await;
         let laptop = cluster.join(&first, Role::Writer).await;
         laptop.write("draft.txt", "first words").await.unwrap();
-        let scene = Scene { store: cluster.store(3), cluster, admins: [first, second], laptop };
+        let scene = Scene { store: cluster.store(3), admins: [first, second], laptop };
         scene.share(0, "token");
         scene.wait().await;
         test(&scene).await;
@@ -94,10 +93,11 @@ fn a_credential_replaced_before_the_revocation_is_held_too() {
 #[test]
 fn concurrent_replacements_and_restarts_forget_no_credential() {
     with_listing(async |scene| {
+        let before = epoch(&scene.admins[0]);
         scene.share(0, "left");
         scene.share(1, "right");
         scene.wait().await;
-        assert!(scene.cluster.rare_paths().contains_key("concurrent epochs were merged"));
+        assert_eq!(epoch(&scene.admins[0]).depth, before.depth + 2);
         scene.revoke().await;
         scene.share(0, "last");
         for admin in &scene.admins {

@@ -22,6 +22,10 @@ async fn feud(cluster: &Cluster, [ana, ben]: [&Node; 2], laptop: &Node) {
     caught(cluster, &commit, 3).await;
     ben.go_away();
     rules.iter().for_each(Rule::release);
+    // Ana can read his ballot, but not the letter that says it has passed.
+    let mut sent = mailbox(cluster, &keys(ben), &keys(ana));
+    sent.retain(|name| is_stored(cluster, *name));
+    lose(cluster, &sent[sent.len() - 1..]).await;
 
     ana.revoke_all(&[ben.clone(), laptop.clone()], NOW).await.unwrap();
     until(cluster, "Ana rotates", || epoch(ana) != first).await;
@@ -76,7 +80,7 @@ fn naming_a_thiefs_device_does_not_bring_back_what_that_one_enrolled() {
 }
 
 #[test]
-fn a_late_commit_does_not_undo_a_revocation_by_an_admin_promoted_beside_it() {
+fn a_late_commit_does_not_undo_a_revocation_by_an_admin_promoted_since() {
     play(setup(), async |cluster| {
         let (ana, [cleo, ben, laptop, phone]) =
             team(cluster, [Admin, Writer, Writer, Writer]).await;
@@ -99,7 +103,7 @@ fn a_late_commit_does_not_undo_a_revocation_by_an_admin_promoted_beside_it() {
         commit.release();
         cluster.world().sleep(STALENESS).await;
         cleo.sync().await.unwrap();
-        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        assert_eq!(epoch(&cleo), epoch(&ben));
         cluster.world().sleep(secs(10)).await;
         cleo.write("plan", "secret").await.unwrap();
         assert_eq!(haul(cluster, loot).await.documents.len(), 0);
@@ -152,18 +156,15 @@ fn a_frozen_device_puts_nothing_in_either_sides_log() {
 fn an_admin_that_hears_of_its_revocation_as_it_rotates_leaves_no_commit() {
     play(Setup { threat: Some(Threat::Faults), ..setup() }, async |cluster| {
         let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
-        let drafts = |admin: &Node| {
-            let keys = admin.steal_keys().unwrap().device_keys().unwrap();
-            named((1..9).map(move |number| keys.draft(number).name))
-        };
-        let (is_draft, notice) = (drafts(&ana), anchor(&ben).ticket.notice().name);
+        let ballots = |admin: &Node| named(letters(cluster, admin));
+        let (is_ballot, notice) = (ballots(&ana), anchor(&ben).ticket.notice().name);
         let waits = [
             on(cluster, Action::Fail(Unreachable), (&ana, Verb::Delete), |_| true),
             on(cluster, Action::Fail(Unreachable), (&ana, Verb::Put), move |it| {
-                is_draft(it) || it.name == notice
+                is_ballot(it) || it.name == notice
             }),
         ];
-        let look = on(cluster, Action::HoldReply, (&ben, Verb::Get), drafts(&ben));
+        let look = on(cluster, Action::HoldReply, (&ben, Verb::Get), ballots(&ben));
         ben.space().set_role(laptop.id(), ReadOnly).unwrap();
         caught(cluster, &look, 1).await;
         ana.revoke(&ben).await.unwrap();

@@ -1,7 +1,7 @@
 //! Chains that a clone has forked. Whatever one device has shown, all must come to show.
 
-use cranny_engine::{Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
-use cranny_format::{Name, enrolment::Role::*};
+use cranny_engine::{DeviceInfo, Error, InviteTerms, Stage, StoreErrorKind::Unreachable};
+use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, Node, Verb};
 
 use crate::script::*;
@@ -36,11 +36,6 @@ async fn running_clone(cluster: &Cluster, admin: &Node) -> Node {
     clone
 }
 
-/// Where the founder drafts its first rotation after the founding.
-fn second_draft(founder: &Node) -> Name {
-    founder.steal_keys().unwrap().device_keys().unwrap().draft(2).name
-}
-
 #[test]
 fn a_sleepers_side_of_a_fork_survives_a_rewritten_archive() {
     play(setup(), async |cluster| {
@@ -65,12 +60,12 @@ fn a_sleepers_side_of_a_fork_survives_a_rewritten_archive() {
 #[test]
 fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
     play(blind_setup(), async |cluster| {
-        let (admin, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        let (admin, [deputy, writer, reader]) = team(cluster, [Admin, Writer, ReadOnly]).await;
         let clone = twins(cluster, &writer).await;
         admin.machine().pause();
         let joiner = cluster.begin_join(&writer, Writer, true).await.unwrap();
-        writer.call(async |space| space.admit_waiting().await).await.unwrap();
-        joiner.opened().await.unwrap();
+        see_in(cluster, &writer, || joiner.try_space().is_some()).await;
+        deputy.go_away();
         joiner.insist(async |space| space.refresh().await).await.unwrap();
         joiner.write("joiner", "").await.unwrap();
         sees(cluster, &reader, "joiner").await;
@@ -159,24 +154,21 @@ fn the_next_rotation_reaches_a_device_that_two_clones_enrolled_in_different_epoc
         let clone = twins(cluster, &writer).await;
         let (old, log, end) = (epoch(&admin), log_of(&writer), log_end(cluster, &writer));
         [&admin, &other].iter().for_each(|node| node.machine().pause());
-        let joiner = cluster.accept(invite);
+        let (answer, joiner) = (invite.answer().name, cluster.accept(invite));
         let request = on(cluster, Action::Hold, (&joiner, Verb::Delete), |_| true);
         cluster.world().sleep(2 * STALENESS).await;
         writer.call(async |space| space.admit_waiting().await).await.unwrap();
-        joiner.opened().await.unwrap();
         joiner.machine().pause();
         writer.go_away();
         // As if the clone had written over the first enrolment.
-        cluster.world().stores().iter().for_each(|store| store.poke(log[end], None));
-        cluster.world().sleep(STALENESS).await;
+        lose(cluster, &log[end..]).await;
 
         admin.machine().resume();
         admin.space().set_role(other.id(), ReadOnly).unwrap();
         until(cluster, "the admin rotates", || epoch(&admin) != old).await;
         cluster.world().sleep(STALENESS).await;
         clone.call(async |space| space.admit_waiting().await).await.unwrap();
-        let knows_joiner = || admin.space().devices().iter().any(|it| it.id == joiner.id());
-        until(cluster, "the admin hears of it", knows_joiner).await;
+        see_in(cluster, &clone, || is_stored(cluster, answer)).await;
         clone.go_away();
         admin.space().set_role(other.id(), Writer).unwrap();
         admin.write("later", "").await.unwrap();
@@ -214,27 +206,27 @@ fn a_copy_that_was_away_does_not_erase_what_its_twin_saved_meanwhile() {
 }
 
 #[test]
-fn an_admin_merges_the_epoch_that_its_clone_issued_under_the_same_number() {
+fn an_admin_follows_its_clone_whose_ballot_lands_on_its_own() {
     play(setup(), async |cluster| {
         let (admin, [first, second]) = team(cluster, [Writer, Writer]).await;
         [&first, &second].into_iter().for_each(Node::crash);
         let (old, clone) = (epoch(&admin), running_clone(cluster, &admin).await);
-        // The clone has found no draft, and puts its own only after the original has committed.
-        let draft = on(cluster, Action::Hold, (&clone, Verb::Put), named([second_draft(&admin)]));
+        // The clone has found no ballot, and puts its own only after the original has committed.
+        let ballot =
+            on(cluster, Action::Hold, (&clone, Verb::Put), named(letters(cluster, &admin)));
         all_stale(cluster);
         clone.space().set_role(second.id(), ReadOnly).unwrap();
-        caught(cluster, &draft, 3).await;
+        caught(cluster, &ballot, 3).await;
         admin.space().set_role(first.id(), ReadOnly).unwrap();
         until(cluster, "the original rotates", || epoch(&admin) != old).await;
-        draft.release();
-        until(cluster, "the clone rotates", || epoch(&clone) != old).await;
-        assert_ne!(epoch(&clone), epoch(&admin));
+        ballot.release();
+        let is_demoted = |it: &DeviceInfo| it.id == second.id() && it.role == ReadOnly;
+        until(cluster, "the clone rotates", || clone.space().devices().iter().any(is_demoted))
+            .await;
         clone.go_away();
-        // The others can find only the clone's epoch.
         first.start();
         admin.write("plan", "").await.unwrap();
         sees(cluster, &first, "plan").await;
-        assert!(took(cluster, "concurrent epochs were merged"));
     });
 }
 
@@ -267,17 +259,18 @@ fn a_side_is_carried_again_if_its_carrier_is_forked_too() {
 fn a_clone_that_paused_in_a_rotation_leaves_its_twins_grants_alone() {
     play(setup(), async |cluster| {
         let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
-        let (draft, clone) = (second_draft(&admin), running_clone(cluster, &admin).await);
+        let (is_letter, clone) =
+            (named(letters(cluster, &admin)), running_clone(cluster, &admin).await);
+        let new = unwritten(cluster, letters(cluster, &admin));
         let (grant, machine) = (grants(&admin, &writer)[1], clone.machine().clone());
-        let drafting = on(cluster, Action::Watch, (&clone, Verb::Put), move |request| {
-            (request.name == draft).then(|| machine.pause()).is_some()
+        let ballot = on(cluster, Action::Watch, (&clone, Verb::Put), move |request| {
+            is_letter(request).then(|| machine.pause()).is_some()
         });
         clone.space().set_role(laptop.id(), ReadOnly).unwrap();
-        caught(cluster, &drafting, 1).await;
-        drafting.release();
+        caught(cluster, &ballot, 1).await;
+        ballot.release();
         cluster.world().sleep(secs(1)).await;
-        cluster.world().stores().iter().for_each(|store| store.poke(draft, None));
-        cluster.world().sleep(STALENESS).await;
+        lose(cluster, &new).await;
         revoke(&admin, &laptop).await;
 
         let overwrites = on(cluster, Action::Watch, (&clone, Verb::Put), named([grant]));
@@ -294,14 +287,13 @@ fn an_admin_rotates_again_if_its_clone_overwrote_its_grants_and_never_committed(
         admin.write("plan", "").await.unwrap();
         writer.crash();
         let (old, clone) = (epoch(&admin), running_clone(cluster, &admin).await);
+        let new = unwritten(cluster, letters(cluster, &admin));
         let all = [grants(&admin, &admin), grants(&admin, &writer)].concat();
         let late = on(cluster, Action::Hold, (&clone, Verb::Put), named(all));
         clone.space().set_role(laptop.id(), ReadOnly).unwrap();
         caught(cluster, &late, 6).await;
         clone.go_away();
-        let draft = second_draft(&admin);
-        cluster.world().stores().iter().for_each(|store| store.poke(draft, None));
-        cluster.world().sleep(STALENESS).await;
+        lose(cluster, &new).await;
         admin.revoke(&laptop).await.unwrap();
         until(cluster, "a rotation", || epoch(&admin) != old).await;
         late.release();

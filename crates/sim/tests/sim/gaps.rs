@@ -1,18 +1,18 @@
 //! Grants and log entries are read in order, so a place that stays empty hides all that follow it.
 
-use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Setup, StoreProfile, Verb};
 
 use crate::script::*;
 
 #[test]
-fn a_writer_that_returns_to_an_epoch_fills_the_place_that_it_left_unsaved() {
+fn a_late_commit_leaves_no_gap_where_a_writer_has_a_place_unsaved() {
     play(setup(), async |cluster| {
         let (ana, [ben, writer, reader, laptop]) =
             team(cluster, [Admin, Writer, Writer, Writer]).await;
         let phone = cluster.join_mine(&writer, Writer).await;
-        // Ana's revocation shows only after Ben has rotated twice beside it.
+        // Ana's revocation shows only after Ben has rotated twice after it.
         on(cluster, Action::Hold, (&ana, Verb::Put), named(log_of(&ana)));
         let revoking = hold_rotation(cluster, &ana, &reader, || Ok(()));
         let ((grant, key), asked) = tokio::join!(biased; revoking, ana.revoke(&laptop));
@@ -34,10 +34,9 @@ fn a_writer_that_returns_to_an_epoch_fills_the_place_that_it_left_unsaved() {
             on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), named(log_of(&writer)));
         writer.write("plan", "").await.unwrap_err();
         commit.release();
-        until(cluster, "the writer turns to the clean epoch", || epoch(&writer) != highest).await;
-        writer.insist(async |space| space.refresh().await).await.unwrap();
+        cluster.world().sleep(2 * STALENESS).await;
         outage.release();
-        // Now neither is clean, and the highest is written in again.
+        writer.insist(async |space| space.refresh().await).await.unwrap();
         writer.revoke(&phone).await.unwrap();
         cluster.world().sleep(secs(20)).await;
         assert!(reader.stage(&phone).is_some(), "the request lies behind a gap");
@@ -73,25 +72,29 @@ fn a_corrupt_copy_of_an_abandoned_grant_is_not_spread() {
 }
 
 #[test]
-fn a_device_that_was_pointed_past_an_epoch_hears_the_admin_that_it_appointed() {
+fn an_admin_whose_demotion_a_thief_hid_splits_nobody_from_a_later_joiner() {
     play(setup(), async |cluster| {
         let (founder, [deputy, sponsor]) = team(cluster, [Writer, Writer]).await;
         let second_grant = grants(&founder, &deputy)[2];
         deputy.machine().set_online(false);
         let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
-        sponsor.go_away();
-        let first = epoch(&joiner);
         founder.start_idle();
         founder.opened().await.unwrap().set_role(deputy.id(), Writer).unwrap();
         founder.start();
-        until(cluster, "the joiner is granted to", || epoch(&joiner) != first).await;
+        joiner.opened().await.unwrap();
+        sponsor.go_away();
         founder.go_away();
         founder.tamper(second_grant, None).await;
         cluster.world().sleep(2 * STALENESS).await;
 
         deputy.machine().set_online(true);
         until(cluster, "the deputy is named", || deputy.space().status().role == Admin).await;
-        revoke(&deputy, &founder).await;
+        deputy.revoke(&founder).await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        assert!(deputy.stage(&founder) < Some(Stage::Done), "it is an admin no longer");
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        revoke(&recovered, &founder).await;
         joiner.write("news", "").await.unwrap();
         sees(cluster, &deputy, "news").await;
     });
@@ -108,13 +111,16 @@ fn a_grant_that_is_too_new_to_show_is_not_taken_for_absent() {
         until(cluster, "Ben rotates", || epoch(&ben) != first).await;
         let added = cluster.world().add_store(cluster.setup().profile);
         ana.space().set_store(added.spec()).unwrap();
-        until(cluster, "Ana rotates beside him", || epoch(&ana) != first).await;
+        until(cluster, "Ana rotates after him", || epoch(&ana).depth == first.depth + 2).await;
         ana.machine().pause();
         ben.space().set_role(reader.id(), Writer).unwrap();
-        until(cluster, "Ben merges", || epoch(&ben).depth == first.depth + 2).await;
-        assert!(took(cluster, "concurrent epochs were merged"));
+        until(cluster, "Ben rotates again", || epoch(&ben).depth == first.depth + 3).await;
+        ben.write("plan", "").await.unwrap();
+        ben.machine().pause();
         // With two homes a read takes either one's word.
-        assert!(added.peek(grant).is_some(), "the new home hides Ben's grants from Ana");
+        let next = grants(&ben, &ana)[1];
+        assert!(added.peek(next).is_some(), "the new home hides Ben's grant from Ana");
         ana.machine().resume();
+        sees(cluster, &ana, "plan").await;
     });
 }

@@ -2,7 +2,7 @@
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{Name, enrolment::Role::*};
-use cranny_sim::{Action, Cluster, NOW, Node, Request, Rule, Setup, Verb, simulate};
+use cranny_sim::{Action, Cluster, NOW, Node, Request, Setup, Verb, simulate};
 
 use crate::script::*;
 
@@ -90,21 +90,18 @@ fn entries_that_only_a_concurrent_closing_counted_are_deleted() {
 }
 
 #[test]
-fn a_note_and_a_ring_that_land_in_an_emptied_epoch_tell_its_thief_nothing() {
+fn a_ring_that_lands_in_an_emptied_epoch_tells_its_thief_nothing() {
     play(setup(), async |cluster| {
         let (founder, [deputy, sponsor, laptop]) = team(cluster, [Writer; 3]).await;
         let old = epoch_key(&laptop);
-        let hints = [old.rivals().name, old.bell().name];
+        let bell = old.bell().name;
         [&deputy, &laptop].into_iter().for_each(Node::crash);
         let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
         joiner.crash();
-        let late: [Rule; 2] =
-            hints.map(|name| on(cluster, Action::Late, (&sponsor, Verb::Put), named([name])));
+        let late = on(cluster, Action::Late, (&sponsor, Verb::Put), named([bell]));
         sponsor.sync().await.unwrap();
         sponsor.write("title", "").await.unwrap_err();
-        for rule in &late {
-            caught(cluster, rule, 3).await;
-        }
+        caught(cluster, &late, 3).await;
         sponsor.crash();
         deputy.start();
         until(cluster, "it is named", || {
@@ -112,13 +109,13 @@ fn a_note_and_a_ring_that_land_in_an_emptied_epoch_tell_its_thief_nothing() {
         })
         .await;
         revoke(&deputy, &laptop).await;
-        // The deputy deletes the hints that it put itself, and the late ones must land after that.
+        // The deputy deletes the ring that it put itself, and the late one must land after that.
         cluster.world().sleep(STALENESS).await;
 
         let loot = laptop.steal_keys().unwrap();
-        late.iter().for_each(Rule::release);
+        late.release();
         cluster.world().sleep(STALENESS).await;
-        assert!(hints.iter().all(|name| is_stored(cluster, *name)));
+        assert!(is_stored(cluster, bell));
         assert_eq!(haul(cluster, loot).await.gains().next(), None);
     });
 }
@@ -190,8 +187,8 @@ fn a_restored_store_is_swept_of_an_entry_that_was_carried_before_any_closing_saw
             .world()
             .rule(Action::Fail(Unreachable), move |it| it.verb != Verb::Delete && short(it));
         writer.write("title", "").await.unwrap_err();
+        until(cluster, "the one copy lands", || is_stored(cluster, entry)).await;
         let backup = cluster.store(2).backup();
-        assert!(is_stored(cluster, entry));
         admin.revoke(&laptop).await.unwrap();
         assert_deleted(cluster, &[entry]).await;
         writer.crash();

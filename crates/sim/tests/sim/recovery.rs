@@ -1,7 +1,6 @@
 //! The recovery kit, used while admins rotate and stores fail.
 
 use cranny_crack::Kind;
-use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
 use cranny_sim::{Action, Node, Rule, Verb};
 
@@ -21,7 +20,7 @@ fn a_recovered_admin_is_told_of_a_commit_that_lands_after_the_recovery() {
         recovered.opened().await.unwrap();
         commit.release();
         writer.write("plan", "secret").await.unwrap();
-        until(cluster, "a merge", || took(cluster, "concurrent epochs were merged")).await;
+        sees(cluster, &recovered, "plan").await;
         revoke(&recovered, &admin).await;
     });
 }
@@ -92,14 +91,11 @@ fn a_settled_admin_that_the_kit_missed_hears_of_the_recovered_one() {
         pickup.release();
         let heir = cluster.join(&founder, Admin).await;
         cluster.world().sleep(secs(60)).await;
-        // A note of rivals is left only if the merge is slow.
-        let note = named([epoch_key(&heir).rivals().name]);
-        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         founder.go_away();
         let settled = epoch(&heir);
         recovered.machine().resume();
         recovered.opened().await.unwrap();
-        until(cluster, "a merge", || epoch(&recovered).depth > settled.depth).await;
+        until(cluster, "it follows on", || epoch(&recovered).depth > settled.depth).await;
         recovered.write("plan", "").await.unwrap();
         sees(cluster, &heir, "plan").await;
     });
@@ -147,7 +143,7 @@ fn the_kit_puts_back_its_earlier_commit_that_a_thief_erased() {
 }
 
 #[test]
-fn limit_the_kit_cannot_reach_an_admin_whose_enrolment_a_thief_erased() {
+fn the_kit_reaches_an_admin_whose_enrolment_a_thief_erased() {
     play(setup(), async |cluster| {
         let (laptop, [admin]) = team(cluster, [Admin]).await;
         let (key, mut erased) = (epoch_key(&laptop), log_of(&laptop));
@@ -174,7 +170,7 @@ fn limit_the_kit_cannot_reach_an_admin_whose_enrolment_a_thief_erased() {
         admin.start();
         admin.opened().await.unwrap();
         revoke(&admin, &laptop).await;
-        assert!(is_stored(cluster, commit));
+        assert!(!is_stored(cluster, commit));
     });
 }
 
@@ -198,17 +194,18 @@ fn a_second_rotation_does_not_hide_the_kits_grant_of_the_first() {
     });
 }
 
-/// The kit's epoch is from before the promotion, and so still holds the demotion.
+/// The kit's ballot is from before the promotion.
 #[test]
 fn a_late_recovery_does_not_give_up_the_branch_of_an_admin_that_was_demoted_and_promoted_again() {
     play(setup(), async |cluster| {
         let (founder, [deputy, other]) = team(cluster, [Admin, Writer]).await;
         founder.space().set_role(deputy.id(), ReadOnly).unwrap();
         cluster.world().sleep(secs(60)).await;
-        let draft = named([DeviceKeys::new(cluster.kit().secret).draft(1).name]);
+        let kit = DeviceKeys::new(cluster.kit().secret);
+        let is_ballot = named(mailbox(cluster, &kit, &kit));
         let recovering = cluster.recover();
-        let drafted = on(cluster, Action::Watch, (&recovering, Verb::Put), draft);
-        caught(cluster, &drafted, 1).await;
+        let ballot = on(cluster, Action::Watch, (&recovering, Verb::Put), is_ballot);
+        caught(cluster, &ballot, 1).await;
         recovering.machine().pause();
 
         let demoted = epoch(&founder);

@@ -100,8 +100,8 @@ fn an_interrupted_rotation_is_not_committed_after_its_recipients_done() {
         grant.release();
         revoke(&ana, &laptop).await;
         ben.machine().resume();
-        until(cluster, "it starts anew", || took(cluster, "an overtaken rotation was abandoned"))
-            .await;
+        agree(cluster, &ben, &ana).await;
+        cluster.world().sleep(PAST_THE_PROMISE).await;
         assert!(!is_stored(cluster, new.commit().name));
     });
 }
@@ -128,8 +128,7 @@ fn the_late_commit_of_an_abandoned_rotation_is_gone_at_done() {
         until(cluster, "ana rotates", || epoch(&ana) != old).await;
         cluster.world().sleep(2 * STALENESS).await;
         ben.start();
-        until(cluster, "ben starts anew", || epoch(&ana).depth > old.depth + 1).await;
-        assert!(took(cluster, "an overtaken rotation was abandoned"));
+        agree(cluster, &ben, &ana).await;
         commit.release();
         until(cluster, "the commit lands", || is_stored(cluster, name)).await;
         no_move.release();
@@ -139,19 +138,22 @@ fn the_late_commit_of_an_abandoned_rotation_is_gone_at_done() {
 }
 
 #[test]
-fn limit_a_commit_that_lands_after_done_reopens_the_revocation_until_it_is_gone() {
-    play(setup(), async |cluster| {
-        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
-        let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
-        revoke(&ana, &laptop).await;
-        commit.release();
-        until(cluster, "the commit lands", || is_stored(cluster, name)).await;
-        ben.machine().resume();
-        let stage = || ana.space().revocation(laptop.id()).unwrap().stage;
-        until(cluster, "done is withdrawn", || stage() < Stage::Done).await;
-        ana.reach(&laptop, Stage::Done).await;
-        assert!(!is_stored(cluster, name));
-    });
+fn limit_a_commit_that_lands_after_done_stays_until_its_issuer_is_back() {
+    for restarts in [false, true] {
+        play(setup(), async |cluster| {
+            let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+            let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
+            revoke(&ana, &laptop).await;
+            commit.release();
+            until(cluster, "the commit lands", || is_stored(cluster, name)).await;
+            if restarts {
+                ben.start()
+            } else {
+                ben.machine().resume()
+            }
+            until(cluster, "it is deleted", || !is_stored(cluster, name)).await;
+        });
+    }
 }
 
 #[test]
@@ -267,33 +269,36 @@ fn a_keeper_puts_no_copy_of_a_link_whose_record_a_closing_may_miss() {
 #[test]
 fn a_missed_device_hears_a_new_admin_whose_appointing_commit_a_thief_erased() {
     play(setup(), async |cluster| {
-        let (founder, [deputy, sponsor, laptop]) = team(cluster, [Writer; 3]).await;
+        let (founder, [deputy, sponsor, laptop, sleeper]) = team(cluster, [Writer; 4]).await;
+        sleeper.machine().set_online(false);
         deputy.machine().set_online(false);
         let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
         joiner.machine().set_online(false);
         // The deputy reads its appointment, and can put nothing until the commit is gone.
         let mute = on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Put), |_| true);
         deputy.machine().set_online(true);
-        until(cluster, "it is named", || epoch(&deputy) != epoch(&joiner)).await;
+        until(cluster, "it is named", || epoch(&deputy) != epoch(&sleeper)).await;
         until(cluster, "the thief has the key", || epoch(&laptop) == epoch(&deputy)).await;
         laptop.tamper(epoch_key(&laptop).commit().name, None).await;
         cluster.world().sleep(2 * STALENESS).await;
         mute.release();
         revoke(&deputy, &laptop).await;
         assert_rejoins(cluster, &joiner, &deputy).await;
+        assert_rejoins(cluster, &sleeper, &deputy).await;
     });
 }
 
 #[test]
 fn a_missed_device_hears_an_admin_that_never_read_the_first_of_two_appointments() {
     play(setup(), async |cluster| {
-        let (founder, [deputy, heir, sponsor, laptop]) = team(cluster, [Writer; 4]).await;
+        let (founder, [deputy, heir, sponsor, laptop, sleeper]) = team(cluster, [Writer; 5]).await;
+        sleeper.machine().set_online(false);
         heir.machine().set_online(false);
         on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Get), named(log_of(&sponsor)));
         let mute = on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Put), |_| true);
         let joiner = join_unnoticed(cluster, &founder, &sponsor, &deputy).await;
         joiner.machine().set_online(false);
-        until(cluster, "it is named", || epoch(&deputy) != epoch(&joiner)).await;
+        until(cluster, "it is named", || epoch(&deputy) != epoch(&sleeper)).await;
         until(cluster, "the thief has the key", || epoch(&laptop) == epoch(&deputy)).await;
         let (first, commit) = (epoch(&deputy), epoch_key(&laptop).commit().name);
         mute.release();
@@ -306,6 +311,7 @@ fn a_missed_device_hears_an_admin_that_never_read_the_first_of_two_appointments(
         until(cluster, "the heir is named", || heir.space().status().role == Admin).await;
         revoke(&heir, &laptop).await;
         assert_rejoins(cluster, &joiner, &heir).await;
+        assert_rejoins(cluster, &sleeper, &heir).await;
     });
 }
 
@@ -385,16 +391,13 @@ fn a_missed_device_waits_for_content_that_has_moved_out_of_its_reach() {
         admin.revoke(&laptop).await.unwrap();
         until(cluster, "a move", || admin.space().status().moving.is_some()).await;
         let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
-        admin.start_idle();
-        admin.opened().await.unwrap();
-        let grant = named(grants(&admin, &joiner));
-        let ungranted = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), grant);
-        // Nor may another device hand it the keys.
-        let note = named([epoch_key(&joiner).rivals().name]);
-        cluster.world().rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && note(it));
         admin.start();
+        joiner.opened().await.unwrap();
+        sees(cluster, &joiner, "plan").await;
+        let grant = named(grants(&admin, &joiner));
+        let ungranted = on(cluster, Action::Fail(Unreachable), (&joiner, Verb::Get), grant);
         stalled.release();
-        cluster.world().sleep(secs(60)).await;
+        revoke(&admin, &sponsor).await;
         let early = joiner.call(async |space| space.read(plan).await).await;
         assert!(early.as_ref().is_err_and(Error::is_transient), "{early:?}");
         ungranted.release();
@@ -403,7 +406,7 @@ fn a_missed_device_waits_for_content_that_has_moved_out_of_its_reach() {
 }
 
 #[test]
-fn a_run_is_not_judged_while_one_admin_has_taken_a_revocation_up_again() {
+fn a_run_is_not_judged_while_an_admin_has_a_late_commit_to_delete() {
     play(setup(), async |cluster| {
         let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
         let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;

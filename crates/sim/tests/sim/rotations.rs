@@ -124,7 +124,7 @@ fn an_admin_that_is_slow_to_put_its_grants_is_not_raced() {
         grant.release();
         other.reach(second, Stage::Done).await;
         assert_eq!(epoch(&other).depth, before.depth + 2);
-        assert!(!took(cluster, "concurrent epochs were merged"));
+        assert!(!took(cluster, "the chain of admins forked"));
     });
 }
 
@@ -142,7 +142,8 @@ fn one_admin_steps_in_when_the_rotating_one_dies() {
         let has_rotated = || heirs.iter().any(|heir| epoch(heir) != before);
         assert!(cluster.world().until(secs(30), has_rotated).await);
         heirs[0].reach(lost, Stage::Done).await;
-        assert_eq!(epoch(&heirs[0]).depth, before.depth + 1);
+        // The rotation that was decided, and one heir's.
+        assert_eq!(epoch(&heirs[0]).depth, before.depth + 2);
     });
 }
 
@@ -163,14 +164,15 @@ fn an_admin_that_is_slow_to_read_the_logs_is_left_to_close_them() {
 }
 
 #[test]
-fn admins_that_revoke_at_one_moment_leave_the_merge_to_one() {
+fn admins_that_revoke_at_one_moment_rotate_once_each_at_most() {
     play(setup(), async |cluster| {
         let (founder, [second, third, lost @ ..]) =
             team(cluster, [Admin, Admin, Writer, Writer, Writer]).await;
-        let admins = [founder, second, third];
+        let (before, admins) = (epoch(&founder), [founder, second, third]);
         join_all(admins.iter().zip(&lost).map(|(admin, lost)| revoke(admin, lost))).await;
-        let merges = cluster.rare_paths()["concurrent epochs were merged"];
-        assert!(merges <= 2, "{merges} merges");
+        let rotations = epoch(&admins[0]).depth - before.depth;
+        assert!(rotations <= 3, "{rotations} rotations");
+        assert!(!took(cluster, "the chain of admins forked"));
     });
 }
 

@@ -9,7 +9,9 @@ use std::{
 
 use cranny_crack::{Loot, Reach, Report, crack};
 use cranny_engine::{Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic};
-use cranny_format::{Name, enrolment::Role, epoch::EpochId, names::EpochKey, pickup::Anchor};
+use cranny_format::{
+    Name, enrolment::Role, epoch::EpochId, keys::DeviceKeys, names::EpochKey, pickup::Anchor,
+};
 use cranny_sim::{
     Action, Cluster, Node, Promise, Request, Rule, Setup, StoreProfile, Verb, Xray, simulate,
 };
@@ -180,11 +182,71 @@ pub fn log_end(cluster: &Cluster, node: &Node) -> usize {
     log_of(node).iter().position(|name| !is_stored(cluster, *name)).unwrap()
 }
 
+/// A device's own keys.
+pub fn keys(node: &Node) -> DeviceKeys {
+    node.steal_keys().unwrap().device_keys().unwrap()
+}
+
 /// The names of the grants that an admin may issue to a device.
 pub fn grants(admin: &Node, to: &Node) -> Vec<Name> {
-    let keys = |node: &Node| node.steal_keys().unwrap().device_keys().unwrap();
     let pair = keys(admin).pair(&keys(to).identity());
     (1..20).map(|number| pair.grant(admin.id(), to.id(), number)).collect()
+}
+
+/// The names in one admin's mailbox to another, on the first three stores.
+pub fn mailbox(cluster: &Cluster, from: &DeviceKeys, to: &DeviceKeys) -> Vec<Name> {
+    let (pair, homes) = (from.pair(&to.identity()), anchor(&cluster.node(0)).ticket.homes);
+    (0..100).map(|position| pair.letter(from.id(), to.id(), &homes, position).name).collect()
+}
+
+/// The names of all that an admin may send to the kit, to itself and to the devices so far.
+pub fn letters(cluster: &Cluster, admin: &Node) -> Vec<Name> {
+    let (from, kit) = (keys(admin), DeviceKeys::new(cluster.kit().secret));
+    let nodes = cluster.nodes();
+    let peers = nodes.iter().filter(|node| node.device().is_some()).map(keys).chain([kit]);
+    peers.flat_map(|to| mailbox(cluster, &from, &to)).collect()
+}
+
+/// Those of these names that no store holds yet.
+pub fn unwritten(cluster: &Cluster, mut names: Vec<Name>) -> Vec<Name> {
+    names.retain(|name| !is_stored(cluster, *name));
+    names
+}
+
+/// Takes objects out of every store, and waits until that must show.
+pub async fn lose(cluster: &Cluster, names: &[Name]) {
+    for store in cluster.world().stores() {
+        names.iter().for_each(|name| store.poke(*name, None));
+    }
+    cluster.world().sleep(STALENESS).await;
+}
+
+/// Waits until two devices write in one epoch.
+pub async fn agree(cluster: &Cluster, one: &Node, other: &Node) {
+    let epoch = |node: &Node| node.try_space().map(|space| space.status().epoch);
+    until(cluster, "both are in one epoch", || epoch(one).is_some() && epoch(one) == epoch(other))
+        .await;
+}
+
+/// Has a device ask to join, and returns once its sponsor's log has the request. It is not in yet.
+pub async fn apply(cluster: &Cluster, sponsor: &Node) -> Node {
+    let end = log_end(cluster, sponsor);
+    let joiner = cluster.begin_join(sponsor, Role::Writer, true).await.unwrap();
+    until(cluster, "the sponsor asks for its entry", || log_end(cluster, sponsor) > end).await;
+    cluster.world().sleep(secs(1)).await;
+    joiner
+}
+
+/// Has a sponsor that is not running take a joiner's entry as far as it can, until the joiner is in.
+pub async fn see_in(cluster: &Cluster, sponsor: &Node, mut is_in: impl FnMut() -> bool) {
+    for _ in 0..60 {
+        sponsor.insist(async |space| space.refresh().await).await.unwrap();
+        sponsor.insist(async |space| space.tend().await).await.unwrap();
+        if cluster.world().until(secs(1), &mut is_in).await {
+            return;
+        }
+    }
+    panic!("{sponsor} lets nobody in");
 }
 
 /// Has an admin `begin` a rotation, and holds its grant to one device. Also returns the new key.
@@ -203,8 +265,8 @@ pub async fn hold_rotation(
     (grant, loot.epoch_keys().find(|key| !known.contains(key)).unwrap().clone())
 }
 
-/// Has a device join through `sponsor` while `admin` appoints `deputy`. The admin commits without
-/// having heard of it, and then goes away.
+/// Has a device ask to join through `sponsor` while `admin` appoints `deputy`. The admin commits
+/// without having heard of it, and then goes away. The device is not in yet.
 pub async fn join_unnoticed(
     cluster: &Cluster,
     admin: &Node,
@@ -218,8 +280,8 @@ pub async fn join_unnoticed(
     });
     admin.space().set_role(deputy.id(), Role::Admin).unwrap();
     caught(cluster, &grant, 1).await;
-    let joiner = cluster.join_mine(sponsor, Role::Writer).await;
-    assert_eq!(epoch(&joiner), old);
+    let joiner = apply(cluster, sponsor).await;
+    assert_eq!(epoch(sponsor), old);
     let blind = on(cluster, Action::Fail(Unreachable), (admin, Verb::Get), named(log_of(sponsor)));
     admin.machine().resume();
     until(cluster, "the admin commits", || epoch(admin) != old).await;
@@ -268,15 +330,3 @@ pub async fn clone_before_closing(cluster: &Cluster, admin: &Node, target: &Node
     admin.reach(target, Stage::Done).await;
     clone
 }
-
-/// TODO(port): stands in for names that no longer exist, so that the other tests compile.
-pub trait Unported {
-    fn draft(&self, _: u32) -> cranny_format::envelope::Place {
-        panic!("UNPORTED")
-    }
-    fn rivals(&self) -> cranny_format::envelope::Place {
-        panic!("UNPORTED")
-    }
-}
-impl Unported for EpochKey {}
-impl Unported for cranny_format::keys::DeviceKeys {}

@@ -8,14 +8,14 @@ use cranny_sim::{Action, Cluster, NOW, Node, Request, Verb};
 use crate::script::*;
 
 #[test]
-fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
+fn a_thiefs_request_to_join_lets_nobody_in_when_a_reader_forwards_it() {
     play(setup(), async |cluster| {
         let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
         admin.machine().pause();
         laptop.mark_stolen();
         let log = log_of(&laptop);
         laptop.write("planted", "by the thief").await.unwrap();
-        let accomplice = cluster.join_mine(&laptop, Writer).await;
+        let accomplice = apply(cluster, &laptop).await;
         reader.sync().await.unwrap();
         let end = log_end(cluster, &laptop);
         laptop.go_away();
@@ -27,9 +27,11 @@ fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
         // What a thief has erased is beyond a `done` that comes before it is published again.
         let deletions = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), is_move);
         admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
-        until(cluster, "the admin hears", || admin.stage(&accomplice).is_some()).await;
+        sees(cluster, &admin, "planted").await;
         deletions.release();
-        admin.reach(&accomplice, Stage::Done).await;
+        admin.reach(&laptop, Stage::Done).await;
+        assert_eq!((accomplice.device(), admin.space().devices().len()), (None, 3));
+        accomplice.go_away();
         reader.write("news", "").await.unwrap();
     });
 }
@@ -132,10 +134,11 @@ async fn assert_promotion_mends(cluster: &Cluster, sleeper: &Node, writer: &Node
 fn an_admin_that_was_away_hears_of_a_revocation_whose_record_the_thief_erased() {
     for resident in [true, false] {
         play(setup(), async |cluster| {
-            let (admin, [desk]) = team(cluster, [Writer]).await;
+            let (admin, [deputy, desk]) = team(cluster, [Admin, Writer]).await;
             admin.crash();
             let phone = cluster.join_mine(&desk, Writer).await;
             let laptop = cluster.join_mine(&phone, Writer).await;
+            deputy.go_away();
             phone.revoke(&laptop).await.unwrap();
             phone.reach(&laptop, Stage::CutOff).await;
             cluster.world().sleep(secs(10)).await;
@@ -193,10 +196,10 @@ fn a_joiner_stops_waiting_for_an_erased_manifest_that_only_its_lost_sponsor_had_
         laptop.write("erased", "").await.unwrap();
         sponsor.sync().await.unwrap();
         erase_own_log(cluster, &laptop).await;
+        admin.machine().resume();
         let joiner = cluster.begin_join(&sponsor, Writer, true).await.unwrap();
         joiner.opened().await.unwrap();
         sponsor.go_away();
-        admin.machine().resume();
         cluster.world().sleep(secs(30)).await;
         assert!(!joiner.space().is_caught_up(), "the manifest may yet be published again");
         revoke(&admin, &laptop).await;
@@ -277,23 +280,34 @@ fn limit_a_write_is_lost_if_it_is_erased_unread_after_its_author_has_left() {
     });
 }
 
+/// An admin moves the plan while the other sleeps, and is stolen. Its thief erases the sleeper's grant.
+async fn erase_the_way(cluster: &Cluster, erases_letters: bool) -> Result<Vec<u8>, Error> {
+    let (sleeper, [laptop, other]) = team(cluster, [Admin, Writer]).await;
+    sleeper.write("plan", "secret").await.unwrap();
+    let grant = grants(&laptop, &sleeper)[0];
+    sleeper.crash();
+    revoke(&laptop, &other).await;
+    laptop.go_away();
+    let mut sent = mailbox(cluster, &keys(&laptop), &keys(&sleeper));
+    sent.retain(|name| erases_letters && is_stored(cluster, *name));
+    for name in sent.into_iter().chain([grant]) {
+        laptop.tamper(name, None).await;
+    }
+    cluster.world().sleep(2 * STALENESS).await;
+    sleeper.start();
+    sleeper.opened().await.unwrap();
+    sleeper.revoke_all(&[laptop.clone(), other], NOW).await.unwrap();
+    sleeper.reach(&laptop, Stage::Done).await;
+    sleeper.read("plan").await
+}
+
 #[test]
-fn limit_a_stolen_admin_can_erase_the_way_to_what_it_moved_while_the_other_slept() {
-    play(setup(), async |cluster| {
-        let (sleeper, [laptop, other]) = team(cluster, [Admin, Writer]).await;
-        sleeper.write("plan", "secret").await.unwrap();
-        let grant = grants(&laptop, &sleeper)[0];
-        sleeper.crash();
-        revoke(&laptop, &other).await;
-        laptop.go_away();
-        laptop.tamper(grant, None).await;
-        cluster.world().sleep(2 * STALENESS).await;
-        sleeper.start();
-        sleeper.opened().await.unwrap();
-        sleeper.revoke_all(&[laptop.clone(), other], NOW).await.unwrap();
-        sleeper.reach(&laptop, Stage::Done).await;
-        assert_eq!(sleeper.read("plan").await, Err(Error::Missing));
-    });
+fn a_sleeping_admin_finds_what_was_moved_though_a_stolen_admin_erases_the_way() {
+    for erases_letters in [false, true] {
+        play(setup(), async |cluster| {
+            assert_eq!(erase_the_way(cluster, erases_letters).await.unwrap(), b"secret");
+        });
+    }
 }
 
 #[test]

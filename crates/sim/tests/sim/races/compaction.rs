@@ -28,7 +28,7 @@ fn r27_two_admins_rotate_at_once_and_both_would_move_a_blob() {
         ana.write("plan", "secret").await.unwrap();
         sees(cluster, &ben, "plan").await;
         let old = epoch(&ana);
-        // Ben's commit of a rotation of the same epoch lands only after Ana's has emptied it.
+        // Ben's commit lands only after Ana has followed his rotation, and emptied its epoch.
         let (grant, new) =
             hold_rotation(cluster, &ben, &ana, || ben.space().set_role(second.id(), ReadOnly))
                 .await;
@@ -37,10 +37,10 @@ fn r27_two_admins_rotate_at_once_and_both_would_move_a_blob() {
         caught(cluster, &commit, 3).await;
         ben.machine().pause();
         revoke(&ana, &first).await;
-        assert_eq!(epoch(&ana).depth, old.depth + 1);
+        assert_eq!(epoch(&ana).depth, old.depth + 2);
         commit.release();
         ben.machine().resume();
-        until(cluster, "they merge", || took(cluster, "concurrent epochs were merged")).await;
+        agree(cluster, &ben, &ana).await;
         revoke(&ben, &second).await;
         assert_eq!(ben.read("plan").await.unwrap(), b"secret");
     });

@@ -110,12 +110,13 @@ fn r16_a_device_joins_during_a_rotation_that_has_not_heard_of_it() {
         let (admin, [deputy, sponsor]) = team(cluster, [Writer, Writer]).await;
         // The rotation also names an admin that the joiner will not know, and its issuer then dies.
         let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
+        joiner.opened().await.unwrap();
         for round in 0..20 {
             joiner.write(&format!("note {round}"), "news").await.unwrap();
             cluster.world().sleep(secs(4)).await;
         }
         assert_eq!(epoch(&joiner), epoch(&deputy));
-        assert!(took(cluster, "an admin introduced itself to a missed device"));
+        assert!(deputy.entry("note 0").is_some());
     });
 }
 
@@ -238,14 +239,17 @@ fn a_missed_device_that_has_gone_idle_still_finds_its_grant() {
         deputy.crash();
         let joiner = join_unnoticed(cluster, &admin, &sponsor, &deputy).await;
         sponsor.sync().await.unwrap();
-        cluster.join_mine(&sponsor, Writer).await;
+        let second = apply(cluster, &sponsor).await;
         cluster.world().sleep(secs(300)).await;
-        // The old bell already says that its epoch is over, so this rotation does not ring it.
-        let missed = epoch(&sponsor);
         deputy.start();
-        deputy.opened().await.unwrap();
-        until(cluster, "the deputy rotates", || epoch(&deputy).depth > missed.depth).await;
-        // Its closing would delete that bell, which also makes a device look.
+        for node in [&joiner, &second] {
+            node.opened().await.unwrap();
+        }
+        cluster.world().sleep(secs(300)).await;
+        let idle = epoch(&sponsor);
+        deputy.space().set_role(second.id(), ReadOnly).unwrap();
+        until(cluster, "the deputy rotates", || epoch(&deputy) != idle).await;
+        // Its closing would delete the old bell, which also makes a device look.
         deputy.crash();
         sponsor.write("plan", "").await.unwrap();
         assert!(cluster.world().until(secs(30), || joiner.entry("plan").is_some()).await);

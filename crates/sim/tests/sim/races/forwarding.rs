@@ -31,7 +31,7 @@ async fn assert_accomplice_is_revoked(
 #[test]
 fn an_unfinished_upload_does_not_keep_an_accomplice_from_the_admin() {
     play(setup(), async |cluster| {
-        let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (admin, [reader, laptop]) = team(cluster, [Writer, Admin]).await;
         admin.machine().pause();
         laptop.mark_stolen();
         let accomplice = cluster.join_mine(&laptop, Writer).await;

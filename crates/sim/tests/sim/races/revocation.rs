@@ -23,7 +23,7 @@ fn r01_a_deleted_pickup_is_still_served() {
 }
 
 #[test]
-fn r02_each_of_two_rotations_includes_the_others_target() {
+fn r02_two_admins_each_revoke_a_device_that_the_other_would_include() {
     play(setup(), async |cluster| {
         let (ana, [ben, first, second]) = team(cluster, [Admin, Writer, Writer]).await;
         ana.write("plan", "secret").await.unwrap();
@@ -32,13 +32,14 @@ fn r02_each_of_two_rotations_includes_the_others_target() {
         ana.revoke(&first).await.unwrap();
         ben.revoke(&second).await.unwrap();
         until(cluster, "both rotate", || epoch(&ana) != old && epoch(&ben) != old).await;
-        assert_ne!(epoch(&ana), epoch(&ben));
         let thieves = [&first, &second].map(|node| node.steal_keys().unwrap());
-        let newest = |loot: &Loot| loot.epoch_keys().count();
-        assert!(thieves.iter().all(|loot| newest(loot) == old.depth as usize + 2));
         ana.reach(&first, Stage::Done).await;
         ben.reach(&second, Stage::Done).await;
-        assert!(took(cluster, "concurrent epochs were merged"));
+        agree(cluster, &ana, &ben).await;
+        assert!(epoch(&ana).depth <= old.depth + 2);
+        for loot in thieves {
+            assert_eq!(haul(cluster, loot).await.gains().next(), None);
+        }
     });
 }
 
@@ -343,22 +344,15 @@ fn a_revocation_stands_when_the_admin_that_asked_for_it_first_is_revoked() {
     play(setup(), async |cluster| {
         let (admin, [first, laptop]) = team(cluster, [Admin, Writer]).await;
         // Neither admin can rotate yet, so the first one's request is only in its log.
-        let drafts: Vec<_> = [&admin, &first]
-            .into_iter()
-            .flat_map(|node| {
-                let keys = node.steal_keys().unwrap().device_keys().unwrap();
-                (1..5).map(move |number| keys.draft(number).name)
-            })
-            .collect();
-        let is_draft = named(drafts);
+        let is_ballot = named([letters(cluster, &admin), letters(cluster, &first)].concat());
         let stuck = cluster
             .world()
-            .rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && is_draft(it));
+            .rule(Action::Fail(Unreachable), move |it| it.verb == Verb::Put && is_ballot(it));
         let request = on(cluster, Action::Hold, (&first, Verb::Put), named(log_of(&first)));
         first.revoke(&laptop).await.unwrap();
         caught(cluster, &request, 3).await;
         first.go_away();
-        // The rotation that voids the request is drafted before the request lands.
+        // The rotation that voids the request is begun before the request lands.
         admin.revoke(&first).await.unwrap();
         cluster.world().sleep(secs(10)).await;
         request.release();
