@@ -11,7 +11,7 @@ use super::{
     timeline::Timeline,
 };
 use crate::{
-    record::{Entry, Fact, Id, Micros, Version},
+    record::{Entry, Fact, Id, Micros, SECOND, Version},
     trace::DeviceNo,
 };
 
@@ -129,11 +129,12 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
             versions.entry((path, content)).or_default().push(version.id);
         }
     }
-    let (mut written, mut last) = (HashSet::new(), HashMap::new());
+    let (mut written, mut last, mut replaced) = (HashSet::new(), HashMap::new(), HashMap::new());
     for &Entry { t, ref fact } in entries {
         match *fact {
-            Fact::Changed { device, ref path, after, .. } => {
+            Fact::Changed { device, ref path, before, after } => {
                 written.extend(after);
+                replaced.insert((device, path), (before, t));
                 last.insert((device, path), after);
             }
             Fact::Renamed { device, ref from, ref to, content, .. } => {
@@ -141,6 +142,13 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
             }
             Fact::Restored { device } => last.retain(|(holder, _), _| *holder != device),
             Fact::Placed { device, ref path, content } => {
+                // The library tells of a file after placing it, and its user may be quicker.
+                let is_old_news = replaced.get(&(device, path)).is_some_and(|&(before, at)| {
+                    !timeline.ran_program && before == Some(content) && t - at < SECOND
+                });
+                if is_old_news {
+                    continue;
+                }
                 let say = |what: &str| {
                     format!("at {:.1} s {path} on device {device} {what}", timeline.seconds(t))
                 };

@@ -83,6 +83,10 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
     }
     check_discarded(entries, &cases, timeline, report);
     measure(&cases, timeline, report);
+    if timeline.unswept.overlap(Micros::MAX, Micros::MAX) {
+        report
+            .note("no repair finished after a store's backup, so what that held is excused".into());
+    }
 }
 
 /// Judges what only the cracker can tell. The stores' logs judge each object.

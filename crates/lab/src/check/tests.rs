@@ -561,3 +561,10 @@ fn another_admin_must_finish_what_a_dead_revoker_began() {
     story.add(70, Fact::Fault { fault: Fault::Killed(2), on: true }).shows(&[Breach::Stuck]);
     story.clear(15).shows(&[]);
 }
+
+#[test]
+fn only_the_library_may_tell_of_a_file_just_after_its_user_replaced_it() {
+    honest().add(20, placed(1, OLD)).shows(&[]);
+    honest().add(22, placed(1, OLD)).shows(&[Breach::WentBack]);
+    with_the_program().add(20, placed(1, OLD)).shows(&[Breach::WentBack]);
+}
