@@ -100,6 +100,8 @@ pub struct Rotation {
     pub admit: Vec<Admission>,
     /// The hash of the [`Epoch`], which holds keys and credentials.
     pub terms: Hash,
+    /// What those terms are the first to hold of [`Epoch::lasting`]. All later ones must repeat it.
+    pub lasting: BTreeSet<Hash>,
 }
 
 /// What is kept of rival chains.
@@ -124,6 +126,13 @@ impl Record {
     /// What the next record names as the one before it.
     pub fn hash(&self) -> Hash {
         Hash::of(&encode(self))
+    }
+}
+
+impl Rotation {
+    /// Names its terms, given what the records before it have made lasting.
+    pub fn name(&mut self, epoch: &Epoch, before: &BTreeSet<Hash>) {
+        (self.terms, self.lasting) = (epoch.hash(), &epoch.lasting() - before);
     }
 }
 

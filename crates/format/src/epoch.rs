@@ -201,6 +201,31 @@ impl Epoch {
         self.ancestors.iter().chain([&self.stratum])
     }
 
+    /// The hashes of what no later epoch may change or leave out: where each store is, where each
+    /// epoch's objects are, and the roots' papers.
+    pub fn lasting(&self) -> BTreeSet<Hash> {
+        let stores = self.stores.iter().map(|store| encode(&("store", store.id, &store.url)));
+        let strata = self.strata().map(|stratum| {
+            let fixed = Stratum { excluded: BTreeSet::new(), emptied: false, ..stratum.clone() };
+            encode(&("epoch", fixed))
+        });
+        let described = stores.chain(strata).map(|bytes| Hash::of(&bytes));
+        described.chain(self.roots.iter().map(Enrolment::hash)).collect()
+    }
+
+    /// Whether it describes nothing twice, and uses the active stores as they are described.
+    pub fn is_coherent(&self) -> bool {
+        let Stratum { homes, stores, staleness, .. } = &self.stratum;
+        let active = self.stores.iter().filter(|store| store.state == StoreState::Active);
+        is_distinct(self.stores.iter().map(|store| store.id))
+            && is_distinct(self.strata().map(|stratum| stratum.id))
+            && is_distinct(homes)
+            && is_distinct(stores)
+            && homes.iter().all(|home| stores.contains(home))
+            && BTreeSet::from_iter(stores) == active.clone().map(|store| &store.id).collect()
+            && active.map(|store| store.staleness).max() == Some(*staleness)
+    }
+
     /// Whether every id matches its key, every parent and store is described,
     /// and every wait is within the format's limits.
     pub fn is_valid(&self) -> bool {
@@ -218,6 +243,11 @@ impl Epoch {
                     && stratum.homes.iter().chain(&stratum.stores).all(|id| stores.contains(id))
             })
     }
+}
+
+fn is_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
 }
 
 impl StoreSpec {

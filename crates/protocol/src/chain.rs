@@ -103,6 +103,17 @@ impl Chain {
         &self.roster
     }
 
+    /// What the terms of its next epoch must repeat: see [`Rotation::lasting`].
+    pub fn lasting(&self) -> BTreeSet<Hash> {
+        let later = self.records().filter_map(|record| record.change.rotation());
+        later.chain([&self.founding.rotation]).flat_map(|it| &it.lasting).copied().collect()
+    }
+
+    /// Whether it has a reset that `other` lacks.
+    pub fn resets_since(&self, other: &Self) -> bool {
+        self.after(self.shared_with(other)).any(|it| matches!(it.change, Change::Reset(..)))
+    }
+
     /// Chooses among this chain and those `heard` of.
     ///
     /// No device ever gives up a revocation that it has adopted. A stolen admin could otherwise fork
@@ -140,15 +151,14 @@ impl Chain {
         let mut trusted: BTreeSet<_> = other.roster.signers().collect();
         let mut roster = self.first(shared).roster;
         let was_admin: BTreeSet<_> = roster.signers().collect();
+        let mut is_closed = false;
         for Record { signer, change, .. } in self.after(shared) {
-            let ends_it = match change {
-                Change::Reset(reset, _) => {
-                    reset.supersedes.contains(&other.head) && self.keeps_revocations_of(other)
-                }
-                // Its closer looked for rivals, so whatever that admin forks later is a thief's.
-                Change::Close(_) => !roster.may_sign(first.signer),
-                _ => false,
-            };
+            // Its closer looked for rivals, so whatever that admin forks later is a thief's. If the
+            // fork revokes the closer, whoever signs after the closing vouches for it.
+            is_closed |= matches!(change, Change::Close(_)) && !roster.may_sign(first.signer);
+            let ends_it = is_closed
+                || matches!(change, Change::Reset(reset, _)
+                    if reset.supersedes.contains(&other.head) && self.keeps_revocations_of(other));
             roster = roster.apply(*signer, change).expect("a chain's records apply");
             if trusted.contains(signer) {
                 if ends_it {

@@ -170,6 +170,8 @@ impl Proven {
             && BTreeSet::from_iter(epoch.strata().map(|it| it.id)) == roster.epochs().collect()
             && epoch.ancestors.iter().all(|ancestor| parents.contains(&ancestor.id))
             && epoch.roots.iter().all(is_kits)
+            && epoch.is_coherent()
+            && epoch.lasting() == self.chain.lasting()
     }
 }
 

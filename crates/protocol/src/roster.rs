@@ -83,6 +83,9 @@ pub enum Refusal {
     /// It begins an epoch that has been before.
     #[error("it uses a key again")]
     ReusesAnEpoch,
+    /// It says that an admin has signed more rotations than there are epochs.
+    #[error("it counts rotations that cannot have been")]
+    OverstatesRotations,
     /// It closes the newest epoch or an unknown one, or empties one that is not closed.
     #[error("it ends an epoch out of turn")]
     EndsAnEpochEarly,
@@ -147,7 +150,10 @@ impl Roster {
             Change::Reset(reset, rotation) => {
                 reset.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))?;
                 for (admin, theirs) in &reset.rotations {
+                    // That admin would have to put a grant under every number in between.
                     let count = self.rotations.entry(*admin).or_default();
+                    let is_possible = theirs.saturating_sub(*count) as usize <= self.epochs.len();
+                    require(is_possible, Refusal::OverstatesRotations)?;
                     *count = (*theirs).max(*count);
                 }
                 self.rotate(signer, rotation)?;
@@ -163,8 +169,12 @@ impl Roster {
         past: &Past,
         rotation: &Rotation,
     ) -> Result<(), Refusal> {
+        let kit = self.kit;
         past.epochs.iter().try_for_each(|epoch| self.add_epoch(*epoch))?;
         self.restate(signer, rotation)?;
+        for root in rotation.admit.iter().filter(|it| it.sponsors.contains(&kit)) {
+            self.device(root.device)?.signer = kit;
+        }
         for (id, held) in &past.held {
             if let Some(revoked) = &mut self.device(*id)?.revoked {
                 revoked.epochs_held = revoked.epochs_held.min(*held);

@@ -83,8 +83,8 @@ impl Space {
         let root = enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?;
         let admit = vec![root_admission(&root)];
         epoch.roots.push(root);
-        let rotation =
-            Rotation { epoch: epoch.id(), admit, terms: epoch.hash(), ..Rotation::default() };
+        let mut rotation = Rotation { epoch: epoch.id(), admit, ..Rotation::default() };
+        rotation.name(&epoch, &BTreeSet::new());
         let founding =
             Founding { kit: kit_keys.id(), settings: Hash::of(&encode(&epoch.settings)), rotation };
         let founding = Start::Founded(Signed::new(&founding, space, &kit_keys));

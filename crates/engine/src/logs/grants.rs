@@ -200,10 +200,13 @@ impl State {
     /// Where the next grant of each admin would be, and of each removed one that is still heard.
     fn leads(&self) -> BTreeSet<Lead> {
         let top = &self.standing.top;
-        let counts = self.offer(top).rotations;
-        let issuers =
-            top.admins.iter().chain([&top.settings.kit.0]).chain(&self.authority.notes.heard_out);
-        issuers.map(|issuer| Lead::after(*issuer, &counts, &top.stratum.homes)).collect()
+        let (notes, counts) = (&self.authority.notes, self.offer(top).rotations);
+        let issuers = top.admins.iter().chain([&top.settings.kit.0]).chain(&notes.heard_out);
+        let leads =
+            self.authority.counts_in_doubt().into_iter().chain([&counts]).flat_map(|counts| {
+                issuers.clone().map(|issuer| Lead::after(*issuer, counts, &top.stratum.homes))
+            });
+        leads.collect()
     }
 }
 

@@ -13,10 +13,12 @@ use crate::{Result, Safeguard, Space, tasks::try_concurrently};
 const REPORTS_AT_ONCE: usize = 32;
 
 impl Space {
-    /// Reports the newest epoch if it has removed an admin, so as to stop listening to that one.
+    /// Reports the newest epoch if it follows a reset or an admin's removal, so as to stop looking for
+    /// grants where it used to.
     pub(crate) async fn part_from_removed_admins(&self) -> Result<()> {
         let is_due = self.with(|state| {
-            !state.authority.notes.heard_out.is_empty()
+            let authority = &state.authority;
+            (!authority.notes.heard_out.is_empty() || authority.counts_in_doubt().is_some())
                 && state.is_committed()
                 && !state.authority.is_forked
         });

@@ -56,6 +56,8 @@ pub(crate) struct Notes {
     pub reported: Option<EpochId>,
     /// The admins that have been removed since. Their grants are still looked for.
     pub heard_out: BTreeSet<Identity>,
+    /// The counts of rotations before the last reset. See [`Authority::counts_in_doubt`].
+    counted: BTreeMap<DeviceId, u32>,
     /// The removed admins whose mailboxes this one has read for the last time.
     pub last_read: BTreeSet<DeviceId>,
     /// Up to which of this admin's numbers every home store has a grant for every device.
@@ -109,6 +111,13 @@ impl Authority {
 
     pub fn roster(&self) -> &Roster {
         self.own.roster()
+    }
+
+    /// The counts of rotations before a reset that this device has not reported yet. A thief's reset
+    /// can overstate them, to hide another admin's grants.
+    pub fn counts_in_doubt(&self) -> Option<&BTreeMap<DeviceId, u32>> {
+        let is_reported = self.notes.reported == Some(self.roster().epoch());
+        Some(&self.notes.counted).filter(|counts| !counts.is_empty() && !is_reported)
     }
 
     /// This chain and its rivals, less those that another of them covers. Every admin that has heard
@@ -179,7 +188,14 @@ impl State {
         let Authority { own, notes, .. } = &mut self.authority;
         notes.heard_out.extend(own.signers());
         notes.heard_out.retain(|admin| !branch.roster().may_sign(admin.id()));
-        if branch.chain.chain().length_at(own.head()).is_none() {
+        let (before, after) = (own.chain.chain(), branch.chain.chain());
+        if notes.reported == Some(before.roster().epoch()) {
+            notes.counted.clear();
+        }
+        if notes.counted.is_empty() && after.resets_since(before) {
+            notes.counted = before.roster().rotations().clone();
+        }
+        if after.length_at(own.head()).is_none() {
             notes.published = 0;
         }
         *own = branch;

@@ -1,7 +1,5 @@
 //! The keys of the epochs. They form a line, except where a reset has taken in a rival's.
 
-mod inheritance;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -44,11 +42,10 @@ impl Epochs {
     }
 
     /// Adds a committed epoch and its ancestors, and returns whether it is new.
-    pub fn adopt(&mut self, tx: &mut Tx, mut epoch: Epoch) -> bool {
+    pub fn adopt(&mut self, tx: &mut Tx, epoch: Epoch) -> bool {
         if self.strata.contains_key(&epoch.id()) {
             return false;
         }
-        self.inherit(&mut epoch);
         for stratum in epoch.strata() {
             // The first description stands, so that a rogue epoch cannot rewrite its ancestors.
             self.strata.entry(stratum.id).or_insert_with(|| {

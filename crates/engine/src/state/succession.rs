@@ -133,7 +133,7 @@ impl State {
             }
             None => sides.iter().map(|side| side.epoch.as_deref()).collect::<Option<Vec<_>>>(),
         };
-        let earlier = earlier.ok_or(FORKED)?;
+        let mut earlier = earlier.ok_or(FORKED)?;
         let parents = Vec::from_iter(BTreeSet::from_iter(earlier.iter().map(|it| it.id())));
         let mut wish =
             Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
@@ -151,13 +151,16 @@ impl State {
             }
             None => extend(Change::Rotate(wish))?,
         };
+        // Where the sides describe one thing differently, the one that is continued stands.
+        let lasting = next.lasting();
+        earlier.sort_by_cached_key(|it| it.lasting() != lasting);
         let epoch = self.terms(next.roster(), &earlier, (key, parents), &papers)?;
         let mut record = next.records().next_back().expect("it was just added").clone();
         if let Change::Rotate(rotation)
         | Change::Reset(_, rotation)
         | Change::Upgrade(_, rotation) = &mut record.change
         {
-            rotation.terms = epoch.hash();
+            rotation.name(&epoch, &lasting);
         }
         Ok(Motion { record, epoch: Some(epoch), papers })
     }
@@ -245,11 +248,12 @@ impl State {
             earlier.iter().rev().flat_map(|it| it.strata()).map(|it| (it.id, it)),
         );
         let describe = |stratum: &Stratum| {
-            let known = self.epochs.strata.get(&stratum.id).map_or(stratum, |it| it);
+            // In format 1, nothing kept a tip from misdescribing its ancestors.
+            let known = self.epochs.strata.get(&stratum.id).filter(|_| self.awaits_upgrade());
             let emptied = self.standing.emptied.contains(&stratum.id);
             let excluded =
                 if emptied { BTreeSet::new() } else { excluded_from(stratum.id, roster) };
-            Stratum { emptied, excluded, ..known.clone() }
+            Stratum { emptied, excluded, ..known.map_or(stratum, |it| it).clone() }
         };
         strata.into_values().map(describe).collect()
     }

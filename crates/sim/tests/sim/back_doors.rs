@@ -4,14 +4,12 @@
 
 use std::time::Duration;
 
-use cranny_crack::Loot;
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
     document::{Body, Node as Placed, Version},
     enrolment::{Consent, Role},
-    envelope::wrap,
-    epoch::{Epoch, EpochId, Grant, Offer},
+    epoch::Epoch,
     keys::{DeviceKeys, Secret},
     manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
@@ -19,6 +17,8 @@ use cranny_format::{
 };
 use cranny_sim::{Cluster, Node, Setup, World, simulate};
 use rand::{SeedableRng, rngs::StdRng};
+
+use crate::rogue::{Plot, Rogue, address, admission, keys};
 
 const A_WHILE: Duration = Duration::from_secs(40);
 
@@ -59,51 +59,23 @@ fn theft(test: impl AsyncFnOnce(&mut Scene)) {
     });
 }
 
-fn keys(node: &Node) -> DeviceKeys {
-    node.steal_keys().as_ref().and_then(Loot::device_keys).unwrap()
-}
-
 impl Scene {
-    /// The record of the epoch that the honest admin writes in.
-    fn top(&self) -> Epoch {
-        let (loot, store) = (self.admin.steal_keys().unwrap(), self.cluster.store(0));
-        let commits = loot.epoch_keys().map(EpochKey::commit);
-        let commits =
-            commits.filter_map(|place| place.open::<Signed<Epoch>>(store.peek(place.name)?).ok());
-        let mut epochs = commits.map(|signed| signed.unverified().unwrap());
-        epochs.find(|epoch| epoch.id() == self.admin.space().status().epoch).unwrap()
+    /// The chain that the honest admin follows.
+    fn top(&self) -> Rogue {
+        Rogue::of(&self.cluster, &self.admin)
     }
 
-    /// Issues the epoch after `parent`, as `change` leaves it, and grants it to the victim.
-    fn issue(
-        &mut self,
-        issuer: &DeviceKeys,
-        parent: &Epoch,
-        change: impl FnOnce(&mut Epoch),
-    ) -> Epoch {
-        let (mut epoch, key) = (parent.clone(), EpochKey(Secret::random(&mut self.rng)));
-        epoch.ancestors.push(parent.stratum.clone());
-        epoch.stratum.parents = vec![parent.id()];
-        epoch.stratum.id = EpochId::new(&key, &epoch.stratum.parents);
-        epoch.stratum.key = key.clone();
-        epoch.issuer = issuer.id();
-        *epoch.rotations.entry(issuer.id()).or_default() += 1;
-        change(&mut epoch);
+    /// Continues a chain with a rotation, and grants that to the victim.
+    fn issue(&mut self, issuer: &DeviceKeys, parent: &Rogue, plot: Plot) -> Rogue {
+        self.issue_as((issuer, parent.next_number(issuer.id())), parent, plot)
+    }
 
-        let (space, victim, number) =
-            (epoch.settings.space, keys(&self.victim), epoch.rotations[&issuer.id()]);
-        let commit = key.commit().seal(&Signed::new(&epoch, space, issuer), &mut self.rng);
-        let Epoch { admins, rotations, stores: homes, .. } = epoch.clone();
-        let offer = Some(Offer { key: key.clone(), admins, rotations, homes, warden: None });
-        let grant = Signed::new(&Grant { to: victim.id(), number, offer }, space, issuer);
-        let name = issuer.pair(&victim.identity()).grant(space, issuer.id(), number);
-        let grant = wrap(&victim.wrap_key(), name, &grant, &mut self.rng).unwrap();
-        for store in self.world.stores() {
-            store.poke(key.commit().name, Some(commit.clone()));
-            store.poke(name, Some(grant.clone()));
-        }
-        self.rogue_keys.push(key);
-        epoch
+    fn issue_as(&mut self, issuer: (&DeviceKeys, u32), parent: &Rogue, plot: Plot) -> Rogue {
+        let mut rogue = parent.clone();
+        rogue.rotate(issuer.0, plot, &mut self.rng);
+        rogue.grant(&self.cluster, issuer, &address(&self.victim), &mut self.rng);
+        self.rogue_keys.push(rogue.epoch.stratum.key.clone());
+        rogue
     }
 
     /// Starts the stolen device's log in an epoch, with a new folder.
@@ -133,14 +105,17 @@ impl Scene {
         self.world.stores().iter().for_each(|store| store.poke(place.name, Some(entry.clone())));
     }
 
-    /// Revokes the stolen admin, and returns the epoch that is written in after `done`.
-    async fn revoke(&self) -> Epoch {
+    /// Revokes the stolen admin, and returns the chain that is followed after `done`.
+    async fn revoke(&self) -> Rogue {
         self.world.sleep(A_WHILE).await;
         self.admin.revoke_all(std::slice::from_ref(&self.stolen), Some(0)).await.unwrap();
         self.admin.reach(&self.stolen, Stage::Done).await;
         self.admin.write("after.txt", "a new source").await.unwrap();
         let top = self.top();
-        assert!(!self.rogue_keys.contains(&top.stratum.key), "the space is under the thief's key");
+        assert!(
+            !self.rogue_keys.contains(&top.epoch.stratum.key),
+            "the space is under the thief's key"
+        );
         top
     }
 }
@@ -148,8 +123,8 @@ impl Scene {
 #[test]
 fn a_thiefs_plain_rotation_is_followed_and_then_left() {
     theft(async |scene| {
-        let rogue = scene.issue(&keys(&scene.stolen), &scene.top(), |_| {});
-        let top = scene.revoke().await;
+        let rogue = scene.issue(&keys(&scene.stolen), &scene.top(), Plot::plain()).epoch;
+        let top = scene.revoke().await.epoch;
         assert!(top.ancestors.iter().any(|stratum| stratum.id == rogue.id()));
     });
 }
@@ -158,8 +133,11 @@ fn a_thiefs_plain_rotation_is_followed_and_then_left() {
 fn a_thief_cannot_become_the_recovery_kit() {
     theft(async |scene| {
         let (before, kit) = (scene.top(), (scene.spare.identity(), scene.spare.wrap_key()));
-        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.settings.kit = kit);
-        assert!(scene.revoke().await.settings == before.settings, "new keys go to the thief's kit");
+        scene.issue(&keys(&scene.stolen), &before, Plot::terms(|it| it.settings.kit = kit));
+        assert!(
+            scene.revoke().await.epoch.settings == before.epoch.settings,
+            "new keys go to the thief's kit"
+        );
     });
 }
 
@@ -167,9 +145,9 @@ fn a_thief_cannot_become_the_recovery_kit() {
 fn a_thief_cannot_hide_later_pickups_from_the_admins() {
     theft(async |scene| {
         let (before, warden) = (scene.top(), WardenKey::of(scene.spare.root()));
-        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.settings.warden = warden);
+        scene.issue(&keys(&scene.stolen), &before, Plot::terms(|it| it.settings.warden = warden));
         assert!(
-            scene.revoke().await.settings == before.settings,
+            scene.revoke().await.epoch.settings == before.epoch.settings,
             "tickets are sealed to the thief"
         );
     });
@@ -177,29 +155,37 @@ fn a_thief_cannot_hide_later_pickups_from_the_admins() {
 
 #[test]
 fn a_thief_cannot_enrol_a_device_that_has_no_sponsor() {
-    theft(async |scene| {
-        let (before, spare) = (scene.top(), scene.spare.clone());
-        let mut root = before.roots[0].clone();
-        (root.identity, root.wrap_key) = (spare.identity(), spare.wrap_key());
-        root.consent = Signed::new(&Consent(None), before.settings.space, &spare);
-        scene.issue(&keys(&scene.stolen), &before, |epoch| epoch.roots.push(root));
-        assert!(!scene.revoke().await.recipients.contains(&spare.id()), "the thief gets new keys");
-    });
+    // The record admits it in the kit's name, in nobody's, or not at all.
+    for (is_admitted, names_kit) in [(true, true), (true, false), (false, false)] {
+        theft(async |scene| {
+            let (before, spare) = (scene.top(), scene.spare.clone());
+            let (mut root, settings) = (before.epoch.roots[0].clone(), &before.epoch.settings);
+            (root.identity, root.wrap_key) = (spare.identity(), spare.wrap_key());
+            (root.consent, root.role) =
+                (Signed::new(&Consent(None), settings.space, &spare), Role::Writer);
+            let admitted = admission(&root, names_kit.then(|| settings.kit.0.id()));
+            let plot = Plot::terms(|epoch| epoch.roots.push(root))
+                .and(|record| record.admit.extend(is_admitted.then_some(admitted)));
+            scene.issue(&keys(&scene.stolen), &before, plot);
+            assert!(!scene.revoke().await.roster.is_in(spare.id()), "the thief gets new keys");
+        });
+    }
 }
 
 #[test]
 fn a_thief_cannot_rule_through_an_admin_that_was_never_enrolled() {
     theft(async |scene| {
         let (ghost, stolen) = (scene.spare.clone(), keys(&scene.stolen));
-        let mut epoch =
-            scene.issue(&stolen, &scene.top(), |epoch| epoch.admins.push(ghost.identity()));
+        let plot = Plot::terms(|epoch| epoch.admins.push(ghost.identity()));
+        let mut rogue = scene.issue(&stolen, &scene.top(), plot);
         // The ghost revokes the stolen device itself, so that its own epochs look safe.
         let mut haunt = |scene: &mut Scene| {
-            epoch = scene.issue(&ghost, &epoch, |epoch| {
+            let plot = Plot::terms(|epoch| {
                 epoch.admins.retain(|admin| *admin != stolen.identity());
-                epoch.revocations.insert(stolen.id(), [].into());
                 epoch.stratum.excluded.insert(stolen.id());
             });
+            let plot = plot.and(|record| record.revoke = [(stolen.id(), [].into())].into());
+            rogue = scene.issue_as((&ghost, scene.rogue_keys.len() as u32), &rogue, plot);
         };
         for round in 0..60 {
             haunt(scene);
@@ -251,10 +237,10 @@ fn a_thief_cannot_backdate_an_enrolment_to_before_the_theft() {
 #[test]
 fn a_thief_that_keeps_rotating_does_not_hold_done_back() {
     theft(async |scene| {
-        let (stolen, mut first) = (keys(&scene.stolen), scene.top());
+        let (stolen, first) = (keys(&scene.stolen), scene.top());
         scene.admin.revoke(&scene.stolen).await.unwrap();
-        for _ in 0..40 {
-            first.rotations = scene.issue(&stolen, &first, |_| {}).rotations;
+        for number in (first.next_number(stolen.id())..).take(40) {
+            scene.issue_as((&stolen, number), &first, Plot::plain());
             scene.world.sleep(Duration::from_secs(2)).await;
         }
         assert_eq!(scene.admin.stage(&scene.stolen), Some(Stage::Done));
@@ -264,7 +250,7 @@ fn a_thief_that_keeps_rotating_does_not_hold_done_back() {
 impl Scene {
     /// After `done`, has the thief issue an epoch with a new folder to a device that slept through
     /// the revocation, and wakes that device.
-    async fn ambush_sleeper(&mut self, change: impl FnOnce(&mut Epoch)) -> Node {
+    async fn ambush_sleeper(&mut self, plot: impl FnOnce(&Rogue) -> Plot<'static>) -> Node {
         let sleeper = self.cluster.join(&self.admin, Role::Writer).await;
         self.world.sleep(A_WHILE).await;
         sleeper.crash();
@@ -272,13 +258,12 @@ impl Scene {
         self.revoke().await;
 
         self.victim = sleeper.clone();
-        let rogue = self.issue(&stolen, &before, change);
+        let rogue = self.issue(&stolen, &before, plot(&before)).epoch;
         self.plant_folder(&stolen, &rogue);
         // Otherwise a stale store may hide the ambush.
         self.world.sleep(self.cluster.setup().profile.staleness).await;
         sleeper.start();
         sleeper.opened().await.unwrap();
-        self.world.sleep(A_WHILE / 2).await;
         sleeper
     }
 }
@@ -286,28 +271,37 @@ impl Scene {
 #[test]
 fn after_done_a_thief_cannot_write_to_a_device_that_slept_through_it() {
     theft(async |scene| {
-        let sleeper = scene.ambush_sleeper(|_| {}).await;
+        let sleeper = scene.ambush_sleeper(|_| Plot::plain()).await;
+        scene.world.sleep(A_WHILE / 2).await;
         sleeper.write("awake.txt", "a new source").await.unwrap();
         scene.admin.sync().await.unwrap();
         assert_eq!(sleeper.entries(), scene.admin.entries());
-        assert_eq!(sleeper.space().status().epoch, scene.top().id());
+        assert_eq!(sleeper.space().status().epoch, scene.top().epoch.id());
     });
 }
 
-/// This pins a limit. The sleeper cannot tell which of the two admins is the thief.
+/// This pins a limit. The sleeper cannot tell which of the two admins is the thief, so it neither
+/// saves nor sees anything new until the kit has signed.
 #[test]
 fn a_thief_that_revokes_its_revoker_stops_a_sleeper_and_learns_nothing() {
     theft(async |scene| {
-        let admin = keys(&scene.admin).identity();
-        let revoke_admin = |epoch: &mut Epoch| {
-            epoch.admins.retain(|other| *other != admin);
-            epoch.revocations.insert(admin.id(), epoch.recipients.clone());
-            epoch.stratum.excluded.insert(admin.id());
+        let admin = scene.admin.id();
+        let revoke_admin = |before: &Rogue| {
+            let everyone = before.roster.devices().keys().copied().collect();
+            Plot::record(|record| record.revoke = [(admin, everyone)].into())
         };
         let sleeper = scene.ambush_sleeper(revoke_admin).await;
         let refusal = sleeper.write("awake.txt", "a new source").await.unwrap_err();
-        assert!(refusal.to_string().contains("two admins have revoked each other"), "{refusal}");
+        assert!(refusal.to_string().contains("two have revoked each other"), "{refusal}");
         let loot = scene.stolen.steal_keys().unwrap();
-        assert!(loot.epoch_keys().all(|key| *key != scene.top().stratum.key));
+        assert!(loot.epoch_keys().all(|key| *key != scene.top().epoch.stratum.key));
+
+        sleeper.crash();
+        scene.cluster.recover().opened().await.unwrap();
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        sleeper.write("awake.txt", "a new source").await.unwrap();
+        scene.admin.sync().await.unwrap();
+        assert_eq!(sleeper.entries(), scene.admin.entries());
     });
 }

@@ -95,7 +95,7 @@ impl State {
             // An admin can name any sponsor. Until that one's own word is read, the admin answers.
             let vouched = sponsor.filter(|it| admitted.sponsors.contains(it));
             let kit = self.authority.own.chain.chain().founding().kit;
-            let signer = Some(admitted.signer).filter(|_| !admitted.sponsors.contains(&kit));
+            let signer = Some(admitted.signer).filter(|signer| *signer != kit);
             self.roster.enrol(
                 &mut update.tx,
                 &papers,

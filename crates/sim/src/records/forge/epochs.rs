@@ -42,7 +42,7 @@ impl Forger {
                 self.mutator.change(&EPOCH, &epoch, |it| kind == 6 || it.is_valid())?;
         }
         if let Change::Rotate(rotation) = &mut record.change {
-            rotation.terms = epoch.hash();
+            rotation.name(&epoch, &self.chain.chain().lasting());
         }
         let homes = epoch.stores.iter().filter(|store| epoch.stratum.homes.contains(&store.id));
         let (admins, rotations) = (epoch.admins.clone(), after.rotations().clone());

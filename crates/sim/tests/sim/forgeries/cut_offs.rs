@@ -1,9 +1,9 @@
 //! A cut-off is reported only if it took place.
 
 use cranny_engine::Stage;
-use cranny_format::{enrolment::Role, epoch::Epoch, manifest::Fact};
+use cranny_format::{enrolment::Role, manifest::Fact};
 
-use super::{Forger, keys, theft};
+use super::{Forger, Plot, keys, theft};
 use crate::script::{is_stored, secs, shares, team};
 
 #[test]
@@ -11,12 +11,10 @@ fn an_admin_that_was_denied_the_warden_key_reports_nothing_until_the_kit_has_cut
     theft(async |cluster| {
         let (founder, [deputy]) = team(cluster, [Role::Writer]).await;
         let mut forger = Forger::steal(cluster, &founder).await;
-        let promote = |epoch: &mut Epoch| {
-            epoch.stratum.roles.insert(deputy.id(), Role::Admin);
-            epoch.admins.push(keys(&deputy).identity());
-            epoch.recipients.insert(deputy.id());
-        };
-        forger.issue(&deputy, promote).await;
+        forger.chain.introduce(keys(&deputy).identity());
+        forger
+            .issue(&deputy, Plot::record(|it| it.roles = [(deputy.id(), Role::Admin)].into()))
+            .await;
         deputy.revoke(&founder).await.unwrap();
         cluster.world().sleep(secs(300)).await;
         let report = deputy.space().revocation(founder.id()).unwrap();
@@ -35,7 +33,7 @@ fn a_ticket_that_does_not_open_is_not_reported_cut_off_and_does_not_hold_done_ba
         let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
         let mut forger = Forger::steal(cluster, &stolen).await;
         // It is sealed for another device.
-        let (ticket, lease) = (forger.epoch.roots[0].ticket.clone(), secs(2));
+        let (ticket, lease) = (forger.chain.epoch.roots[0].ticket.clone(), secs(2));
         forger.append(vec![Fact::Pickup { ticket, lease }], Vec::new()).await;
         admin.revoke(&stolen).await.unwrap();
         admin.reach(&stolen, Stage::CutOff).await;

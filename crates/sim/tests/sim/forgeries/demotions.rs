@@ -75,16 +75,20 @@ fn a_demoted_admin_cannot_have_a_move_delete_a_document() {
 
 #[test]
 fn a_demoted_admin_cannot_enrol_an_admin() {
-    for syncs in [true, false] {
+    for (syncs, is_its_own) in [(true, true), (true, false), (false, true), (false, false)] {
         theft(async |cluster| {
             let mut scene = demote(cluster, [Role::Admin, Role::Writer], syncs).await;
             let (Scene { admin, demoted, forger, .. }, spare) = (&scene, spare_keys());
-            let enrolment = forger.enrolment(demoted, admin, spare.identity().pairing, Role::Admin);
+            let owner = if is_its_own { demoted } else { admin };
+            let enrolment = forger.enrolment(owner, admin, spare.identity().pairing, Role::Admin);
             scene.backdate(Fact::Enrol(Box::new(enrolment))).await;
             revoke(&scene.admin, &scene.demoted).await;
             let joiner = cluster.join(&scene.admin, Role::Writer).await;
+            // A writer may still ask for another writer of its own.
+            let is_allowed = |role| is_its_own && role == Role::Writer;
             for node in [&scene.admin, &joiner] {
-                assert!(node.space().devices().iter().all(|it| it.id != spare.id()));
+                let devices = node.space().devices();
+                assert!(devices.iter().all(|it| it.id != spare.id() || is_allowed(it.role)));
             }
         });
     }

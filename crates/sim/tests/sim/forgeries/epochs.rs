@@ -1,10 +1,10 @@
 //! A stolen admin's epoch says something else than its parent, where no honest one would.
 
-use cranny_format::enrolment::Role;
+use cranny_format::{chain::Reset, enrolment::Role};
 use cranny_sim::StoreProfile;
 
-use super::{Forger, readable, revoke_stolen, theft};
-use crate::script::{epoch, is_stored, secs, sees, shares, team, until};
+use super::{Forger, Plot, readable, revoke_stolen, theft};
+use crate::script::{STALENESS, epoch, is_stored, secs, sees, shares, team, until};
 
 #[test]
 fn a_stolen_admin_cannot_send_the_deletions_to_another_address() {
@@ -13,7 +13,7 @@ fn a_stolen_admin_cannot_send_the_deletions_to_another_address() {
         admin.write("plan", "a source").await.unwrap();
         let mut forger = Forger::steal(cluster, &stolen).await;
         let elsewhere = cluster.world().add_store(StoreProfile::default()).spec().url;
-        forger.issue(&admin, |epoch| epoch.stores[0].url = elsewhere).await;
+        forger.issue(&admin, Plot::terms(|epoch| epoch.stores[0].url = elsewhere)).await;
         revoke_stolen(&admin, &stolen).await;
         assert!(admin.space().stores().contains(&cluster.store(0).spec()));
         assert!(!shares(&stolen).into_iter().any(|share| is_stored(cluster, share)));
@@ -25,7 +25,10 @@ fn a_stolen_admin_cannot_send_the_deletions_to_another_address() {
 fn a_stolen_admin_cannot_make_later_joiners_look_revoked() {
     theft(async |cluster| {
         let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
-        Forger::steal(cluster, &stolen).await.issue(&admin, |epoch| epoch.roots.clear()).await;
+        Forger::steal(cluster, &stolen)
+            .await
+            .issue(&admin, Plot::terms(|epoch| epoch.roots.clear()))
+            .await;
         revoke_stolen(&admin, &stolen).await;
         let joiner = cluster.join(&admin, Role::Writer).await;
         joiner.write("after", "a new source").await.unwrap();
@@ -34,17 +37,54 @@ fn a_stolen_admin_cannot_make_later_joiners_look_revoked() {
 }
 
 #[test]
-fn a_stolen_admin_cannot_hide_anothers_grants_by_overstating_its_rotations() {
+fn a_stolen_admin_cannot_tell_a_sleeper_that_an_epoch_was_on_fewer_stores() {
     theft(async |cluster| {
         let (admin, [stolen, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
-        let mut forger = Forger::steal(cluster, &stolen).await;
-        forger.issue(&writer, |epoch| *epoch.rotations.get_mut(&admin.id()).unwrap() += 9).await;
-        let misled = epoch(&writer);
-        admin.space().revoke(&[stolen.id()], Some(0)).unwrap();
-        until(cluster, "the writer follows the admin", || epoch(&writer) != misled).await;
+        admin.machine().set_online(false);
+        stolen.space().set_role(writer.id(), Role::ReadOnly).unwrap();
         cluster.world().sleep(secs(120)).await;
-        writer.write("after", "a new source").await.unwrap();
-        sees(cluster, &admin, "after").await;
+        stolen.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let (commit, store) = (forger.chain.epoch.stratum.key.commit().name, cluster.store(0));
+        let saved = store.peek(commit);
+        cluster.world().stores().iter().for_each(|store| store.poke(commit, None));
+        cluster.world().sleep(STALENESS).await;
+        admin.machine().set_online(true);
+        let shrink = Plot::terms(|epoch| {
+            let parent = epoch.ancestors.last_mut().unwrap();
+            parent.stores.truncate(1);
+            parent.homes.clone_from(&parent.stores);
+        });
+        let before = epoch(&admin);
+        forger.issue(&admin, shrink).await;
+        assert_eq!(epoch(&admin), before);
+        cluster.world().stores().iter().for_each(|store| store.poke(commit, saved.clone()));
+        revoke_stolen(&admin, &stolen).await;
         assert_eq!(readable(cluster, &forger.loot).await, []);
     });
+}
+
+#[test]
+fn a_stolen_admin_cannot_hide_anothers_grants_by_overstating_its_rotations() {
+    for (excess, saves_first) in [(1, false), (1, true), (9, false), (u32::MAX / 2, false)] {
+        theft(async |cluster| {
+            let (admin, [stolen, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            let rotations =
+                [(admin.id(), forger.chain.next_number(admin.id()) - 1 + excess)].into();
+            let reset = Some(Reset { rotations, ..Reset::default() });
+            forger.issue(&writer, Plot { reset, ..Plot::plain() }).await;
+            let misled = epoch(&writer);
+            assert_eq!(misled != epoch(&admin), excess == 1);
+            if saves_first {
+                writer.write("before", "a source").await.unwrap();
+            }
+            admin.space().revoke(&[stolen.id()], Some(0)).unwrap();
+            until(cluster, "the writer follows the admin", || epoch(&writer) != misled).await;
+            cluster.world().sleep(secs(120)).await;
+            writer.write("after", "a new source").await.unwrap();
+            sees(cluster, &admin, "after").await;
+            assert_eq!(readable(cluster, &forger.loot).await, []);
+        });
+    }
 }

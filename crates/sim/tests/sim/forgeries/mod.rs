@@ -15,16 +15,16 @@ use cranny_format::{
     Signed,
     document::UploadId,
     enrolment::{Consent, Enrolment, Role},
-    envelope::wrap,
-    epoch::{Epoch, EpochId, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
     manifest::{Fact, LogEntry, Manifest},
-    names::EpochKey,
 };
 use cranny_sim::{Cluster, Node, simulate};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::script::{STALENESS, epoch_key, haul, log_end, secs, setup};
+use crate::{
+    rogue::{Plot, Rogue, address, keys},
+    script::{STALENESS, epoch_key, haul, log_end, secs, setup},
+};
 
 /// Runs a script under several seeds, which vary the order in which logs are read.
 fn theft(script: impl AsyncFn(&Cluster)) {
@@ -40,17 +40,6 @@ fn rng() -> StdRng {
 /// Keys of the thief's own making.
 fn spare_keys() -> DeviceKeys {
     DeviceKeys::new(Secret::random(&mut StdRng::seed_from_u64(8)))
-}
-
-fn keys(node: &Node) -> DeviceKeys {
-    node.steal_keys().unwrap().device_keys().unwrap()
-}
-
-/// The record of the epoch that a device writes in.
-fn top(cluster: &Cluster, node: &Node) -> Epoch {
-    let place = epoch_key(node).commit();
-    let commit = cluster.store(0).peek(place.name).unwrap();
-    place.open::<Signed<Epoch>>(commit).unwrap().unverified().unwrap()
 }
 
 /// The last manifest in a device's log.
@@ -70,8 +59,8 @@ struct Forger<'a> {
     cluster: &'a Cluster,
     keys: DeviceKeys,
     loot: Loot,
-    /// The epoch that the device was in.
-    epoch: Epoch,
+    /// The chain that the device followed.
+    chain: Rogue,
     /// The next manifest, with nothing in it.
     next: Manifest,
 }
@@ -79,12 +68,12 @@ struct Forger<'a> {
 impl<'a> Forger<'a> {
     async fn steal(cluster: &'a Cluster, node: &Node) -> Self {
         cluster.world().sleep(secs(1)).await;
-        let (epoch, position) = (top(cluster, node), log_end(cluster, node) as u64);
+        let (chain, position) = (Rogue::of(cluster, node), log_end(cluster, node) as u64);
         let next = Manifest {
             author: node.id(),
             sequence: node.space().status().written + 1,
             previous: if position > 0 { last(cluster, node).hash() } else { Default::default() },
-            epoch: epoch.id(),
+            epoch: chain.epoch.id(),
             position,
             time: 0,
             carried: Vec::new(),
@@ -93,14 +82,14 @@ impl<'a> Forger<'a> {
         };
         let (keys, loot) = (keys(node), node.steal_keys().unwrap());
         node.go_away();
-        Self { cluster, keys, loot, epoch, next }
+        Self { cluster, keys, loot, chain, next }
     }
 
     /// Signs the next manifest of the chain, as `change` leaves it.
     fn sign(&mut self, change: impl FnOnce(&mut Manifest)) -> Signed<Manifest> {
         let mut manifest = self.next.clone();
         change(&mut manifest);
-        let signed = Signed::new(&manifest, self.epoch.settings.space, &self.keys);
+        let signed = Signed::new(&manifest, self.chain.epoch.settings.space, &self.keys);
         (self.next.sequence, self.next.previous) = (manifest.sequence + 1, signed.hash());
         signed
     }
@@ -109,7 +98,7 @@ impl<'a> Forger<'a> {
     async fn append(&mut self, facts: Vec<Fact>, carried: Vec<Signed<Manifest>>) {
         let hashes = carried.iter().map(Signed::hash).collect();
         let manifest = self.sign(|it| (it.facts, it.carried) = (facts, hashes));
-        let place = self.epoch.stratum.key.log(self.keys.id(), self.next.position);
+        let place = self.chain.epoch.stratum.key.log(self.keys.id(), self.next.position);
         let entry = place.seal(&LogEntry { manifest, carried }, &mut rng());
         self.next.position += 1;
         let world = self.cluster.world();
@@ -119,7 +108,7 @@ impl<'a> Forger<'a> {
 
     /// Enrols the [`spare_keys`] under another pairing key, for the owner of `like`.
     fn enrolment(&self, like: &Node, by: &Node, pairing: [u8; 32], role: Role) -> Enrolment {
-        let (spare, space) = (spare_keys(), self.epoch.settings.space);
+        let (spare, space) = (spare_keys(), self.chain.epoch.settings.space);
         let member = by.space().devices().iter().find(|it| it.id == like.id()).unwrap().member;
         Enrolment {
             identity: Identity { pairing, ..spare.identity() },
@@ -127,42 +116,22 @@ impl<'a> Forger<'a> {
             consent: Signed::new(&Consent(Some(self.keys.id())), space, &spare),
             member,
             role,
-            epoch: self.epoch.id(),
-            rotations: self.epoch.rotations.clone(),
-            ..self.epoch.roots[0].clone()
+            epoch: self.chain.epoch.id(),
+            rotations: self.chain.roster.rotations().clone(),
+            ..self.chain.epoch.roots[0].clone()
         }
     }
 
-    /// Issues the next epoch, as `change` leaves it, and waits until `to` has taken it in.
-    async fn issue(&mut self, to: &Node, change: impl FnOnce(&mut Epoch)) {
-        let mut rng = StdRng::seed_from_u64(self.epoch.id().depth.into());
-        let (mut epoch, key) = (self.epoch.clone(), EpochKey(Secret::random(&mut rng)));
-        epoch.ancestors.push(self.epoch.stratum.clone());
-        epoch.stratum.parents = vec![self.epoch.id()];
-        epoch.stratum.id = EpochId::new(&key, &epoch.stratum.parents);
-        (epoch.stratum.key, epoch.issuer) = (key.clone(), self.keys.id());
-        *epoch.rotations.entry(epoch.issuer).or_default() += 1;
-        change(&mut epoch);
-
-        let (space, number) = (epoch.settings.space, epoch.rotations[&epoch.issuer]);
-        let commit = key.commit().seal(&Signed::new(&epoch, space, &self.keys), &mut rng);
-        let Epoch { admins, rotations, stores: homes, .. } = epoch.clone();
-        let offer = Some(Offer { key: key.clone(), admins, rotations, homes, warden: None });
-        for (to, wrap_key) in
-            [(keys(to).identity(), keys(to).wrap_key()), epoch.settings.kit.clone()]
-        {
-            let grant = Grant { to: to.id(), number, offer: offer.clone() };
-            let grant = Signed::new(&grant, space, &self.keys);
-            let name = self.keys.pair(&to).grant(space, epoch.issuer, number);
-            let grant = wrap(&wrap_key, name, &grant, &mut rng).unwrap();
-            for store in self.cluster.world().stores() {
-                store.poke(key.commit().name, Some(commit.clone()));
-                store.poke(name, Some(grant.clone()));
-            }
+    /// Issues the next epoch to the kit and to one device, and waits until that has looked at it.
+    async fn issue(&mut self, to: &Node, plot: Plot<'_>) {
+        let mut rng = StdRng::seed_from_u64(self.chain.epoch.id().depth.into());
+        let issuer = (&self.keys, self.chain.next_number(self.keys.id()));
+        self.chain.rotate(&self.keys, plot, &mut rng);
+        for to in [address(to), self.chain.epoch.settings.kit.clone()] {
+            self.chain.grant(self.cluster, issuer, &to, &mut rng);
         }
-        (self.next.epoch, self.next.position) = (epoch.id(), 0);
-        self.epoch = epoch;
-        to.call(async |space| space.refresh().await).await.unwrap();
+        (self.next.epoch, self.next.position) = (self.chain.epoch.id(), 0);
+        to.insist(async |space| space.refresh().await).await.unwrap();
     }
 }
 

@@ -8,7 +8,7 @@ use cranny_format::{
 };
 use cranny_sim::{Action, Cluster, Node, Verb};
 
-use super::{Forger, last_upload, readable, revoke_stolen, spare_keys, theft};
+use super::{Forger, Plot, last_upload, readable, revoke_stolen, spare_keys, theft};
 use crate::script::{epoch, is_content, on, revoke, team, until};
 
 /// An admin with a document, and the thief of another admin.
@@ -24,7 +24,7 @@ async fn scene(cluster: &Cluster) -> (Node, Node, Forger<'_>) {
 /// Deletes the markers, which would otherwise give the lie away.
 fn erase_markers(forger: &Forger<'_>) {
     for store in forger.cluster.world().stores() {
-        forger.epoch.strata().for_each(|it| store.poke(it.key.marker().name, None));
+        forger.chain.epoch.strata().for_each(|it| store.poke(it.key.marker().name, None));
     }
 }
 
@@ -39,7 +39,12 @@ fn epochs_that_a_stolen_admin_flags_as_empty_are_moved() {
     theft(async |cluster| {
         let (admin, stolen, mut forger) = scene(cluster).await;
         erase_markers(&forger);
-        forger.issue(&admin, |it| it.ancestors.iter_mut().for_each(|it| it.emptied = true)).await;
+        forger
+            .issue(
+                &admin,
+                Plot::terms(|it| it.ancestors.iter_mut().for_each(|it| it.emptied = true)),
+            )
+            .await;
         revoke_and_check(&admin, &stolen, &forger).await;
     });
 }
@@ -49,8 +54,8 @@ fn epochs_that_a_stolen_admin_reports_as_cleared_are_moved() {
     theft(async |cluster| {
         let (admin, stolen, mut forger) = scene(cluster).await;
         erase_markers(&forger);
-        forger.issue(&admin, |_| {}).await;
-        let below = forger.epoch.id();
+        forger.issue(&admin, Plot::plain()).await;
+        let below = forger.chain.epoch.id();
         forger.append(vec![Fact::Cleared { below, moves: true }], Vec::new()).await;
         admin.sync().await.unwrap();
         revoke_and_check(&admin, &stolen, &forger).await;
@@ -68,7 +73,7 @@ fn a_store_that_a_stolen_admin_calls_destroyed_is_cleared() {
             epoch.stratum.homes.retain(|it| *it != store);
             epoch.stratum.stores.retain(|it| *it != store);
         };
-        forger.issue(&admin, write_off).await;
+        forger.issue(&admin, Plot::terms(write_off)).await;
         revoke_and_check(&admin, &stolen, &forger).await;
     });
 }
@@ -83,7 +88,7 @@ fn pieces_that_a_stolen_writer_reported_of_an_earlier_move_are_moved() {
         admin.space().revoke(&[first.id()], Some(0)).unwrap();
         until(cluster, "a rotation", || epoch(&stolen) != before).await;
         let mut forger = Forger::steal(cluster, &stolen).await;
-        let (below, pieces) = (forger.epoch.id(), (0..JOB_PIECES).collect());
+        let (below, pieces) = (forger.chain.epoch.id(), (0..JOB_PIECES).collect());
         forger.append(vec![Fact::Progress { below, moves: true, pieces }], Vec::new()).await;
         admin.sync().await.unwrap();
         // In a large space it would not be among the few names that the admin asks for.
@@ -116,17 +121,17 @@ fn a_stolen_admin_cannot_have_a_made_up_admin_finish_its_revocation() {
     theft(async |cluster| {
         let (admin, stolen, mut forger) = scene(cluster).await;
         erase_markers(&forger);
-        forger.issue(&admin, |epoch| epoch.admins.push(spare_keys().identity())).await;
+        forger.issue(&admin, Plot::terms(|it| it.admins.push(spare_keys().identity()))).await;
         forger.keys = spare_keys();
         admin.start_idle();
         admin.opened().await.unwrap();
         let pretend = |epoch: &mut Epoch| {
             epoch.admins.retain(|it| it.id() != stolen.id());
-            epoch.revocations.insert(stolen.id(), [].into());
             epoch.stratum.excluded.insert(stolen.id());
             epoch.ancestors.iter_mut().for_each(|it| it.emptied = true);
         };
-        forger.issue(&admin, pretend).await;
+        let revoke = [(stolen.id(), [].into())].into();
+        forger.issue(&admin, Plot::terms(pretend).and(|it| it.revoke = revoke)).await;
         admin.start();
         admin.opened().await.unwrap();
         revoke_and_check(&admin, &stolen, &forger).await;

@@ -1,9 +1,9 @@
 //! Whom a revocation puts out, and that they stay out.
 
 use cranny_engine::Stage;
-use cranny_format::{enrolment::Role, epoch::Epoch, manifest::Fact};
+use cranny_format::{enrolment::Role, manifest::Fact};
 
-use super::{Forger, is_revoked, keys, readable, revoke_stolen, theft, top};
+use super::{Forger, Plot, Rogue, is_revoked, keys, readable, revoke_stolen, theft};
 use crate::script::{epoch, revoke, secs, team, until};
 
 #[test]
@@ -18,17 +18,12 @@ fn a_stolen_admin_cannot_undo_a_revocation() {
             let mut forger = Forger::steal(cluster, &stolen).await;
             admin.machine().set_online(true);
             // Its own request lapses with its role.
-            let demote_self_and_forget = |epoch: &mut Epoch| {
-                epoch.stratum.roles.insert(stolen.id(), Role::Writer);
-                epoch.admins.retain(|it| it.id() != stolen.id());
-                epoch.revocations.clear();
-                epoch.stratum.excluded.clear();
-                epoch.recipients.insert(first.id());
-            };
-            forger.issue(&admin, demote_self_and_forget).await;
+            let forget = Plot::terms(|epoch| epoch.stratum.excluded.clear());
+            let roles = [(stolen.id(), Role::Writer)].into();
+            forger.issue(&admin, forget.and(|record| record.roles = roles)).await;
             revoke_stolen(&admin, &stolen).await;
             admin.write("after", "a new source").await.unwrap();
-            assert!(!top(cluster, &admin).recipients.contains(&first.id()));
+            assert!(!Rogue::of(cluster, &admin).roster.is_in(first.id()));
             assert_eq!(admin.stage(&first), Some(Stage::Done));
             assert_eq!(readable(cluster, &loot).await, []);
         });
@@ -79,7 +74,8 @@ fn a_request_that_its_author_had_no_right_to_make_stays_void_after_a_promotion()
 #[test]
 fn since_now_does_not_drift_while_the_revoker_is_off() {
     theft(async |cluster| {
-        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        // The other admin lets the accomplice in.
+        let (admin, [stolen, _]) = team(cluster, [Role::Writer, Role::Admin]).await;
         admin.machine().set_online(false);
         admin.revoke(&stolen).await.unwrap();
         cluster.world().sleep(secs(10)).await;

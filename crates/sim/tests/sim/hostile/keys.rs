@@ -6,42 +6,37 @@ use cranny_format::{
     Signed,
     enrolment::{Answer, Request, Role, Welcome},
     envelope::wrap,
-    epoch::{Epoch, Grant, Offer},
     keys::MemberKey,
 };
 
 use super::scene::*;
+use crate::rogue::Rogue;
 
 #[test]
 fn a_key_of_the_stores_choosing_is_not_used() {
-    for signer_is_admin in [false, true] {
+    for by_admin in [[false, false], [false, true], [true, false], [true, true]] {
         attack(async |scene| {
             let admin = scene.admin.steal_keys().unwrap().device_keys().unwrap();
             let victim = scene.leak().0.device_keys().unwrap();
             let (space, stranger) = (scene.reader.space().id(), scene.stranger());
-            // The same objects, signed by the real admin, show that only the signature stops them.
-            let signer = if signer_is_admin { &admin } else { &stranger };
+            // The same objects, signed by the real admin, show that only the signatures stop them.
+            let [of_record, of_grant] = by_admin.map(|it| if it { &admin } else { &stranger });
             scene.admin.crash();
-            let mut epoch = scene.rogue_epoch(&stranger);
-            let number = epoch.rotations[&admin.id()] + 1;
-            epoch.rotations.insert(admin.id(), number);
-
-            let commit = epoch.stratum.key.commit();
-            let sealed = commit.seal(&Signed::new(&epoch, space, signer), &mut scene.rng);
-            scene.plant(commit.name, sealed);
-            let Epoch { admins, rotations, stores: homes, .. } = epoch.clone();
-            let offer =
-                Offer { key: epoch.stratum.key.clone(), admins, rotations, homes, warden: None };
-            let grant =
-                Signed::new(&Grant { to: victim.id(), number, offer: Some(offer) }, space, signer);
+            let number = Rogue::of(&scene.cluster, &scene.reader).next_number(admin.id());
+            let rogue = scene.rogue_epoch(of_record);
+            rogue.commit(&scene.cluster, &mut scene.rng);
+            let grant = Signed::new(&rogue.offer(victim.id(), number), space, of_grant);
             // The operator sees which name the victim polls, and wrapping needs only a public key.
-            let name = victim.pair(&admin.identity()).grant(space, admin.id(), number);
+            let name = victim.pair(&admin.identity()).grant(admin.id(), victim.id(), number);
             let wrapped = wrap(&victim.wrap_key(), name, &grant, &mut scene.rng).unwrap();
             scene.plant(name, wrapped);
 
             scene.world.sleep(A_WHILE).await;
             scene.reader.call(async |space| space.refresh().await).await.unwrap();
-            assert_eq!(scene.reader.space().status().epoch == epoch.id(), signer_is_admin);
+            assert_eq!(
+                scene.reader.space().status().epoch == rogue.epoch.id(),
+                by_admin == [true; 2]
+            );
         });
     }
 }
@@ -75,9 +70,9 @@ fn a_sponsor_cannot_be_impersonated_even_by_one_who_saw_the_invite() {
         let request: Request = invite.request().open(request).unwrap();
 
         let (stranger, to, place) = (scene.stranger(), request.identity.id(), invite.answer());
-        let (tips, member_key) =
-            (vec![scene.rogue_epoch(&stranger)], MemberKey(invite.secret.clone()));
-        let welcome = Welcome { to, tips, member_key, warden: None, seen: [].into() };
+        let (rogue, member_key) = (scene.rogue_epoch(&stranger), MemberKey(invite.secret.clone()));
+        let (history, epochs) = (rogue.history().clone(), vec![rogue.epoch]);
+        let welcome = Welcome { to, epochs, history, member_key, warden: None, seen: [].into() };
         let welcome = Signed::new(&welcome, invite.space, &stranger);
         for sponsor in [real, stranger.identity()] {
             let welcome = wrap(&request.wrap_key, place.name, &welcome, &mut scene.rng).unwrap();

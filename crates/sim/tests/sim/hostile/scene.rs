@@ -9,13 +9,14 @@ use cranny_format::{
     DocId, Name, Signed, VersionId,
     document::{Body, Node as Placed, Version},
     enrolment::Role,
-    epoch::{Epoch, EpochId},
     keys::{DeviceKeys, Secret},
     manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
 };
 use cranny_sim::{Backup, Cluster, Node, Setup, World, simulate};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::rogue::{Plot, Rogue};
 
 pub const PATH: &str = "sources/the-whistleblower.txt";
 pub const TEXT: &[u8] = b"She works on the third floor of the ministry.";
@@ -128,19 +129,11 @@ impl Scene {
         (bytes, blobs.collect())
     }
 
-    /// An epoch of the operator's making that follows the real one.
-    pub fn rogue_epoch(&mut self, issuer: &DeviceKeys) -> Epoch {
-        let commit = self.leak().1.commit();
-        let real: Signed<Epoch> =
-            commit.open(self.cluster.store(0).peek(commit.name).unwrap()).unwrap();
-        let mut epoch = real.unverified().unwrap();
-        epoch.ancestors.push(epoch.stratum.clone());
-        epoch.stratum.parents = vec![epoch.id()];
-        epoch.stratum.key = EpochKey(Secret::random(&mut self.rng));
-        epoch.stratum.id = EpochId::new(&epoch.stratum.key, &epoch.stratum.parents);
-        epoch.admins.push(issuer.identity());
-        epoch.recipients.insert(self.reader.id());
-        assert!(epoch.is_valid());
-        epoch
+    /// The real chain, with an epoch of the operator's making that `issuer` signs.
+    pub fn rogue_epoch(&mut self, issuer: &DeviceKeys) -> Rogue {
+        let mut rogue = Rogue::of(&self.cluster, &self.reader);
+        rogue.rotate(issuer, Plot::plain(), &mut self.rng);
+        assert!(rogue.epoch.is_valid());
+        rogue
     }
 }
