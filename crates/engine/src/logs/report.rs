@@ -8,15 +8,17 @@ use std::collections::BTreeSet;
 use cranny_format::{envelope::wrap, epoch::Report, keys::Identity};
 
 use super::EpochLease;
-use crate::{Result, Safeguard, Space, reach::Cover, tasks::try_concurrently};
+use crate::{Result, Safeguard, Space, tasks::try_concurrently};
 
 const REPORTS_AT_ONCE: usize = 32;
 
 impl Space {
-    /// Reports the newest epoch if it has removed an admin, so as to stop listening to that one.
+    /// Reports the newest epoch if it follows a reset or an admin's removal, so as to stop looking for
+    /// grants where it used to.
     pub(crate) async fn part_from_removed_admins(&self) -> Result<()> {
         let is_due = self.with(|state| {
-            !state.authority.notes.heard_out.is_empty()
+            let authority = &state.authority;
+            (!authority.notes.heard_out.is_empty() || authority.counts_in_doubt().is_some())
                 && state.is_committed()
                 && !state.authority.is_forked
         });
@@ -49,8 +51,9 @@ impl Space {
             let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
             let sealed = place.seal(&Report { epoch: epoch.id(), offer }, &mut rng);
             for homes in homes {
+                // One that was sent after the next epoch's would replace it.
                 self.reach
-                    .put_quorum(&Cover::READ_LEASE, homes, place.name, sealed.clone())
+                    .put_quorum(&self.cover(lease), homes, place.name, sealed.clone())
                     .await?;
             }
             Ok(())
