@@ -10,8 +10,9 @@ issuer's word.
 The first design assumed that stores with no compare-and-swap allow no agreement. That was a wrong guess.
 Disk Paxos needs only registers, and a wait of S after one's own put makes the reads fresh.
 
-`crates/protocol` is the design as pure code, and `crates/model` checks it. **The engine does not use it
-yet.**
+`crates/protocol` is the design as pure code. The engine runs it and `crates/model` checks it: 29,326
+states for four admins, 72,043 with a wiped home, 464,462 with a restored one and 742,099 with a thief who
+signs twice. A thief beside a third admin did not finish in 40 s, and is left to the simulator.
 
 ## The design
 
@@ -39,6 +40,15 @@ yet.**
 Rules 4 to 6 are one argument. A save is confirmed within a lease, after its report, and that lease saw
 no grant by the closer. So the report is there when the drain ends: either the device sees the closer's
 chain, or the closer sees the device's.
+
+## What the engine left out
+
+| part of the design | what was built, and why |
+|---|---|
+| tickets and requests as records | They stay in the logs. A member's cut-off of their own device needs no admin, and a ticket grants nothing. |
+| a `Close` for each epoch | The closing stays a manifest of the epoch's issuer. A ballot would add S to every `done`. A `Close` is signed afterwards, and only when an admin has gone, since only then can a fork be void. |
+| an `Emptied` record, and rule 9 | `done` still rests on the job's last manifest. The finishing admin looks again at whatever a leaver had a say in, which costs less than reopening it. |
+| any admin closes | Only the issuer does, by rule 4. Another takes over with a rotation of its own. |
 
 ## Options
 

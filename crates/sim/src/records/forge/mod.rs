@@ -81,8 +81,6 @@ pub(crate) struct Forger {
     /// What its epochs' logs have held that readers may have taken, oldest first.
     manifests: Vec<(Manifest, Signed<Manifest>)>,
     enrolments: BTreeMap<DeviceId, Enrolment>,
-    /// The keys that any thief has tried to enrol.
-    puppets: Vec<DeviceId>,
     mutator: Mutator,
     rng: StdRng,
 }
@@ -182,7 +180,6 @@ impl Forger {
             chain,
             manifests: log.into_iter().map(|it| (it.manifest, it.signed)).collect(),
             enrolments,
-            puppets: sources.puppets.iter().map(DeviceKeys::id).collect(),
             mutator,
             rng: own_rng,
         })
