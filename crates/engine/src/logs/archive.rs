@@ -73,6 +73,10 @@ impl Space {
                 {
                     state.give_up_closing(update, hash, &closing)
                 }
+                // An admin that was overtaken has archived all that this one did, on pages that are whole.
+                Err(Error::Missing) if state.has_archived(&closing) => {
+                    state.give_up_closing(update, hash, &closing)
+                }
                 // No admin is left that would replace it. Waiting would leave the thief in for good.
                 Err(Error::Missing) if state.is_last_admin() || state.is_astray(closing.below) => {
                     update.rare.push("a destroyed archive was given up");
