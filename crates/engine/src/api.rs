@@ -1,6 +1,6 @@
 //! The values that callers pass to a [`crate::Space`] and get back.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{fmt, io, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, MemberId, VersionId,
@@ -11,7 +11,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Blocker, Error, Stage, Warning};
 
 /// The settings of a new space.
 #[derive(Clone, Debug)]
@@ -271,30 +271,37 @@ pub struct DeviceInfo {
     pub revoked: bool,
 }
 
-/// How far a revocation has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Stage {
-    /// Nothing holds yet.
-    Pending,
-    /// The stock client and a copy of its disk fetch nothing more.
-    CutOff,
-    /// Nor does someone who took its live keys.
-    Done,
-}
-
-/// The state of one device's revocation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The state of one device's revocation. Only the engine makes one, from a
+/// [`cranny_protocol::revocation::Verdict`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Revocation {
     /// The device.
     pub device: DeviceId,
     /// What holds.
     pub stage: Stage,
-    /// What the next stage waits for, in words for people.
-    pub waiting_for: Option<String>,
+    /// What the next stage waits for.
+    pub waiting_for: Option<Awaited>,
     /// The failure that keeps it from advancing, if a step's latest attempt failed.
-    pub hindrance: Option<String>,
+    pub hindrance: Option<Error>,
     /// Devices that it enrolled recently. `done` waits until the user says since when it is lost.
     pub undecided: Vec<DeviceId>,
+}
+
+/// A step that a revocation waits for. Its words complete "waiting for".
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Awaited {
+    /// The step.
+    pub blocker: Blocker,
+    /// Why the latest attempt did not finish.
+    pub trouble: Option<Error>,
+}
+
+impl fmt::Display for Awaited {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.blocker.fmt(f)?;
+        self.trouble.iter().try_for_each(|trouble| write!(f, ", but {trouble}"))
+    }
 }
 
 /// How much a link gives away. The default is the least.
@@ -335,7 +342,7 @@ pub enum LinkStage {
 }
 
 /// A space at a glance. Making it touches no store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     /// This device.
     pub device: DeviceId,
@@ -350,7 +357,7 @@ pub struct Status {
     /// How old the newest news may be, or `None` if the stores have not been read in this run.
     pub news_age: Option<Duration>,
     /// Why writes are queued, or why news may be late.
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
     /// The stores in use.
     pub stores: Vec<StoreStatus>,
     /// Revocations that this device made, and others that are not done.

@@ -13,6 +13,7 @@ use cranny_format::{
     DeviceId, Name, StoreId,
     epoch::{StoreSpec, StoreState, StrongCredential},
 };
+use cranny_protocol::revocation::{Credential, Remedy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -54,19 +55,8 @@ pub struct Outstanding {
     pub delays: Stage,
 }
 
-/// What the user has to do next about an [`Outstanding`] credential.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Remedy {
-    /// The other devices still use it: give the space a new one, with [`Space::set_store`].
-    Replace,
-    /// Cancel it at the provider. That will be noticed.
-    Cancel,
-    /// Cancel the device's own credential, and say so with [`Space::confirm_cancelled`].
-    CancelAndConfirm,
-}
-
 impl Outstanding {
-    /// What the user has to do next.
+    /// What the user has to do next, with [`Space::set_store`] or [`Space::confirm_cancelled`].
     pub fn remedy(&self) -> Remedy {
         match &self.credential.secret {
             secret if secret.is_empty() => Remedy::CancelAndConfirm,
@@ -74,16 +64,16 @@ impl Outstanding {
             _ => Remedy::Cancel,
         }
     }
+}
 
-    /// Completes "waiting for".
-    pub(crate) fn step(&self) -> String {
-        let power = if self.credential.can_undelete { "undelete" } else { "list" };
-        let wish = match self.remedy() {
-            Remedy::Replace => "replace and cancel the credential",
-            Remedy::Cancel => "cancel the old credential",
-            Remedy::CancelAndConfirm => "confirm that you have cancelled the device's credential",
-        };
-        format!("you to {wish} for {}, which lets it {power}", self.store.url)
+impl From<&Outstanding> for Credential {
+    fn from(outstanding: &Outstanding) -> Self {
+        Self {
+            store: outstanding.store.url.clone(),
+            can_undelete: outstanding.credential.can_undelete,
+            delays: outstanding.delays,
+            remedy: outstanding.remedy(),
+        }
     }
 }
 

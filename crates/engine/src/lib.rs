@@ -43,9 +43,11 @@ mod tasks;
 mod upgrade;
 mod upkeep;
 mod waits;
+mod warning;
 
 pub use api::*;
-pub use credentials::{Outstanding, Remedy};
+pub use cranny_protocol::revocation::{Blocker, Remedy, Stage};
+pub use credentials::Outstanding;
 pub use entry::{EarlierPickups, Hindrance};
 pub use env::*;
 pub use error::{Error, Result};
@@ -53,3 +55,4 @@ pub use links::open_link;
 pub use permit::Lease;
 pub use reach::Urgency;
 pub use space::Space;
+pub use warning::{Obstacle, Warning};

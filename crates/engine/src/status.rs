@@ -2,15 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_format::{
-    DeviceId,
-    enrolment::{Profile, Role},
-    epoch::StoreState,
-    manifest::JOB_PIECES,
-};
+use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
 
 use crate::{
-    DeviceInfo, Error, MoveProgress, Revocation, Space, Stage, Status, StoreStatus,
+    DeviceInfo, MoveProgress, Revocation, Space, Status, StoreStatus, Warning,
     state::{
         State,
         archive::GivenUp,
@@ -35,34 +30,6 @@ impl Space {
 
         let top = &state.standing.top;
         let news_age = self.reader.covered().map(|covered| self.now().saturating_sub(covered));
-        let mut warnings: Vec<_> =
-            self.reach.check_running().and(state.check_writable()).err().into_iter().collect();
-        warnings.extend(self.duties.troubles().into_values());
-        let mut warnings: Vec<_> = warnings.iter().map(ToString::to_string).collect();
-        if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
-            warnings.push(
-                "others' changes may arrive late: the stores are slow, stale or unreachable".into(),
-            );
-        }
-        if self.writer.stores_went_back() {
-            warnings.push("the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device".into());
-        }
-        let lost = self.lost_files().unwrap_or_default();
-        if let Some((path, _)) = lost.first() {
-            let others = if lost.len() > 1 {
-                format!(" and {} more", lost.len() - 1)
-            } else {
-                String::new()
-            };
-            warnings.push(format!("the stores have lost {path}{others}; run `cranny check --repair` on a device that has the files"));
-        } else if self.has_shortfalls() {
-            warnings.push("some saved changes have fewer copies than they should; this device makes the rest when every store answers".into());
-        }
-        if self.has_lost_history(&state) {
-            warnings.push("some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there".into());
-        }
-        warnings.sort();
-        warnings.dedup();
         let in_use = |id| {
             top.stratum.stores.contains(id)
                 || state.live_epochs().any(|e| state.epochs.strata[&e].stores.contains(id))
@@ -86,7 +53,7 @@ impl Space {
             written: state.chains.get(self.me).head.sequence,
             saved: state.chains.surely_saved(),
             news_age,
-            warnings,
+            warnings: self.warnings(&state, news_age),
             stores: stores
                 .map(|store| StoreStatus {
                     url: store.url.clone(),
@@ -96,7 +63,7 @@ impl Space {
                 .collect(),
             revocations: revoked
                 .into_iter()
-                .map(|device| revocation(self, &state, *device))
+                .map(|device| self.judge_revocation(&state, *device))
                 .collect(),
             relaying: self.news.is_relaying(),
             rotating: self.admin.is_rotating(),
@@ -131,7 +98,30 @@ impl Space {
         let state = self.state.lock();
         let known =
             state.standing.revoked.contains(&device) || state.local.intents.contains_key(&device);
-        known.then(|| revocation(self, &state, device))
+        known.then(|| self.judge_revocation(&state, device))
+    }
+
+    fn warnings(&self, state: &State, news_age: Option<Duration>) -> Vec<Warning> {
+        let refusal = self.reach.check_running().and(state.check_writable()).err();
+        let troubles = refusal.into_iter().chain(self.duties.troubles().into_values());
+        let mut warnings: Vec<_> = troubles.map(Warning::from).collect();
+        if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
+            warnings.push(Warning::LateNews);
+        }
+        if self.writer.stores_went_back() {
+            warnings.push(Warning::StoresWentBack);
+        }
+        if let [(first, _), others @ ..] = &self.lost_files().unwrap_or_default()[..] {
+            warnings.push(Warning::LostFiles { first: first.clone(), others: others.len() });
+        } else if self.has_shortfalls() {
+            warnings.push(Warning::Shortfall);
+        }
+        if self.has_lost_history(state) {
+            warnings.push(Warning::LostHistory);
+        }
+        warnings.sort_by_cached_key(Warning::to_string);
+        warnings.dedup_by_key(|warning| warning.to_string());
+        warnings
     }
 
     /// Whether some manifests have long been missing. A thief can destroy the archive before
@@ -178,74 +168,4 @@ fn owner_name(state: &State, device: &Device) -> String {
     let sponsor = |of: &&Device| devices.get(&of.sponsor?).filter(|it| it.member == of.member);
     let first = std::iter::successors(Some(device), sponsor).take(devices.len()).last();
     first.unwrap_or(device).profile.member.clone()
-}
-
-fn revocation(space: &Space, state: &State, device: DeviceId) -> Revocation {
-    let devices = state.revoked_with(device);
-    let undecided = state.undecided(device);
-    let intent = state.local.intents.get(&device);
-    // A device that took no part relies on the admin, which clears the pickups before it says done.
-    let owed = state.cuts_owed();
-    // The admin also waits for its own cut-off before it closes the epochs that the device held.
-    let is_bystander = intent.is_none() && state.role(state.me) < Role::Admin;
-    let is_vouched = |id| state.is_locked_out(id) || is_bystander && state.is_gone(id);
-    let answers_for = |id: &&DeviceId| owed.contains(id) || !is_vouched(**id);
-    let cut_off =
-        devices.iter().filter(answers_for).all(|id| state.cut_reaches(*id, |cut| cut.quorum));
-    let knows_a_link = devices.iter().any(|id| state.knows_a_link(*id));
-    let done = cut_off
-        && !knows_a_link
-        && devices.iter().all(|id| state.is_locked_out(*id) && !owed.contains(id))
-        && intent.is_none_or(|intent| intent.stated)
-        && undecided.is_empty()
-        && state.strangers(device).is_empty();
-    let credential = state.outstanding_credentials(&devices).into_iter().next();
-    let allows = |stage| credential.as_ref().is_none_or(|credential| stage < credential.delays);
-    // A pickup that no ticket leads to opens nothing only once the old keys do not.
-    let keeps_a_pickup =
-        |id: &DeviceId| state.doubts.uncut.contains(id) && !state.is_locked_out(*id);
-    let stage = if done && allows(Stage::Done) {
-        Stage::Done
-    } else if cut_off && allows(Stage::CutOff) && !devices.iter().any(keeps_a_pickup) {
-        Stage::CutOff
-    } else {
-        Stage::Pending
-    };
-
-    let (cut_offs, duties) = (space.revoker.cut_off_troubles(), space.duties.troubles());
-    let cut_trouble = devices.iter().find_map(|id| cut_offs.get(id));
-    let steps = [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
-    let trouble =
-        cut_trouble.or_else(|| steps.iter().find_map(|duty| duties.get(duty)).filter(|_| cut_off));
-    let step = if !cut_off && is_bystander {
-        "an admin's device to confirm the cut-off, which may hold already"
-    } else if !cut_off {
-        "the device's keys to be gone from the home stores"
-    } else if state.authority.is_forked {
-        "an admin to settle keys that were changed side by side; if two admins have revoked each other, a third or the recovery kit must decide"
-    } else if state.acting_admins().next().is_none() {
-        "the recovery kit, because no admin's device is left"
-    } else if !devices.iter().all(|id| state.standing.top.stratum.excluded.contains(id)) {
-        "an admin's device to change the keys"
-    } else if !devices.iter().all(|id| state.is_gone(*id)) {
-        "writes under the old keys to finish, and an admin's device to collect them"
-    } else if !devices.iter().all(|id| state.is_locked_out(*id)) {
-        "old data to be moved under the new keys"
-    } else if knows_a_link {
-        "the links that the device could know to end"
-    } else if !undecided.is_empty() {
-        "you to say since when the device is lost, because it enrolled other devices recently"
-    } else if !state.strangers(device).is_empty() {
-        "an admin to revoke the device too, because it let other people's devices in after it was lost"
-    } else {
-        "every home store to confirm the deletion of the device's keys"
-    };
-    let waiting_for = trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}"));
-    let waiting_for = match credential {
-        Some(credential) if done || cut_off && !allows(Stage::CutOff) => Some(credential.step()),
-        _ => (!done).then_some(waiting_for),
-    };
-    let is_failure = |trouble: &&Error| !done && !matches!(trouble, Error::Waiting(_));
-    let hindrance = trouble.filter(is_failure).map(ToString::to_string);
-    Revocation { device, stage, waiting_for, hindrance, undecided }
 }

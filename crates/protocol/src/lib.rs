@@ -12,11 +12,12 @@
 //! | [`chain`] | a line of records; which of several to follow; ending a fork |
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
+//! | [`revocation`] | which evidence makes a revocation cut off, and which done |
 
 pub mod agreement;
 pub mod chain;
 pub mod letter;
 pub mod mailbox;
 pub mod proven;
-
+pub mod revocation;
 pub mod roster;

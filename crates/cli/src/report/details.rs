@@ -66,7 +66,7 @@ impl Details {
             json!({
                 "device": name(revocation.device),
                 "state": words::stage(revocation.stage),
-                "waiting_for": revocation.waiting_for,
+                "waiting_for": revocation.waiting_for.as_ref().map(ToString::to_string),
             })
         });
         let conflicts = self.conflicts().map(|(conflict, author)| {
@@ -89,7 +89,7 @@ impl Details {
             "conflicts": conflicts.collect::<Value>(),
             "skipped": skipped.collect::<Value>(),
             "waiting": waiting.collect::<Value>(),
-            "warnings": Vec::from_iter(space.warnings.iter().chain(&files.warnings).cloned().chain(notices.warnings())),
+            "warnings": Vec::from_iter(space.warnings.iter().map(ToString::to_string).chain(files.warnings.iter().cloned()).chain(notices.warnings())),
             "notices": notices.json(),
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
@@ -130,11 +130,11 @@ impl Details {
                 count(files.held_deletions, "deletion")
             ));
         }
+        let warnings = Vec::from_iter(space.warnings.iter().map(ToString::to_string));
         lines.extend(
-            space
-                .warnings
+            warnings
                 .iter()
-                .chain(files.warnings.iter().filter(|text| !space.warnings.contains(text)))
+                .chain(files.warnings.iter().filter(|text| !warnings.contains(text)))
                 .map(|text| words::sentence(&safe(text))),
         );
         lines.extend(few(space.revocations.iter().filter(|r| r.stage < Stage::Done).map(|r| {

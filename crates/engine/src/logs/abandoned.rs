@@ -14,7 +14,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Obstacle, Result, Space, Traffic,
     reach::Need,
     state::State,
     tables::{self, Table},
@@ -22,9 +22,7 @@ use crate::{
 };
 
 /// Why nothing is saved in an epoch that has been emptied.
-pub(crate) const ABANDONED: Error = Error::Waiting(
-    "the stores hold nothing under this device's keys any more, so a thief may have them; ask an admin to revoke any stolen device, and if that is done, join again in the same folder",
-);
+pub(crate) const ABANDONED: Error = Obstacle::Abandoned.error();
 
 /// How many earlier epochs are looked for. One of them is back if the stores were restored.
 const EARLIER_EPOCHS_MAX: usize = 8;

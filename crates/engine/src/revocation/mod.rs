@@ -3,7 +3,7 @@
 mod clear;
 mod cut_off;
 mod drain;
-
+mod evidence;
 mod hearsay;
 mod leeway;
 mod pieces;
@@ -11,7 +11,6 @@ mod powers;
 mod read_back;
 mod request;
 mod restored;
-
 mod share;
 mod turns;
 

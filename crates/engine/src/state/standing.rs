@@ -1,5 +1,5 @@
 //! What follows from the epochs, the roster and the closings: where to write, which logs to read,
-//! who is revoked, and whose revocation is done.
+//! and who is revoked.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,15 +22,13 @@ use super::{
     jobs::Jobs,
     roster::{Descendants, Roster},
 };
-use crate::{Error, Result, logs::abandoned::ABANDONED};
+use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
 
 /// Why nothing is written while no chain stands in for all the others.
-pub(crate) const FORKED: Error = Error::Waiting(
-    "admins have changed the keys side by side, and one must come online to settle that; if two have revoked each other, a third admin or the recovery kit must decide",
-);
+pub(crate) const FORKED: Error = Obstacle::Forked.error();
 
 /// The conclusions. They are a pure function of what the device has read.
 pub(crate) struct Standing {
@@ -226,17 +224,17 @@ impl State {
             return Err(FORKED);
         }
         if self.standing.revoked.contains(&self.me) {
-            return Err(Error::Waiting("this device is being revoked"));
+            return Err(Obstacle::BeingRevoked.error());
         }
 
         if self.is_abandoned() {
             return Err(ABANDONED);
         }
         if self.acting_admins().next().is_none() {
-            return Err(Error::Waiting("no admin's device is left; use the recovery kit"));
+            return Err(Obstacle::NoAdmin.error());
         }
         if !self.standing.is_clean() {
-            return Err(Error::Waiting("an admin's device must come online to change the keys"));
+            return Err(Obstacle::KeysUnchanged.error());
         }
         Ok(())
     }
@@ -258,22 +256,6 @@ impl State {
     pub fn owes_move(&self) -> bool {
         let top = &self.standing.top.stratum;
         self.live_epochs().any(|id| epochs::must_move(&self.epochs.strata[&id], top))
-    }
-
-    /// Whether every epoch whose key `device` could obtain is empty.
-    pub fn is_locked_out(&self, device: DeviceId) -> bool {
-        let excluded = |id: EpochId| self.epochs.strata[&id].excluded.contains(&device);
-        let destroyed = |store| {
-            self.standing.stores.get(store).is_some_and(|it| it.state == StoreState::Destroyed)
-        };
-        self.standing.revoked.contains(&device)
-            && self.live_epochs().all(excluded)
-            && !self.authority.is_forked
-            && self
-                .local
-                .resurfaced
-                .iter()
-                .all(|(epoch, store)| excluded(*epoch) || destroyed(store))
     }
 
     /// Whether `device` is revoked and can add nothing more to any open log.

@@ -14,7 +14,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Db, Error, Result, Space,
+    Db, Error, Obstacle, Result, Space,
     reach::{Cover, Need},
     state::{State, roster::Papers},
     tables::{self, Table},
@@ -23,9 +23,7 @@ use crate::{
 
 const SIGNS_AT_ONCE: usize = 256;
 
-const UNHEARD: Error = Error::Waiting(
-    "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space",
-);
+const UNHEARD: Error = Obstacle::UpgraderUnknown.error();
 
 /// A device, a number of this admin's under which it may look for a grant, and where.
 type Sign = (DeviceId, u32, Vec<StoreId>);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Error, Space, VersionRef};
+use cranny_engine::{Error, Obstacle, Space, VersionRef, Warning};
 use cranny_format::{
     DeviceId, Name,
     enrolment::Role,
@@ -35,9 +35,8 @@ pub(super) fn take_census(cluster: &Cluster) {
         let devices = space.devices();
         let is_admin = devices.iter().any(|it| it.id == space.device() && it.role == Role::Admin);
         // One that no epoch names yet can do nothing without the kit.
-        let is_unnamed =
-            |it: &String| it.contains("no admin's device") || it.contains("becomes an admin when");
-        node.state().is_admin = is_admin && !space.status().warnings.iter().any(is_unnamed);
+        let is_unnamed = || space.status().warnings.contains(&Warning::Obstacle(Obstacle::NoAdmin));
+        node.state().is_admin = is_admin && !is_unnamed();
         let mut history = cluster.history();
         history.owners.extend(devices.iter().map(|it| (it.id, it.member)));
         history.listed_revoked.extend(devices.iter().filter(|it| it.revoked).map(|it| it.id));

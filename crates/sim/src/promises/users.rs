@@ -1,6 +1,6 @@
 //! What the manual tells users to do once every fault has ended, and what they wait for.
 
-use cranny_engine::{Error, Outstanding, Space, Stage, Status};
+use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Status, Warning};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -36,7 +36,8 @@ impl Cluster {
         // Admins that have revoked each other ask for the kit, like a space with no admin.
         let is_admin = |node: &&&Node| {
             let Status { role, warnings, .. } = node.space().status();
-            role == Role::Admin && !warnings.iter().any(|warning| warning.contains("recovery kit"))
+            let kits = [Obstacle::Forked, Obstacle::NoAdmin, Obstacle::UpgraderUnknown];
+            role == Role::Admin && !kits.iter().any(|it| warnings.contains(&Warning::Obstacle(*it)))
         };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
             all_open?;
@@ -134,7 +135,7 @@ impl Cluster {
     /// asks, and revokes the others.
     pub(super) async fn leave_one_admin(&self) {
         let asks = |space: &Space| {
-            space.status().warnings.iter().any(|it| it.contains("revoke all admins but one"))
+            space.status().warnings.contains(&Warning::Obstacle(Obstacle::ArchiveUnreadable))
         };
         let staying = self.nodes().into_iter().filter(|node| !node.is_leaving());
         let open: Vec<_> = staying.filter_map(|node| Some((node.try_space()?, node))).collect();
@@ -177,9 +178,7 @@ impl Cluster {
 /// an admin, and runs `check --repair` there.
 async fn recover_history(admin: &Node, members: &[Node]) -> cranny_engine::Result<()> {
     let spaces = members.iter().filter_map(|node| Some((node, node.try_space()?)));
-    let asks = |(_, space): (&Node, Space)| {
-        space.status().warnings.iter().any(|warning| warning.contains("cranny role"))
-    };
+    let asks = |(_, space): (&Node, Space)| space.status().warnings.contains(&Warning::LostHistory);
     let best_read = spaces.clone().max_by_key(|(_, space)| space.heads().values().sum::<u64>());
     let Some((donor, _)) = best_read.filter(|_| spaces.clone().any(asks)) else { return Ok(()) };
     admin.history().count("lost history was asked for");

@@ -22,7 +22,7 @@ impl LocalFiles for Folder {
 }
 
 fn warns_of(node: &Node, what: &str) -> bool {
-    node.space().status().warnings.iter().any(|warning| warning.contains(what))
+    node.space().status().warnings.iter().any(|warning| warning.to_string().contains(what))
 }
 
 async fn restart(node: &Node) {

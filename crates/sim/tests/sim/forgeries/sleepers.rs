@@ -1,6 +1,6 @@
 //! A stolen admin hides the way to the new keys from a device that knows no other admin.
 
-use cranny_engine::Stage;
+use cranny_engine::{Obstacle, Stage, Warning};
 use cranny_format::{Name, enrolment::Role};
 use cranny_sim::{Cluster, Node};
 
@@ -13,9 +13,9 @@ fn erase(cluster: &Cluster, name: Name) {
 }
 
 async fn assert_saves_nothing(node: &Node) {
-    let refusal = node.write("after", "a new source").await.unwrap_err().to_string();
-    assert!(refusal.contains("a thief may have them"), "{refusal}");
-    assert!(node.space().status().warnings.contains(&refusal));
+    let refusal = node.write("after", "a new source").await.unwrap_err();
+    assert_eq!(refusal, Obstacle::Abandoned.error());
+    assert!(node.space().status().warnings.contains(&Warning::Obstacle(Obstacle::Abandoned)));
 }
 
 #[test]

@@ -1,0 +1,89 @@
+//! Gathering what [`cranny_protocol::revocation`] judges a revocation by. Nothing is decided here.
+
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    epoch::{EpochId, StoreState},
+};
+use cranny_protocol::revocation::{Evidence, Keys, Part, Target};
+
+use crate::{Awaited, Blocker, Error, Revocation, Space, state::State, upkeep::Duty};
+
+/// The duties that carry a revocation on after the cut-off, in that order.
+const LATER_STEPS: [Duty; 5] =
+    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
+
+impl State {
+    /// Whether every epoch whose key `device` could obtain is empty.
+    pub fn is_locked_out(&self, device: DeviceId) -> bool {
+        self.keys_of(device).are_useless()
+    }
+
+    fn keys_of(&self, device: DeviceId) -> Keys {
+        let holds = |id: EpochId| !self.epochs.strata[&id].excluded.contains(&device);
+        let is_destroyed = |store| {
+            self.standing.stores.get(store).is_some_and(|it| it.state == StoreState::Destroyed)
+        };
+        let mut resurfaced = self.local.resurfaced.iter();
+        Keys {
+            is_revoked: self.standing.revoked.contains(&device),
+            is_forked: self.authority.is_forked,
+            holds_newest: !self.standing.top.stratum.excluded.contains(&device),
+            holds_open: !self.is_gone(device),
+            holds_live: self.live_epochs().any(holds),
+            holds_resurfaced: resurfaced.any(|(id, store)| holds(*id) && !is_destroyed(store)),
+        }
+    }
+
+    /// What is known of the revocation of `lost`, with which `devices` go.
+    fn evidence(&self, lost: DeviceId, devices: &[DeviceId]) -> Evidence {
+        let owed = self.cuts_owed();
+        let target = |id: &DeviceId| Target {
+            keys: self.keys_of(*id),
+            is_cut: self.cut_reaches(*id, |cut| cut.quorum),
+            is_cut_owed: owed.contains(id),
+            hides_a_pickup: self.doubts.uncut.contains(id),
+            knows_a_link: self.knows_a_link(*id),
+        };
+        Evidence {
+            targets: devices.iter().map(target).collect(),
+            part: match self.local.intents.get(&lost) {
+                Some(intent) => Part::Requester { is_stated: intent.stated },
+                None if self.role(self.me) == Role::Admin => Part::Admin,
+                None => Part::Bystander,
+            },
+            has_admin: self.acting_admins().next().is_some(),
+            has_undecided: !self.undecided(lost).is_empty(),
+            has_strangers: !self.strangers(lost).is_empty(),
+            credential: self.outstanding_credentials(devices).first().map(Into::into),
+        }
+    }
+}
+
+impl Space {
+    /// How far a device's revocation has come, and what keeps it from advancing.
+    pub(crate) fn judge_revocation(&self, state: &State, device: DeviceId) -> Revocation {
+        let devices = state.revoked_with(device);
+        let evidence = state.evidence(device, &devices);
+        let verdict = evidence.judge();
+
+        let (mut cut_offs, mut duties) = (self.revoker.cut_off_troubles(), self.duties.troubles());
+        let is_cut_off = evidence.are_pickups_gone();
+        let trouble = devices
+            .iter()
+            .find_map(|id| cut_offs.remove(id))
+            .or_else(|| LATER_STEPS.iter().find_map(|it| duties.remove(it)).filter(|_| is_cut_off))
+            .filter(|_| !is_cut_off || evidence.work_left().is_some());
+        let awaited = |blocker: &Blocker| Awaited {
+            blocker: blocker.clone(),
+            trouble: trouble.clone().filter(|_| !matches!(blocker, Blocker::Credential(_))),
+        };
+        Revocation {
+            device,
+            stage: verdict.stage(),
+            waiting_for: verdict.blocker().map(awaited),
+            hindrance: trouble.filter(|trouble| !matches!(trouble, Error::Waiting(_))),
+            undecided: state.undecided(device),
+        }
+    }
+}

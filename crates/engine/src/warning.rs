@@ -1,0 +1,126 @@
+//! What a status warns of, as types, and the words for each.
+
+use cranny_format::DocPath;
+
+use crate::Error;
+
+/// Why writes are queued, why news may be late, or what the stores have lost.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    /// Someone has to act.
+    #[error("{}", .0.error())]
+    Obstacle(Obstacle),
+    /// The space has stopped, or a duty's latest attempt failed.
+    #[error("{0}")]
+    Trouble(Error),
+    /// The stores have not been read within the time that is promised.
+    #[error("others' changes may arrive late: the stores are slow, stale or unreachable")]
+    LateNews,
+    /// The end of this device's log is gone from the stores.
+    #[error(
+        "the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device"
+    )]
+    StoresWentBack,
+    /// No store has some content.
+    #[error(
+        "the stores have lost {first}{}; run `cranny check --repair` on a device that has the files",
+        if *others > 0 { format!(" and {others} more") } else { String::new() }
+    )]
+    LostFiles {
+        /// One file that needs it.
+        first: DocPath,
+        /// How many others do.
+        others: usize,
+    },
+    /// Some content is on too few stores.
+    #[error(
+        "some saved changes have fewer copies than they should; this device makes the rest when every store answers"
+    )]
+    Shortfall,
+    /// Some manifests have long been missing.
+    #[error(
+        "some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there"
+    )]
+    LostHistory,
+}
+
+/// A state of the space that this device cannot end by trying again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// No chain stands in for all the others.
+    Forked,
+    /// Someone has asked to revoke this device.
+    BeingRevoked,
+    /// The epoch that it would write in has been emptied.
+    Abandoned,
+    /// Every admin is revoked.
+    NoAdmin,
+    /// A revoked device holds the newest keys.
+    KeysUnchanged,
+    /// A page of the archive is on no store.
+    ArchiveUnreadable,
+    /// This admin cannot stop every device of format 1 from writing.
+    UpgraderUnknown,
+}
+
+impl Obstacle {
+    const ALL: [Self; 7] = [
+        Self::Forked,
+        Self::BeingRevoked,
+        Self::Abandoned,
+        Self::NoAdmin,
+        Self::KeysUnchanged,
+        Self::ArchiveUnreadable,
+        Self::UpgraderUnknown,
+    ];
+
+    /// What an operation that meets it fails with.
+    pub const fn error(self) -> Error {
+        Error::Waiting(match self {
+            Self::Forked => {
+                "admins have changed the keys side by side, and one must come online to settle that; if two have revoked each other, a third admin or the recovery kit must decide"
+            }
+            Self::BeingRevoked => "this device is being revoked",
+            Self::Abandoned => {
+                "the stores hold nothing under this device's keys any more, so a thief may have them; ask an admin to revoke any stolen device, and if that is done, join again in the same folder"
+            }
+            Self::NoAdmin => "no admin's device is left; use the recovery kit",
+            Self::KeysUnchanged => "an admin's device must come online to change the keys",
+            Self::ArchiveUnreadable => {
+                "the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one"
+            }
+            Self::UpgraderUnknown => {
+                "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space"
+            }
+        })
+    }
+}
+
+impl From<Error> for Warning {
+    fn from(error: Error) -> Self {
+        let obstacle = Obstacle::ALL.into_iter().find(|obstacle| obstacle.error() == error);
+        obstacle.map_or(Self::Trouble(error), Self::Obstacle)
+    }
+}
+
+impl Warning {
+    /// Whether its words include `text`.
+    pub fn contains(&self, text: &str) -> bool {
+        self.to_string().contains(text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_keeps_its_obstacle_and_its_words() {
+        for obstacle in Obstacle::ALL {
+            let warning = Warning::from(obstacle.error());
+            assert_eq!(warning, Warning::Obstacle(obstacle));
+            assert_eq!(warning.to_string(), obstacle.error().to_string());
+        }
+        assert_eq!(Warning::from(Error::Cloned), Warning::Trouble(Error::Cloned));
+    }
+}

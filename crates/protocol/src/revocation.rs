@@ -1,0 +1,397 @@
+//! How far a revocation has come: a pure function of the evidence.
+//!
+//! 1. It is cut off once no pickup of any of its devices can be opened.
+//! 2. It is done once, besides, nothing is left under any key that they could obtain.
+//! 3. A credential that can list or undelete holds either back until it is cancelled.
+//!
+//! Only [`Evidence::judge`] makes a [`Done`].
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// How far a revocation has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Nothing holds yet.
+    Pending,
+    /// The stock client and a copy of its disk fetch nothing more.
+    CutOff,
+    /// Nor does someone who took its live keys.
+    Done,
+}
+
+/// What one device knows about one revocation.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    /// The lost device, and those that go with it.
+    pub targets: Vec<Target>,
+    /// The part that the judging device has in it.
+    pub part: Part,
+    /// Whether there is an admin that nobody has asked to revoke.
+    pub has_admin: bool,
+    /// Whether the lost device enrolled others of which the user has yet to say if they stay.
+    pub has_undecided: bool,
+    /// Whether it let in other people's devices after it was lost, and they are still in.
+    pub has_strangers: bool,
+    /// The most pressing credential that a target may still use.
+    pub credential: Option<Credential>,
+}
+
+/// The part that a device has in a revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// Its user asked for it.
+    Requester {
+        /// Whether the request is in its log.
+        is_stated: bool,
+    },
+    /// It is an admin, and so repeats the cut-off.
+    Admin,
+    /// It has only the admins' word.
+    Bystander,
+}
+
+/// What is known of one device that goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    /// What its keys can still open.
+    pub keys: Keys,
+    /// Whether the judging device has itself seen too few shares left of each of its pickups.
+    pub is_cut: bool,
+    /// Whether the judging device has yet to see those shares gone from every home store.
+    pub is_cut_owed: bool,
+    /// Whether one of its tickets does not open, so that a pickup may remain.
+    pub hides_a_pickup: bool,
+    /// Whether it could know a link that has not ended.
+    pub knows_a_link: bool,
+}
+
+/// Which epochs a device could obtain the keys of.
+#[derive(Clone, Copy, Debug)]
+pub struct Keys {
+    /// Whether a record or a request revokes it.
+    pub is_revoked: bool,
+    /// Whether the chain has forked, so that there may be epochs which are not counted here.
+    pub is_forked: bool,
+    /// The newest.
+    pub holds_newest: bool,
+    /// One that is not closed.
+    pub holds_open: bool,
+    /// One that is not emptied.
+    pub holds_live: bool,
+    /// An emptied one whose objects a store has brought back.
+    pub holds_resurfaced: bool,
+}
+
+/// A credential that can list or undelete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credential {
+    /// The URL of its store.
+    pub store: String,
+    /// Whether it can undelete. Otherwise it can list.
+    pub can_undelete: bool,
+    /// The first stage that it holds back.
+    pub delays: Stage,
+    /// What ends that.
+    pub remedy: Remedy,
+}
+
+/// What the user has to do next about a [`Credential`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// The other devices still use it: give the space a new one.
+    Replace,
+    /// Cancel it at the provider. That will be noticed.
+    Cancel,
+    /// Cancel the device's own credential, and say so.
+    CancelAndConfirm,
+}
+
+/// What the evidence allows a device to say.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing holds yet.
+    Pending(Blocker),
+    /// The cut-off holds.
+    CutOff(Blocker),
+    /// Everything holds.
+    Done(Done),
+}
+
+/// Proof that no evidence was missing. Nothing outside this module can make one:
+///
+/// ```compile_fail,E0423
+/// let forged = cranny_protocol::revocation::Done(());
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Done(());
+
+/// What a revocation waits for. Its words complete "waiting for".
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Blocker {
+    /// The deletion of the pickups.
+    CutOff,
+    /// An admin's word that they are deleted.
+    AdminsWord,
+    /// A reset.
+    Fork,
+    /// The recovery kit.
+    NoAdmin,
+    /// An epoch without the targets.
+    Rotation,
+    /// The closing of the epochs that they held.
+    Drain,
+    /// The emptying of those epochs.
+    Move,
+    /// The end of their links.
+    Links,
+    /// The user's word on the devices that the lost one enrolled.
+    Undecided,
+    /// An admin's revocation of the strangers that it let in.
+    Strangers,
+    /// The last home stores' confirmation of the cut-off.
+    LastShares,
+    /// The cancellation of a credential.
+    Credential(Credential),
+}
+
+impl Keys {
+    /// Whether the device is revoked, and every epoch whose key it could obtain is empty.
+    pub fn are_useless(self) -> bool {
+        self.is_revoked && !self.is_forked && !self.holds_live && !self.holds_resurfaced
+    }
+}
+
+impl Evidence {
+    /// The stage that holds, with what the next one waits for.
+    pub fn judge(&self) -> Verdict {
+        assert!(!self.targets.is_empty(), "a revocation has a target");
+        let credential = |stage| {
+            self.credential.clone().filter(|it| it.delays <= stage).map(Blocker::Credential)
+        };
+        if !self.are_pickups_gone() {
+            let is_bystander = self.part == Part::Bystander;
+            return Verdict::Pending(if is_bystander {
+                Blocker::AdminsWord
+            } else {
+                Blocker::CutOff
+            });
+        }
+        if let Some(blocker) = credential(Stage::CutOff) {
+            return Verdict::Pending(blocker);
+        }
+        let Some(blocker) = self.work_left().or_else(|| credential(Stage::Done)) else {
+            return Verdict::Done(Done(()));
+        };
+        // A pickup that no ticket leads to opens nothing only once the old keys do not.
+        match self.any(|it| it.hides_a_pickup && !it.keys.are_useless()) {
+            true => Verdict::Pending(blocker),
+            false => Verdict::CutOff(blocker),
+        }
+    }
+
+    /// Whether every pickup that a ticket leads to is destroyed.
+    ///
+    /// An admin waits for its own cut-off before it closes an epoch that a target held, and clears
+    /// the pickups before it empties one. So either stands for the cut-off, where none is owed.
+    pub fn are_pickups_gone(&self) -> bool {
+        let is_vouched =
+            |keys: Keys| keys.are_useless() || self.part == Part::Bystander && !keys.holds_open;
+        self.targets.iter().all(|it| it.is_cut || !it.is_cut_owed && is_vouched(it.keys))
+    }
+
+    /// What remains after the cut-off, credentials apart.
+    pub fn work_left(&self) -> Option<Blocker> {
+        let is_unstated = self.part == Part::Requester { is_stated: false };
+        let lacking = first([
+            (self.any(|it| !it.keys.are_useless()), Blocker::Move),
+            (self.any(|it| it.knows_a_link), Blocker::Links),
+            (self.has_undecided, Blocker::Undecided),
+            (self.has_strangers, Blocker::Strangers),
+            (self.any(|it| it.is_cut_owed) || is_unstated, Blocker::LastShares),
+        ])?;
+        // These only explain why evidence is lacking.
+        let cause = first([
+            (self.any(|it| it.keys.is_forked), Blocker::Fork),
+            (!self.has_admin, Blocker::NoAdmin),
+            (self.any(|it| it.keys.holds_newest), Blocker::Rotation),
+            (self.any(|it| it.keys.holds_open), Blocker::Drain),
+        ]);
+        Some(cause.unwrap_or(lacking))
+    }
+
+    fn any(&self, holds: impl Fn(&Target) -> bool) -> bool {
+        self.targets.iter().any(holds)
+    }
+}
+
+fn first(blockers: impl IntoIterator<Item = (bool, Blocker)>) -> Option<Blocker> {
+    blockers.into_iter().find_map(|(applies, blocker)| applies.then_some(blocker))
+}
+
+impl Verdict {
+    /// What holds.
+    pub fn stage(&self) -> Stage {
+        match self {
+            Self::Pending(_) => Stage::Pending,
+            Self::CutOff(_) => Stage::CutOff,
+            Self::Done(_) => Stage::Done,
+        }
+    }
+
+    /// What the next stage waits for.
+    pub fn blocker(&self) -> Option<&Blocker> {
+        match self {
+            Self::Pending(blocker) | Self::CutOff(blocker) => Some(blocker),
+            Self::Done(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Blocker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::CutOff => "the device's keys to be gone from the home stores",
+            Self::AdminsWord => "an admin's device to confirm the cut-off, which may hold already",
+            Self::Fork => "an admin to settle keys that were changed side by side; if two admins have revoked each other, a third or the recovery kit must decide",
+            Self::NoAdmin => "the recovery kit, because no admin's device is left",
+            Self::Rotation => "an admin's device to change the keys",
+            Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
+            Self::Move => "old data to be moved under the new keys",
+            Self::Links => "the links that the device could know to end",
+            Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
+            Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost",
+            Self::LastShares => "every home store to confirm the deletion of the device's keys",
+            Self::Credential(Credential { store, can_undelete, remedy, .. }) => {
+                let power = if *can_undelete { "undelete" } else { "list" };
+                let wish = match remedy {
+                    Remedy::Replace => "replace and cancel the credential",
+                    Remedy::Cancel => "cancel the old credential",
+                    Remedy::CancelAndConfirm => "confirm that you have cancelled the device's credential",
+                };
+                return write!(f, "you to {wish} for {store}, which lets it {power}");
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Blocker::*, *};
+
+    /// The verdict on a finished revocation of two devices, after an edit to it and to the second.
+    fn judge(edit: impl FnOnce(&mut Evidence, &mut Target)) -> Verdict {
+        let keys = Keys {
+            is_revoked: true,
+            is_forked: false,
+            holds_newest: false,
+            holds_open: false,
+            holds_live: false,
+            holds_resurfaced: false,
+        };
+        let mut target = Target {
+            keys,
+            is_cut: true,
+            is_cut_owed: false,
+            hides_a_pickup: false,
+            knows_a_link: false,
+        };
+        let mut evidence = Evidence {
+            targets: vec![target],
+            part: Part::Requester { is_stated: true },
+            has_admin: true,
+            has_undecided: false,
+            has_strangers: false,
+            credential: None,
+        };
+        edit(&mut evidence, &mut target);
+        evidence.targets.push(target);
+        evidence.judge()
+    }
+
+    fn credential(delays: Stage) -> super::Credential {
+        let store = "https://dav.example".into();
+        super::Credential { store, can_undelete: false, delays, remedy: Remedy::Cancel }
+    }
+
+    #[test]
+    fn full_evidence_is_done_even_if_no_admin_is_left() {
+        assert_eq!(judge(|_, _| ()).stage(), Stage::Done);
+        assert_eq!(judge(|all, _| all.has_admin = false).stage(), Stage::Done);
+    }
+
+    #[test]
+    fn each_missing_piece_holds_done_back_and_is_named() {
+        type Edit = fn(&mut Evidence, &mut Target);
+        let cases: [(Edit, Blocker); 9] = [
+            (|_, it| it.keys.is_revoked = false, Move),
+            (|_, it| it.keys.is_forked = true, Fork),
+            (|_, it| it.keys.holds_live = true, Move),
+            (|_, it| it.keys.holds_resurfaced = true, Move),
+            (|_, it| it.knows_a_link = true, Links),
+            (|_, it| it.is_cut_owed = true, LastShares),
+            (|all, _| all.has_undecided = true, Undecided),
+            (|all, _| all.has_strangers = true, Strangers),
+            (|all, _| all.part = Part::Requester { is_stated: false }, LastShares),
+        ];
+        for (number, (edit, blocker)) in cases.into_iter().enumerate() {
+            assert_eq!(judge(edit), Verdict::CutOff(blocker), "case {number}");
+        }
+    }
+
+    #[test]
+    fn the_earliest_step_that_is_left_is_named() {
+        let at = |has_admin, holds_newest, holds_open| {
+            judge(|all, it| {
+                all.has_admin = has_admin;
+                it.keys = Keys { holds_newest, holds_open, holds_live: true, ..it.keys };
+            })
+        };
+        assert_eq!(at(false, true, true), Verdict::CutOff(NoAdmin));
+        assert_eq!(at(true, true, true), Verdict::CutOff(Rotation));
+        assert_eq!(at(true, false, true), Verdict::CutOff(Drain));
+        assert_eq!(at(true, false, false), Verdict::CutOff(Move));
+    }
+
+    #[test]
+    fn a_device_that_owes_the_cut_off_takes_nobodys_word_for_it() {
+        let owed = judge(|_, it| (it.is_cut, it.is_cut_owed) = (false, true));
+        assert_eq!(owed, Verdict::Pending(CutOff));
+        assert_eq!(judge(|_, it| it.is_cut = false).stage(), Stage::Done);
+    }
+
+    #[test]
+    fn only_a_bystander_takes_a_closing_for_the_cut_off() {
+        let uncut = |part, holds_open| {
+            judge(|all, it| {
+                (all.part, it.is_cut) = (part, false);
+                it.keys = Keys { holds_open, holds_live: true, ..it.keys };
+            })
+        };
+        assert_eq!(uncut(Part::Bystander, true), Verdict::Pending(AdminsWord));
+        assert_eq!(uncut(Part::Bystander, false), Verdict::CutOff(Move));
+        assert_eq!(uncut(Part::Admin, false), Verdict::Pending(CutOff));
+    }
+
+    #[test]
+    fn a_hidden_pickup_holds_the_cut_off_back_until_the_keys_are_useless() {
+        let early = judge(|_, it| (it.hides_a_pickup, it.keys.holds_live) = (true, true));
+        assert_eq!(early, Verdict::Pending(Move));
+        assert_eq!(judge(|_, it| it.hides_a_pickup = true).stage(), Stage::Done);
+    }
+
+    #[test]
+    fn a_credential_holds_back_its_stage_and_all_after_it() {
+        let with = |delays, holds_live| {
+            judge(|all, it| {
+                (all.credential, it.keys.holds_live) = (Some(credential(delays)), holds_live);
+            })
+        };
+        let blocker = |delays| Credential(credential(delays));
+        assert_eq!(with(Stage::CutOff, false), Verdict::Pending(blocker(Stage::CutOff)));
+        assert_eq!(with(Stage::CutOff, true), Verdict::Pending(blocker(Stage::CutOff)));
+        assert_eq!(with(Stage::Done, false), Verdict::CutOff(blocker(Stage::Done)));
+        assert_eq!(with(Stage::Done, true), Verdict::CutOff(Move));
+    }
+}
