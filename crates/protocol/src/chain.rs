@@ -147,15 +147,20 @@ impl Chain {
     /// Whether whoever follows this chain can forget `other`.
     pub fn covers(&self, other: &Self) -> bool {
         let shared = self.shared_with(other);
-        let Some(first) = other.after(shared).next() else { return true };
+        if shared == other.records.len() {
+            return true;
+        }
         let mut trusted: BTreeSet<_> = other.roster.signers().collect();
         let mut roster = self.first(shared).roster;
         let was_admin: BTreeSet<_> = roster.signers().collect();
+        // A thief may begin its fork with another admin's losing ballot.
+        let forkers = &was_admin & &other.after(shared).map(|record| record.signer).collect();
         let mut is_closed = false;
         for Record { signer, change, .. } in self.after(shared) {
-            // Its closer looked for rivals, so whatever that admin forks later is a thief's. If the
+            // Its closer looked for rivals, so whatever a removed admin forks later is a thief's. If the
             // fork revokes the closer, whoever signs after the closing vouches for it.
-            is_closed |= matches!(change, Change::Close(_)) && !roster.may_sign(first.signer);
+            is_closed |= matches!(change, Change::Close(_))
+                && forkers.iter().any(|id| !roster.may_sign(*id));
             let ends_it = is_closed
                 || matches!(change, Change::Reset(reset, _)
                     if reset.supersedes.contains(&other.head) && self.keeps_revocations_of(other));

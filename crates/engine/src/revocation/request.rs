@@ -39,7 +39,7 @@ impl Space {
             let asked_at = update.wall;
             for device in devices {
                 // The request may wait for days, and "now" must not move on meanwhile.
-                let enrolled = state.roster.children(*device).map(|(_, child)| child.seen_at);
+                let enrolled = state.children(*device).map(|(_, child)| child.seen_at);
                 let now = enrolled.fold(asked_at, u64::max).saturating_add(1);
                 let (since, decides) = (since.map(|it| it.min(now)), state.must_decide(*device));
                 state.edit_local(update, |local| {
@@ -224,7 +224,7 @@ impl State {
         let stays = |(id, device): &(DeviceId, &Device)| {
             intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
         };
-        self.roster.children(lost).filter(stays).map(|(id, _)| id).collect()
+        self.children(lost).filter(stays).map(|(id, _)| id).collect()
     }
 
     /// Other people's devices that `lost` enrolled after it went missing, by its owner's word. Only
@@ -249,7 +249,6 @@ impl State {
         };
         let forebears = self.forebears(self.me);
         let recent = self
-            .roster
             .children(lost)
             .filter(|(_, device)| device.seen_at + RECENT_SECONDS >= intent.asked_at);
         recent

@@ -178,12 +178,6 @@ impl Roster {
         let authors = version.authors();
         !authors.contains(&signer) && self.devices.range(authors).next().is_some()
     }
-
-    /// The devices that `sponsor` enrolled.
-    pub fn children(&self, sponsor: DeviceId) -> impl Iterator<Item = (DeviceId, &Device)> {
-        let devices = self.devices.iter().map(|(id, device)| (*id, device));
-        devices.filter(move |(_, device)| device.sponsor == Some(sponsor))
-    }
 }
 
 /// Adds revocations. They only accumulate: a device is spared only if every revoker spares it.

@@ -264,8 +264,12 @@ impl State {
         let is_new = |id: &&DeviceId| standing.revoked.contains(id) && chain.is_in(**id);
         let mut revocations = Revocations::new();
         for lost in standing.revoked.iter().filter(is_new) {
+            let mut unspared = BTreeSet::from_iter(self.children(*lost).map(|(id, _)| id));
+            unspared.retain(|id| standing.revocations.get(lost).is_none_or(|it| !it.contains(id)));
             let stays = |id: &DeviceId| {
-                self.roster.devices.contains_key(id) && !standing.revoked.contains(id)
+                self.roster.devices.contains_key(id)
+                    && !standing.revoked.contains(id)
+                    && !unspared.contains(id)
             };
             let children = chain.devices().iter().filter(|(_, it)| it.sponsors.contains(lost));
             let spared = BTreeSet::from_iter(children.map(|(id, _)| *id).filter(stays));

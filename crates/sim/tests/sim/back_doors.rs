@@ -7,6 +7,7 @@ use std::time::Duration;
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
+    chain::Change,
     document::{Body, Node as Placed, Version},
     enrolment::{Consent, Role},
     epoch::Epoch,
@@ -173,6 +174,23 @@ fn a_thief_cannot_enrol_a_device_that_has_no_sponsor() {
 }
 
 #[test]
+fn a_thief_cannot_have_a_reset_answer_for_its_accomplice() {
+    theft(async |scene| {
+        let (before, spare) = (scene.top(), scene.spare.clone());
+        scene.cluster.join(&scene.admin, Role::Writer).await;
+        let (mut root, settings) = (before.epoch.roots[0].clone(), &before.epoch.settings);
+        (root.identity, root.wrap_key, root.role) =
+            (spare.identity(), spare.wrap_key(), Role::Writer);
+        let admitted = admission(&root, Some(settings.kit.0.id()));
+        let plot = Plot::terms(|it| it.roots.push(root)).and(|it| it.admit.push(admitted));
+        scene.issue(&keys(&scene.stolen), &before, plot);
+        scene.world.sleep(A_WHILE).await;
+        assert!(scene.top().roster.is_in(spare.id()), "the fork is not reset");
+        assert!(!scene.revoke().await.roster.is_in(spare.id()), "the thief gets new keys");
+    });
+}
+
+#[test]
 fn a_thief_cannot_rule_through_an_admin_that_was_never_enrolled() {
     theft(async |scene| {
         let (ghost, stolen) = (scene.spare.clone(), keys(&scene.stolen));
@@ -250,15 +268,16 @@ fn a_thief_that_keeps_rotating_does_not_hold_done_back() {
 impl Scene {
     /// After `done`, has the thief issue an epoch with a new folder to a device that slept through
     /// the revocation, and wakes that device.
-    async fn ambush_sleeper(&mut self, plot: impl FnOnce(&Rogue) -> Plot<'static>) -> Node {
+    async fn ambush_sleeper(&mut self, plot: impl FnOnce(&mut Rogue) -> Plot<'static>) -> Node {
         let sleeper = self.cluster.join(&self.admin, Role::Writer).await;
         self.world.sleep(A_WHILE).await;
         sleeper.crash();
-        let (stolen, before) = (keys(&self.stolen), self.top());
+        let (stolen, mut before) = (keys(&self.stolen), self.top());
         self.revoke().await;
 
         self.victim = sleeper.clone();
-        let rogue = self.issue(&stolen, &before, plot(&before)).epoch;
+        let plot = plot(&mut before);
+        let rogue = self.issue(&stolen, &before, plot).epoch;
         self.plant_folder(&stolen, &rogue);
         // Otherwise a stale store may hide the ambush.
         self.world.sleep(self.cluster.setup().profile.staleness).await;
@@ -280,13 +299,27 @@ fn after_done_a_thief_cannot_write_to_a_device_that_slept_through_it() {
     });
 }
 
+#[test]
+fn after_done_a_thief_cannot_stop_a_sleeper_with_an_honest_admins_losing_ballot() {
+    theft(async |scene| {
+        let admin = keys(&scene.admin);
+        let lose = |before: &mut Rogue| {
+            before.sign(&admin, Change::Admit(Vec::new()));
+            Plot::plain()
+        };
+        let sleeper = scene.ambush_sleeper(lose).await;
+        sleeper.write("awake.txt", "a new source").await.unwrap();
+        assert_eq!(sleeper.space().status().epoch, scene.top().epoch.id());
+    });
+}
+
 /// This pins a limit. The sleeper cannot tell which of the two admins is the thief, so it neither
 /// saves nor sees anything new until the kit has signed.
 #[test]
 fn a_thief_that_revokes_its_revoker_stops_a_sleeper_and_learns_nothing() {
     theft(async |scene| {
         let admin = scene.admin.id();
-        let revoke_admin = |before: &Rogue| {
+        let revoke_admin = |before: &mut Rogue| {
             let everyone = before.roster.devices().keys().copied().collect();
             Plot::record(|record| record.revoke = [(admin, everyone)].into())
         };

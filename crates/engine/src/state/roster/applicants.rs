@@ -87,6 +87,19 @@ impl State {
         }
     }
 
+    /// The devices that `sponsor` answers for. Until a device's own sponsor is known, that is everyone
+    /// whom the chain names: a reset admits a rival's devices under its own signer.
+    pub fn children(&self, sponsor: DeviceId) -> impl Iterator<Item = (DeviceId, &super::Device)> {
+        let devices = self.roster.devices.iter().map(|(id, device)| (*id, device));
+        devices.filter(move |(id, device)| {
+            let admitted = self.authority.roster().devices().get(id);
+            let named =
+                admitted.filter(|it| it.signer != sponsor && it.sponsors.contains(&sponsor));
+            device.sponsor == Some(sponsor)
+                || named.is_some_and(|it| device.sponsor.is_none_or(|by| by == it.signer))
+        })
+    }
+
     fn seat(&mut self, update: &mut Update, hash: Hash) -> Result<()> {
         let Applicant { device, sponsor, seen_at, .. } = self.roster.applicants[&hash];
         let Some(admitted) = self.authority.roster().devices().get(&device) else { return Ok(()) };
