@@ -1,40 +1,67 @@
 //! Starts each target's corpus from well-formed samples.
 
 #[allow(dead_code)]
-#[path = "../../crates/format/tests/format/samples.rs"]
+#[path = "../../crates/format/tests/format/samples/mod.rs"]
 mod samples;
 
 use std::{fs, io, path::Path};
 
 use cranny_format::{
     Signed,
+    chain::{Change, Record, Rotation},
     code::{Kit, Signpost},
     encode,
-    enrolment::Welcome,
+    enrolment::Role,
     envelope::wrap,
-    epoch::Grant,
+    epoch::EpochId,
     layout::Pieces,
     link::Link,
     pickup::Share,
 };
-use samples::*;
+use samples::{chain::second_terms, *};
 
 fn main() -> io::Result<()> {
-    let (to, signer, warden) = (laptop().id(), admin().identity(), None);
-    let grant = Grant { to, number: 2, offer: Some(offer()) };
-    let welcome =
-        Welcome { to, tips: vec![epoch()], member_key: member_key(), warden, seen: vector() };
+    let (signer, grant) = (admin().identity(), chain::grant());
     write(
         "records",
         [
             encode(&(0u8, manifest())),
             encode(&(1u8, archive_page())),
             encode(&(2u8, epoch())),
-            encode(&(3u8, welcome)),
+            encode(&(3u8, chain::welcome())),
             encode(&(4u8, log_entry())),
             encode(&(5u8, signer, Signed::new(&grant, space(), &admin()))),
             encode(&(6u8, "desk/scoop.txt")),
             encode(&(7u8, grant)),
+            encode(&(17u8, chain::message())),
+            encode(&(18u8, former::epoch())),
+            encode(&(19u8, former::grant())),
+            encode(&(20u8, former::welcome())),
+        ],
+    )?;
+
+    let step = |signed: &Signed<_>| {
+        let Record { change, .. } = signed.unverified().unwrap();
+        (0u8, change)
+    };
+    let steps = Vec::from_iter(chain::records().iter().map(step));
+    // The laptop becomes an admin, and then each of the two revokes the other.
+    let rotate = |signer: u8, depth, rotation| {
+        (signer, Change::Rotate(Rotation { epoch: EpochId { depth, tag: [0; 8] }, ..rotation }))
+    };
+    let roles = [(laptop().id(), Role::Admin)].into();
+    let shared = [steps[0].clone(), rotate(0, 1, Rotation { roles, ..Rotation::default() })];
+    let revoke =
+        |id| Rotation { revoke: [(id, [laptop().id()].into())].into(), ..Rotation::default() };
+    let feud = [[rotate(0, 2, revoke(laptop().id()))], [rotate(1, 3, revoke(admin().id()))]];
+    write(
+        "chains",
+        [
+            encode(&(0u8, chain::commit())),
+            encode(&(0u8, second_terms(), chain::upgraded())),
+            encode(&(1u8, second_terms(), false, &steps[..1], [&steps[1..], &steps[4..]].to_vec())),
+            encode(&(1u8, second_terms(), true, &steps[5..], [&steps[2..]].to_vec())),
+            encode(&(1u8, second_terms(), false, &shared[..], Vec::from(feud.map(Vec::from)))),
         ],
     )?;
 

@@ -11,13 +11,15 @@ use cranny_format::{
     document::Content,
     encode,
     enrolment::{Answer, Request, Welcome},
-    epoch::{Appointment, Epoch, Grant, Rival},
+    epoch::{Epoch, Grant, Report},
+    former,
     limits::CHUNK_BYTES_MAX,
     link::Edition,
     manifest::{Fact, LogEntry, Manifest},
     news::{Board, Digest, Ring},
     pickup::{Anchor, Ticket},
 };
+use cranny_protocol::letter::Message;
 use serde::{Serialize, de::DeserializeOwned};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -28,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             page.iter().flat_map(|r| &r.facts).for_each(check_fact)
         }),
         2 => parse(bytes, |epoch: Epoch| check_epoch(&epoch)),
-        3 => parse(bytes, |welcome: Welcome| welcome.tips.iter().for_each(check_epoch)),
+        3 => parse(bytes, |welcome: Welcome| welcome.epochs.iter().for_each(check_epoch)),
         4 => parse(bytes, |entry: LogEntry| {
             entry.manifest.unverified().into_iter().for_each(check_manifest)
         }),
@@ -45,8 +47,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         13 => parse::<Board>(bytes, drop),
         14 => parse::<Digest>(bytes, drop),
         15 => parse::<Edition>(bytes, drop),
-        16 => parse::<Appointment>(bytes, drop),
-        17 => parse::<Vec<Rival>>(bytes, drop),
+        16 => parse::<Report>(bytes, drop),
+        17 => parse::<Message>(bytes, drop),
+        18 => parse(bytes, |epoch: former::Epoch| {
+            check_epoch(&epoch.terms());
+            epoch.endorsed_settings(epoch.terms().settings.space);
+        }),
+        19 => parse::<former::Grant>(bytes, drop),
+        20 => parse::<former::Welcome>(bytes, drop),
         _ => {}
     }
 });

@@ -2,8 +2,7 @@
 //!
 //! A sealed object is `version | salt | AES-256-GCM(payload)`. Its key is derived from the place's
 //! read key, the object's name and the salt, so no key meets two messages and a store cannot serve
-//! one object in place of another. A wrapped object is `version | HPKE(record)`, bound to its name,
-//! and a bundle is `version | list of wrapped objects`.
+//! one object in place of another. A wrapped object is `version | HPKE(record)`, bound to its name.
 
 use std::ops::Range;
 
@@ -14,14 +13,13 @@ use hpke::{
     kem::XWing,
 };
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
     FORMAT_VERSION, FormatError, Name, decode, encode,
-    encoding::at_most,
     keys::{DeviceKeys, Secret, WrapKey},
-    limits::{BUNDLE_PARTS_MAX, RECORD_BYTES_MAX},
+    limits::RECORD_BYTES_MAX,
 };
 
 const SALT_BYTES: usize = 16;
@@ -175,19 +173,6 @@ pub fn unwrap<T: DeserializeOwned>(
     wrapped: &[u8],
 ) -> Result<T, FormatError> {
     unwrap_with::<XWing, T>(&keys.unwrap_seed(), &name.0, wrapped)
-}
-
-/// Joins wrapped objects into one, which does not say whom they are for.
-pub fn bundle(wrapped: &[Bytes]) -> Bytes {
-    encode(&(FORMAT_VERSION, wrapped)).into()
-}
-
-/// Reverses [`bundle`]. Nothing vouches for the parts until one is unwrapped.
-pub fn unbundle(bundle: &[u8]) -> Result<Vec<Bytes>, FormatError> {
-    #[derive(Deserialize)]
-    struct Parts(#[serde(deserialize_with = "at_most::<BUNDLE_PARTS_MAX, _, _>")] Vec<Bytes>);
-
-    decode(after_version(bundle)?).map(|Parts(parts)| parts)
 }
 
 pub(crate) fn wrap_with<K: Kem>(

@@ -57,6 +57,3 @@ pub const LINK_PART_BYTES: usize = 8 << 20;
 
 /// The most parts in a link's copy. Ending a link deletes every name that it could have used.
 pub const LINK_PARTS_MAX: usize = 128;
-
-/// The most wrapped objects in a bundle. A reader tries its key on each.
-pub const BUNDLE_PARTS_MAX: usize = 64;

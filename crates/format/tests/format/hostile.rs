@@ -1,18 +1,22 @@
 //! Objects that are authentic, or nearly, and must still be refused.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    DocPath, FormatError, Hash, Signed, SpaceId,
+    DocPath, FormatError, Hash, Signed, SpaceId, StoreId,
+    chain::{Change, Commit, Founding, History, Record, Start},
     code::Invite,
     decode, encode,
+    enrolment::Enrolment,
     envelope::{sealed_size, unwrap, wrap},
-    epoch::{Endorsement, Epoch},
+    epoch::Epoch,
+    former::Endorsement,
     limits::{CODE_BYTES_MAX, LEASE_MAX},
     manifest::{Fact, LogEntry, Manifest},
     names::EpochKey,
     pickup::{SealedTicket, Ticket, WardenKey},
 };
+use cranny_protocol::{proven::Proven, roster::Refusal};
 
 use crate::samples::*;
 
@@ -44,7 +48,7 @@ fn a_signature_holds_for_no_other_signer_space_or_kind() {
     assert_eq!(signed.verify(space(), &signer), Ok(()));
     assert_eq!(signed.verify(space(), &laptop().identity()), Err(FormatError::Forged));
     assert_eq!(signed.verify(SpaceId([9; 16]), &signer), Err(FormatError::Forged));
-    let recast: Signed<Epoch> = decode(&encode(&signed)).unwrap();
+    let recast: Signed<Record> = decode(&encode(&signed)).unwrap();
     assert_eq!(recast.verify(space(), &signer), Err(FormatError::Forged));
 }
 
@@ -80,7 +84,7 @@ fn sealing_twice_shares_no_key_stream() {
 
 #[test]
 fn padding_leaves_eight_sizes_to_a_doubling() {
-    let sizes: std::collections::BTreeSet<_> = (65537..=131072).map(sealed_size).collect();
+    let sizes: BTreeSet<_> = (65537..=131072).map(sealed_size).collect();
     assert_eq!(sizes.len(), 8);
     assert_eq!(sealed_size(0), sealed_size(256));
 }
@@ -122,22 +126,104 @@ fn an_overlong_code_is_refused_unread() {
     assert_eq!(text.parse::<Invite>(), Err(FormatError::TooLarge));
 }
 
+/// What an admin might do to an epoch's terms, and only the kit may.
+const USURPATIONS: [fn(&mut Epoch); 4] = [
+    |epoch| epoch.settings.history = Duration::ZERO,
+    |epoch| epoch.settings.kit = (admin().identity(), admin().wrap_key()),
+    |epoch| epoch.roots[0].wrap_key = kit().wrap_key(),
+    |epoch| epoch.roots.push(Enrolment { lease: LEASE_MAX, ..enrolment() }),
+];
+
+fn is_believed(Commit { epoch, history }: Commit) -> bool {
+    Proven::new(space(), history, None).is_ok_and(|chain| chain.vouches_for(&epoch))
+}
+
 #[test]
 fn only_the_kit_can_change_the_settings_or_add_a_root() {
-    let changes: [fn(&mut Epoch); 4] = [
-        |epoch| epoch.settings.history = Duration::ZERO,
-        |epoch| epoch.roots[0].wrap_key = admin().wrap_key(),
-        |epoch| epoch.endorsements.clear(),
-        |epoch| {
-            epoch.settings.kit = (admin().identity(), admin().wrap_key());
-            let sign = |hash| Signed::new(&Endorsement(hash), space(), &admin());
-            let hashes = [encode(&epoch.settings), encode(&epoch.roots[0])].map(|it| Hash::of(&it));
-            epoch.endorsements = hashes.map(sign).into();
-        },
-    ];
-    for change in changes {
-        let mut epoch = epoch();
-        change(&mut epoch);
-        assert!(!epoch.is_valid());
+    assert!(is_believed(chain::commit()));
+    for (index, change) in USURPATIONS.into_iter().enumerate() {
+        let mut terms = chain::second_terms();
+        change(&mut terms);
+        assert!(!is_believed(chain::commit_of(terms)), "change {index}");
     }
+}
+
+#[test]
+fn nor_could_an_admin_in_format_1() {
+    let is_believed = |terms: &Epoch, endorsements| {
+        former::epoch_of(terms, endorsements).endorsed_settings(space()).is_some()
+    };
+    let genuine = || former::endorsements(&epoch(), &kit());
+    assert!(is_believed(&epoch(), genuine()));
+    assert!(!is_believed(&epoch(), Vec::new()));
+    for (index, change) in USURPATIONS.into_iter().enumerate() {
+        let mut terms = epoch();
+        change(&mut terms);
+        assert!(!is_believed(&terms, genuine()), "change {index}");
+        assert!(!is_believed(&terms, former::endorsements(&terms, &admin())), "change {index}");
+    }
+}
+
+#[test]
+fn terms_that_no_record_names_are_refused() {
+    let mut commit = chain::commit();
+    commit.epoch.stores[0].credential = "another".into();
+    assert!(!is_believed(commit));
+}
+
+#[test]
+fn only_the_kit_starts_a_chain() {
+    let founding = Founding { kit: admin().id(), ..chain::founding() };
+    let settings = Endorsement(Hash::of(&encode(&epoch().settings)));
+    for founding in [
+        Start::Founded(Signed::new(&founding, space(), &admin())),
+        Start::Founded(Signed::new(&founding, space(), &kit())),
+        Start::Founded(Signed::new(&chain::founding(), space(), &admin())),
+        Start::Upgraded(Signed::new(&settings, space(), &admin())),
+    ] {
+        let history = History { founding, records: Vec::new(), ..chain::commit().history };
+        assert_eq!(Proven::new(space(), history, None).err(), Some(Refusal::Forged));
+    }
+}
+
+#[test]
+fn a_record_counts_only_in_its_place_and_from_an_admin() {
+    let refusal = |edit: &dyn Fn(&mut Vec<Signed<Record>>)| {
+        let mut history = chain::commit().history;
+        history.signers.insert(laptop().identity());
+        edit(&mut history.records);
+        Proven::new(space(), history, None).err()
+    };
+    let append = |signer, keys| {
+        refusal(&|records| {
+            let previous = records.last().unwrap().hash();
+            let record = Record { previous, signer, change: Change::Close([].into()) };
+            records.push(Signed::new(&record, space(), &keys));
+        })
+    };
+    assert_eq!(append(admin().id(), admin()), None);
+    assert_eq!(append(admin().id(), laptop()), Some(Refusal::Forged));
+    assert_eq!(append(laptop().id(), laptop()), Some(Refusal::NotAnAdmin));
+    assert_eq!(refusal(&|records| drop(records.remove(0))), Some(Refusal::OutOfPlace));
+    assert_eq!(refusal(&|records| records.swap(0, 1)), Some(Refusal::OutOfPlace));
+    assert_eq!(refusal(&|records| records.push(records[0].clone())), Some(Refusal::OutOfPlace));
+}
+
+#[test]
+fn each_direction_of_a_pair_has_its_own_names() {
+    let (a, b, pair) = (admin().id(), laptop().id(), admin().pair(&laptop().identity()));
+    let names = [
+        pair.grant(a, b, 1),
+        pair.grant(b, a, 1),
+        pair.grant(a, kit().id(), 1),
+        pair.grant(a, b, 2),
+        pair.former_grant(space(), a, 1),
+        pair.letter(a, b, &[STORE], 1).name,
+        pair.letter(b, a, &[STORE], 1).name,
+        pair.letter(a, b, &[STORE], 2).name,
+        pair.letter(a, b, &[STORE, StoreId([3; 4])], 1).name,
+        pair.report(a, b).name,
+        pair.report(b, a).name,
+    ];
+    assert_eq!(BTreeSet::from(names).len(), names.len());
 }

@@ -1,5 +1,5 @@
 //! Tests of the stored formats from outside the crate.
 
-// TODO(port) mod hostile;
-// TODO(port) mod samples;
-// TODO(port) mod vectors;
+mod hostile;
+mod samples;
+mod vectors;

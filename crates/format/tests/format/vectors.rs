@@ -1,8 +1,8 @@
-//! Frozen objects that every release of this format version must open.
+//! Frozen objects that every later release must open.
 //!
-//! Each file in `tests/vectors` holds an object's store name and then its bytes, in hex. Only a new
-//! format version may change one: `CRANNY_WRITE_VECTORS=1 cargo test -p cranny-format vectors`
-//! writes them afresh.
+//! Each file in `tests/vectors` holds an object's store name and then its bytes, in hex. None that
+//! has been released may change. `CRANNY_WRITE_VECTORS=1 cargo test -p cranny-format vectors` writes
+//! those that are missing. Those in `2/` came with format 2.
 
 use std::{fmt::Debug, fs, path::Path, time::Duration};
 
@@ -13,14 +13,17 @@ use cranny_format::{
     decode,
     document::UploadId,
     encode,
-    enrolment::{Answer, Request, Welcome},
-    envelope::{Place, bundle, unbundle, unwrap, wrap},
-    epoch::{Grant, Rival, Stratum},
+    enrolment::{Answer, Request},
+    envelope::{Place, unwrap, wrap},
+    epoch::{Report, Stratum},
+    keys::DeviceKeys,
     layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
+    manifest::Fact,
     news::{Board, Digest, Ring},
     pickup::{Anchor, Notice, SealedTicket, Share},
 };
+use cranny_protocol::{letter::Message, mailbox::Letter, proven::Proven};
 use data_encoding::HEXLOWER;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -29,7 +32,7 @@ use crate::samples::*;
 /// The frozen text of a vector. `fresh` is what this build would write.
 fn frozen(vector: &str, fresh: &str) -> String {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/vectors/{vector}.txt"));
-    if std::env::var_os("CRANNY_WRITE_VECTORS").is_some() {
+    if std::env::var_os("CRANNY_WRITE_VECTORS").is_some() && !path.exists() {
         fs::write(&path, format!("{fresh}\n")).unwrap();
     }
     fs::read_to_string(&path).unwrap().trim_end().to_owned()
@@ -71,6 +74,23 @@ where
 fn check_bytes(vector: &str, place: &Place) {
     let bytes = frozen_object(vector, place.name, &place.seal_bytes(TEXT, &mut rng()));
     assert_eq!(open_intact(bytes, |bytes| place.open_bytes(bytes)), TEXT);
+}
+
+fn check_wrapped<T>(vector: &str, name: Name, to: &DeviceKeys, record: T)
+where
+    T: Serialize + DeserializeOwned + PartialEq + Debug,
+{
+    let fresh = wrap(&to.wrap_key(), name, &record, &mut rng()).unwrap();
+    let bytes = frozen_object(vector, name, &fresh);
+    assert_eq!(open_intact::<T>(bytes, |bytes| unwrap(to, name, &bytes)), record, "{vector}");
+}
+
+fn check_answer<T: Signable + PartialEq + Debug>(vector: &str, welcome: T) {
+    let (place, sponsor, admitted) = (invite().answer(), admin().identity(), laptop().id());
+    let wrapped = wrap(&laptop().wrap_key(), place.name, &signed(&welcome), &mut rng()).unwrap();
+    let answer = thaw(vector, &place, &Answer { sponsor, admitted, welcome: wrapped });
+    let opened: Signed<T> = unwrap(&laptop(), place.name, &answer.welcome).unwrap();
+    assert_eq!(opened.open(space(), &answer.sponsor), Ok(welcome));
 }
 
 /// The frozen form of a record that is stored inside something else.
@@ -118,21 +138,66 @@ fn anchor_and_ticket() {
 
 #[test]
 fn grant() {
-    let name = admin().pair(&laptop().identity()).grant(space(), admin().id(), 2);
-    assert_eq!(name, laptop().pair(&admin().identity()).grant(space(), admin().id(), 2));
-    let grant = Grant { to: laptop().id(), number: 2, offer: Some(offer()) };
-    let fresh = wrap(&laptop().wrap_key(), name, &signed(&grant), &mut rng()).unwrap();
-    let bytes = frozen_object("grant", name, &fresh);
-    let opened: Signed<Grant> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
-    assert_eq!(opened.open(space(), &admin().identity()), Ok(grant));
+    let (from, to) = (admin().id(), laptop().id());
+    let name = admin().pair(&laptop().identity()).grant(from, to, 2);
+    assert_eq!(name, laptop().pair(&admin().identity()).grant(from, to, 2));
+    check_wrapped("2/grant", name, &laptop(), signed(&chain::grant()));
 }
 
 #[test]
-fn commit_and_draft() {
-    let commit = thaw("commit", &epoch_key().commit(), &signed(&epoch()));
-    assert_eq!(commit.open(space(), &admin().identity()), Ok(epoch()));
-    check_sealed("draft", &admin().draft(2), epoch());
-    assert!(epoch().is_valid());
+fn former_grant() {
+    let name = admin().pair(&laptop().identity()).former_grant(space(), admin().id(), 2);
+    assert_eq!(name, laptop().pair(&admin().identity()).former_grant(space(), admin().id(), 2));
+    check_wrapped("grant", name, &laptop(), signed(&former::grant()));
+    let stop = cranny_format::former::Grant::stop(laptop().id(), 2, epoch_key());
+    assert!(stop.is_stop() && !former::grant().is_stop());
+    check_wrapped("2/stop", name, &laptop(), signed(&stop));
+}
+
+#[test]
+fn commit() {
+    let commit = thaw("2/commit", &epoch_key().commit(), &chain::commit());
+    assert_eq!(commit, chain::commit());
+    assert!(Proven::new(space(), commit.history, None).unwrap().vouches_for(&commit.epoch));
+}
+
+#[test]
+fn former_commit() {
+    let commit = thaw("commit", &epoch_key().commit(), &signed(&former::epoch()));
+    let opened = commit.open(space(), &admin().identity()).unwrap();
+    assert_eq!(opened, former::epoch());
+    assert_eq!(opened.terms(), epoch());
+    assert!(opened.endorsed_settings(space()).is_some());
+}
+
+#[test]
+fn records() {
+    let decided = Fact::Decided(chain::records());
+    assert_eq!(thaw_plain("2/decided", &decided), decided);
+    let upgraded = thaw_plain("2/upgraded", &chain::upgraded());
+    assert_eq!(upgraded, chain::upgraded());
+    assert!(Proven::new(space(), upgraded, None).unwrap().roster().may_sign(admin().id()));
+}
+
+#[test]
+fn letter() {
+    let (from, to) = (admin().id(), kit().id());
+    let place = admin().pair(&kit().identity()).letter(from, to, &[STORE], 5);
+    let wrapped = wrap(&kit().wrap_key(), place.name, &chain::message(), &mut rng()).unwrap();
+    let letter: Letter<Bytes> = thaw("2/letter", &place, &Some(wrapped));
+    assert_eq!(unwrap::<Message>(&kit(), place.name, &letter.unwrap()), Ok(chain::message()));
+    let theirs = kit().pair(&admin().identity()).letter(from, to, &[STORE], 5);
+    assert_eq!(theirs.name, place.name);
+    check_sealed::<Letter<Bytes>>("2/blank-letter", &theirs, None);
+}
+
+#[test]
+fn report() {
+    let place = laptop().pair(&admin().identity()).report(laptop().id(), admin().id());
+    let wrapped = wrap(&admin().wrap_key(), place.name, &offer(), &mut rng()).unwrap();
+    let report = thaw("2/report", &place, &Report { epoch: epoch_id(), offer: Some(wrapped) });
+    assert_eq!(report.epoch, epoch_id());
+    assert_eq!(unwrap(&admin(), place.name, &report.offer.unwrap()), Ok(offer()));
 }
 
 #[test]
@@ -170,23 +235,9 @@ fn shards() {
 }
 
 #[test]
-fn introduction() {
-    let (name, appointments) = (ticket().introduction(), vec![signed(&appointment())]);
-    let fresh = wrap(&laptop().wrap_key(), name, &appointments, &mut rng()).unwrap();
-    let bytes = frozen_object("introduction", name, &fresh);
-    let opened: Vec<Signed<_>> = open_intact(bytes, |bytes| unwrap(&laptop(), name, &bytes));
-    assert_eq!(opened, appointments);
-}
-
-#[test]
-fn rivals() {
-    let (place, rivals) = (epoch_key().rivals(), vec![Rival::of(&epoch())]);
-    let fresh = wrap(&admin().wrap_key(), place.name, &rivals, &mut rng()).unwrap();
-    let note = frozen_object("rivals-note", place.name, &fresh);
-    let notes = frozen_object("rivals", place.name, &bundle(std::slice::from_ref(&note)));
-    assert_eq!(unbundle(&notes).unwrap(), std::slice::from_ref(&note));
-    let opened: Vec<Rival> = open_intact(note, |note| unwrap(&admin(), place.name, &note));
-    assert_eq!(opened, rivals);
+fn former_introduction() {
+    let name = ticket().former_introduction();
+    check_wrapped("introduction", name, &laptop(), vec![former::appointment()]);
 }
 
 #[test]
@@ -213,15 +264,8 @@ fn request_and_answer() {
     let request =
         Request { identity, wrap_key, profile: profile(), consent: consent(), ticket: ticket() };
     check_sealed("request", &invite().request(), request);
-
-    let (to, tips, warden) = (laptop().id(), vec![epoch()], Some(secret("warden")));
-    let welcome = Welcome { to, tips, member_key: member_key(), warden, seen: vector() };
-    let place = invite().answer();
-    let wrapped = wrap(&laptop().wrap_key(), place.name, &signed(&welcome), &mut rng()).unwrap();
-    let answer = Answer { sponsor: admin().identity(), admitted: to, welcome: wrapped };
-    let answer = thaw("answer", &place, &answer);
-    let opened: Signed<Welcome> = unwrap(&laptop(), place.name, &answer.welcome).unwrap();
-    assert_eq!(opened.open(space(), &answer.sponsor), Ok(welcome));
+    check_answer("answer", former::welcome());
+    check_answer("2/answer", chain::welcome());
 }
 
 #[test]

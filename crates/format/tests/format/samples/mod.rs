@@ -1,5 +1,8 @@
 //! One value of each record, the same on every run.
 
+pub mod chain;
+pub mod former;
+
 use std::time::Duration;
 
 use cranny_format::{
@@ -7,10 +10,7 @@ use cranny_format::{
     checkpoint::{Closing, Head, Layer, Page, Record},
     document::{Attributes, Body, Chunk, Content, Node, Upload, UploadId, Version},
     enrolment::{Consent, Enrolment, Profile, Role},
-    epoch::{
-        Appointment, Endorsement, Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum,
-        StrongCredential,
-    },
+    epoch::{Epoch, EpochId, Offer, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
     keys::{ContentKey, DeviceKeys, MemberKey, Secret},
     link::Shared,
     manifest::{Chore, Fact, Job, LogEntry, Manifest, Vector},
@@ -139,10 +139,7 @@ pub fn epoch() -> Epoch {
         },
         ancestors: vec![first],
         issuer: admin().id(),
-        rotations: [(admin().id(), 2)].into(),
         admins: vec![admin().identity()],
-        recipients: [laptop().id()].into(),
-        revocations: [(kit.id(), [laptop().id()].into())].into(),
         roots: vec![enrolment()],
         strong_credentials: vec![StrongCredential {
             store: store().id,
@@ -151,18 +148,8 @@ pub fn epoch() -> Epoch {
             denied: [kit.id()].into(),
         }],
         stores: vec![store()],
-        endorsements: vec![
-            Endorsement::sign(&settings, &kit),
-            Endorsement::sign(&enrolment(), &kit),
-        ],
-        appointments: vec![Signed::new(&appointment(), space(), &admin())],
         settings,
     }
-}
-
-pub fn appointment() -> Appointment {
-    let (admins, rotations) = (vec![admin().identity()], [(admin().id(), 2)].into());
-    Appointment { epoch: epoch_id(), admins, rotations }
 }
 
 pub fn offer() -> Offer {
@@ -175,7 +162,7 @@ pub fn offer() -> Offer {
     }
 }
 
-/// One of each kind of fact.
+/// One of each kind of fact that format 1 has.
 pub fn facts() -> Vec<Fact> {
     let attributes = Attributes { modified_ns: -5, mode: 0o644 };
     let node = |body| Some(Node { path: "desk/scoop.txt".parse().unwrap(), body });
