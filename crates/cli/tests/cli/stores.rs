@@ -125,6 +125,9 @@ fn a_space_moves_to_another_store() {
         device.ok("sync");
         assert_eq!(device.read("news/draft.txt").unwrap(), "first words");
     }
+    // One sync beside the old store was enough, although it had nothing to save.
+    laptop.write("news/later.txt", "on the new store");
+    laptop.ok("sync");
 }
 
 #[test]

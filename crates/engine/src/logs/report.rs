@@ -5,22 +5,47 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{envelope::wrap, epoch::Report, keys::Identity};
+use cranny_format::{
+    StoreId,
+    envelope::wrap,
+    epoch::{Epoch, Report},
+    keys::Identity,
+};
 
 use super::EpochLease;
-use crate::{Result, Safeguard, Space, tasks::try_concurrently};
+use crate::{Result, Safeguard, Space, state::State, tasks::try_concurrently};
 
 const REPORTS_AT_ONCE: usize = 32;
 
+impl State {
+    /// Whether a report is still to be left on former home stores, which may soon be switched off.
+    pub fn owes_former_homes_a_report(&self) -> bool {
+        let top = &self.standing.top;
+        self.authority.notes.reported != Some(top.id())
+            && self.former_homes(top).is_some()
+            && self.is_committed()
+            && !self.authority.is_forked
+    }
+
+    /// Where else an admin that `epoch` was hidden from would look. It cannot know of a device that
+    /// joined there, and so looks for no report of that one's.
+    fn former_homes<'a>(&self, epoch: &'a Epoch) -> Option<&'a Vec<StoreId>> {
+        let is_native = self.roster.devices.get(&self.me).is_some_and(|me| me.epoch == epoch.id());
+        let homes = &epoch.ancestors.last()?.homes;
+        (!is_native && *homes != epoch.stratum.homes).then_some(homes)
+    }
+}
+
 impl Space {
-    /// Reports the newest epoch if it follows a reset or an admin's removal, so as to stop looking for
-    /// grants where it used to.
+    /// Reports the newest epoch if it follows a reset, an admin's removal or a change of home stores,
+    /// so as to stop depending on those.
     pub(crate) async fn part_from_removed_admins(&self) -> Result<()> {
         let is_due = self.with(|state| {
             let authority = &state.authority;
             (!authority.notes.heard_out.is_empty() || authority.counts_in_doubt().is_some())
                 && state.is_committed()
                 && !state.authority.is_forked
+                || state.owes_former_homes_a_report()
         });
         if is_due { self.report_epoch(&self.hold_epoch().await?).await.map(drop) } else { Ok(()) }
     }
@@ -36,11 +61,9 @@ impl Space {
         let Some((removed, offer)) = due else { return Ok(true) };
         let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]).chain(&removed);
         let admins = admins.filter(|it| ![self.me, epoch.issuer].contains(&it.id()));
-        // An admin that the epoch was hidden from still looks on the homes of an earlier one.
-        let earlier = epoch.ancestors.iter().rev().take(1).chain([&epoch.stratum]);
-        let homes = &BTreeSet::from_iter(
-            earlier.map(|it| &it.homes).filter(|it| !self.reach.existing(it).is_empty()),
-        );
+        let homes =
+            self.with(|state| state.former_homes(epoch)).into_iter().chain([&epoch.stratum.homes]);
+        let homes = &BTreeSet::from_iter(homes.filter(|it| !self.reach.existing(it).is_empty()));
         let offer = &offer;
         let report = |admin: Identity| async move {
             let (place, mut rng) =

@@ -224,7 +224,7 @@ impl Space {
     }
 
     /// Performs every duty for as long as `owes_work` says, or until one fails.
-    async fn work_while(&self, owes_work: impl Fn() -> Result<bool>) -> Result<()> {
+    pub(crate) async fn work_while(&self, owes_work: impl Fn() -> Result<bool>) -> Result<()> {
         if !owes_work()? {
             return self.flush().await;
         }
@@ -244,6 +244,7 @@ impl Space {
                 let cut_offs = self.revoker.cut_off_troubles().into_values();
                 let mut troubles = self.duties.troubles();
                 troubles.remove(&Duty::Pickup);
+                troubles.remove(&Duty::Report);
                 troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;
@@ -287,6 +288,8 @@ impl Space {
             || self.owes_archive_check()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
+            || self.with(State::owes_former_homes_a_report)
+                && !self.duties.troubles().contains_key(&Duty::Report)
             || self.owes_links()?
             || !self.missed_manifests()?.is_empty())
     }
