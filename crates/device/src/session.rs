@@ -130,6 +130,7 @@ impl Session {
         );
         let status = status?;
         tended.and(admitted)?;
+        self.space.see_joiners_in().await?;
         if !self.space.links().is_empty() {
             // Links follow the edits that this very pass saved or fetched.
             self.space.tend().await?;

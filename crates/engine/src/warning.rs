@@ -78,7 +78,7 @@ impl Obstacle {
     pub const fn error(self) -> Error {
         Error::Waiting(match self {
             Self::Forked => {
-                "admins have changed the keys side by side, and one must come online to settle that; if two have revoked each other, a third admin or the recovery kit must decide"
+                "saving is paused, because two admins changed the keys without knowing of each other. Nothing is lost, and `cranny sync` on an admin's device mends it. If the two admins have revoked each other, one may be stolen: a third must `cranny revoke` that one, or else use the recovery kit"
             }
             Self::BeingRevoked => "this device is being revoked",
             Self::Abandoned => {

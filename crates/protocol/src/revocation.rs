@@ -254,7 +254,7 @@ impl fmt::Display for Blocker {
         f.write_str(match self {
             Self::CutOff => "the device's keys to be gone from the home stores",
             Self::AdminsWord => "an admin's device to confirm the cut-off, which may hold already",
-            Self::Fork => "an admin to settle keys that were changed side by side; if two admins have revoked each other, a third or the recovery kit must decide",
+            Self::Fork => "an admin's device to sync, because two admins changed the keys without knowing of each other; if the two have revoked each other, for a third admin's `cranny revoke` or the recovery kit",
             Self::NoAdmin => "the recovery kit, because no admin's device is left",
             Self::Rotation => "an admin's device to change the keys",
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",

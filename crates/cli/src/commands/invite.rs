@@ -10,6 +10,7 @@ use crate::{context::Context, when, words};
 /// Print a code that lets one more device into a space
 ///
 /// The code works once, and holds the stores' credentials: send it over a channel that you trust.
+/// Only an admin's device lets a new one in, so an invite from any other waits for one to sync.
 #[derive(clap::Args)]
 pub struct Args {
     /// The space
@@ -51,6 +52,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     if !cx.is_running() {
         cx.explain("The new device waits until `cranny run` or `cranny sync` here lets it in.");
+    }
+    if session.space.status().role < Role::Admin {
+        cx.explain("This device is no admin, so an admin's device must also be online, or sync.");
     }
     Ok(())
 }

@@ -13,9 +13,9 @@ pub const NAMESAKE: &str = "Devices that were invited apart count as different p
 
 /// Enter a space with an invite
 ///
-/// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. Files already
-/// in the folder are kept and shared, so it is also the way back for a device that was cloned or
-/// lost its keys.
+/// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. If the inviter
+/// is no admin, an admin's device must run one of those too. Files already in the folder are kept
+/// and shared, so it is also the way back for a device that was cloned or lost its keys.
 #[derive(clap::Args)]
 pub struct Args {
     /// The code that `cranny invite` printed, or - to read it from standard input
@@ -56,10 +56,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let slot =
         cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
     let admitted = cx.within(device.admitted(&slot));
-    let waiting = || "Waiting for the inviter's `cranny run` or `cranny sync`".to_owned();
+    let waiting =
+        || "Waiting for the inviter's device to sync (and an admin's, if it is not one)".to_owned();
     let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
-        Failure::unfinished("the inviter has not let this device in yet")
-            .hint("The request stands. After `cranny sync` there, run `cranny sync` here.")
+        Failure::unfinished("this device has not been let in yet").hint(
+            "The request stands. Run `cranny sync` on the inviter's device, which says if it needs \
+             an admin's too. Then run `cranny sync` here.",
+        )
     })??;
     cx.catch_up(&session).await?;
     // Files are fetched only once this is saved. If it fails here, the first fetch does it.

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::role::RoleName;
-use crate::{codes, context::Context, failure::Failure, words};
+use crate::{codes, context::Context, failure::Failure, report::awaited_admin, words};
 
 /// Someone is watching both screens.
 const POLL: Duration = Duration::from_millis(400);
@@ -24,7 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(15 * 60);
 ///
 /// Run it with no code on a device that has the spaces, and with that code on the new one. Both
 /// then show six words, and nothing is shared until you confirm that they match. The new device
-/// asks too, before any space of its own goes the other way.
+/// asks too, before any space of its own goes the other way. In a space where the old
+/// device is no admin, an admin's device must be online.
 #[derive(clap::Args)]
 pub struct Args {
     /// The code that the other device shows, or - to read it from standard input
@@ -58,8 +59,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
     };
     let too_late = || {
-        Failure::unfinished("the pairing was not completed in time")
-            .hint("Start again on both devices.")
+        let hint = match hold_up(cx) {
+            Some(wait) => {
+                format!("{wait}. Once an admin's is online, start again on both devices.")
+            }
+            None => "Start again on both devices.".to_owned(),
+        };
+        Failure::unfinished("the pairing was not completed in time").hint(hint)
     };
     match cx.timeout().is_some() {
         true => cx.within(paired).await.ok_or_else(too_late)?,
@@ -84,8 +90,10 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     cx.explain("On the new device, run `cranny init DEVICE`, and then:\n");
     cx.say(json!({"code": code}), format!("cranny pair {code}\n"));
     let caught_up = try_join_all(sessions.iter().map(|session| cx.catch_up(session)));
-    let (caller, _) =
-        futures::try_join!(poll(cx, "the new device", || meeting.caller()), caught_up)?;
+    let (caller, _) = futures::try_join!(
+        poll(cx, || "Waiting for the new device".to_owned(), || meeting.caller()),
+        caught_up
+    )?;
     let name = words::safe(&caller.profile.device);
     show_words(&meeting.code().words(&caller), cx);
     let list: String = sessions
@@ -112,7 +120,8 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
         }
     };
     if !offered.is_empty() {
-        cx.showing(|| format!("Letting {name} in"), admit(&caller, &offered)).await?;
+        let letting_in = || hold_up(cx).unwrap_or_else(|| format!("Letting {name} in"));
+        cx.showing(letting_in, admit(&caller, &offered)).await?;
         // What is left is sealed, and its invites are spent.
         let _ = meeting.clean_up().await;
     }
@@ -156,7 +165,8 @@ async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<Paired> 
         "Confirm on the other device, only if it shows exactly the same.\n\
          If it is no longer waiting, this code is spent: press Ctrl-C, and start again there.",
     );
-    let paired = poll(cx, "the other device", || greeting.enter(&landing)).await?;
+    let waiting = || hold_up(cx).unwrap_or_else(|| "Waiting for the other device".to_owned());
+    let paired = poll(cx, waiting, || greeting.enter(&landing)).await?;
     try_join_all(paired.entered.iter().map(|session| cx.catch_up(session))).await?;
     for session in &paired.entered {
         let role = words::role(session.space.status().role);
@@ -200,6 +210,17 @@ async fn give_back(paired: &Paired, role: Role, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// The first space that has yet to let the new device in, and why, as far as this device can tell.
+fn hold_up(cx: &Context) -> Option<String> {
+    cx.slots(None).ok()?.iter().find_map(|slot| {
+        let wait = match slot.is_joining() {
+            true => "waiting for the other device, or for an admin's".to_owned(),
+            false => awaited_admin(&cx.device().open_session(slot.id)?.space)?,
+        };
+        Some(format!("{}: {wait}", words::safe(slot.folder().file_name()?.display())))
+    })
+}
+
 fn show_words(words: &str, cx: &Context) {
     cx.say(json!({"words": words}), format!("The words are:\n\n    {words}\n"));
 }
@@ -207,14 +228,14 @@ fn show_words(words: &str, cx: &Context) {
 /// Looks until there is something to see.
 async fn poll<T, F: Future<Output = cranny_device::Result<Option<T>>>>(
     cx: &Context,
-    whom: &str,
+    waiting: impl Fn() -> String,
     look: impl Fn() -> F,
 ) -> Result<T> {
     loop {
-        if let Some(found) = cx.showing(|| format!("Waiting for {whom}"), cx.retry(&look)).await? {
+        if let Some(found) = cx.showing(&waiting, cx.retry(&look)).await? {
             return Ok(found);
         }
-        cx.progress(format!("Waiting for {whom}"));
+        cx.progress(waiting());
         sleep(POLL).await;
     }
 }

@@ -130,6 +130,9 @@ pub fn progress(session: &Session) -> String {
         Some(moving) => format!("{name}: {}", words::moving(&moving)),
         None if !session.space.is_caught_up() => format!("{name}: catching up"),
         None if is_scanning => format!("{name}: looking for changes"),
-        None => format!("{name}: finishing this device's share of the space's upkeep"),
+        None => match crate::report::awaited_admin(&session.space) {
+            Some(wait) => format!("{name}: {wait}"),
+            None => format!("{name}: finishing this device's share of the space's housekeeping"),
+        },
     }
 }

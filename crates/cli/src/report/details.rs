@@ -3,7 +3,7 @@
 use cranny_device::Session;
 use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status};
 use cranny_folder::{Conflict, ConflictKind, FolderStatus, Waiting};
-use cranny_format::{DeviceId, DocPath};
+use cranny_format::{DeviceId, DocPath, enrolment::Role};
 use serde_json::{Value, json};
 
 use super::Notices;
@@ -26,6 +26,8 @@ pub(super) struct Details {
     authors: Vec<Option<DeviceId>>,
     /// The files that a link may open, each with that link.
     links: Vec<(DocPath, LinkInfo)>,
+    /// The devices that wait for an admin to let them in.
+    joining: Vec<String>,
 }
 
 impl Details {
@@ -45,6 +47,7 @@ impl Details {
             roster: space.devices(),
             held,
             links,
+            joining: joining(space),
         }
     }
 
@@ -55,7 +58,7 @@ impl Details {
             "role": null, "files": null, "saved": null, "fetching": null, "held_deletions": null,
             "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
             "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
-            "notices": [], "waiting": [], "held_overwrites": null,
+            "notices": [], "waiting": [], "held_overwrites": null, "joining": [],
         })
     }
 
@@ -91,6 +94,7 @@ impl Details {
             "waiting": waiting.collect::<Value>(),
             "warnings": Vec::from_iter(space.warnings.iter().map(ToString::to_string).chain(files.warnings.iter().cloned()).chain(notices.warnings())),
             "notices": notices.json(),
+            "joining": self.joining,
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
             "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind}))),
@@ -142,6 +146,12 @@ impl Details {
             let (name, stage) = (words::device_in(roster, r.device), words::stage(r.stage));
             format!("Revoking {name}: {}{}.", stage.replace('-', " "), why.unwrap_or_default())
         })));
+        lines.extend(few(self.joining.iter().map(|name| match space.role {
+            Role::Admin => format!("Joining: {name}. An admin's next sync lets it in."),
+            _ => format!(
+                "Joining: {name} waits for an admin's device to sync, and then its inviter's."
+            ),
+        })));
         lines
     }
 
@@ -176,6 +186,17 @@ impl Details {
         lines.extend(held_garbage(roster, held.as_deref().unwrap_or_default()));
         lines
     }
+}
+
+fn joining(space: &Space) -> Vec<String> {
+    let joiners = space.joiners().unwrap_or_default().into_iter();
+    joiners.map(|it| safe(format_args!("{}/{}", it.member, it.device))).collect()
+}
+
+/// What a device that is no admin waits for, while it cannot let a joiner in by itself.
+pub fn awaited_admin(space: &Space) -> Option<String> {
+    let name = joining(space).pop().filter(|_| space.status().role < Role::Admin)?;
+    Some(format!("waiting for an admin's device to let {name} in"))
 }
 
 fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use self::details::{DELETIONS_HINT, Details};
 pub use self::{
-    details::held_garbage,
+    details::{awaited_admin, held_garbage},
     notices::{Notices, SIGNPOST_OWED, cause_name, notice_in_words},
     requests::{request_in_words, warn_of_requests},
 };
@@ -170,7 +170,7 @@ impl Report {
             }
             State::Queued => format!("NOT SAVED YET. {work}"),
             State::NeedsAttention => "NEEDS ATTENTION. Everything else is saved.".to_owned(),
-            State::Joining => "JOINING. The inviter has not let this device in yet.".to_owned(),
+            State::Joining => "JOINING. This device has not been let in yet.".to_owned(),
             State::Offline => format!("NOT UP TO DATE. {work}"),
             State::Stopped => format!("STOPPED. {work}"),
             State::Revoked => "REVOKED. Its files stay, and no longer sync.".to_owned(),

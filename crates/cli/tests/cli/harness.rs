@@ -197,6 +197,13 @@ impl Device {
         join.finish(0);
     }
 
+    /// As a device that is no admin, lets its owner's next one into `news`. `admin` runs meanwhile.
+    #[track_caller]
+    pub fn vouch_for(&self, joiner: &Device, admin: &Device) {
+        let _running = admin.daemon();
+        self.admit(joiner, "news", "--mine", "");
+    }
+
     pub fn write(&self, path: &str, text: &str) {
         let path = self.dir.join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();

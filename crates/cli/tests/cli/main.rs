@@ -3,6 +3,7 @@
 mod demo;
 mod everyday;
 mod harness;
+mod joining;
 mod keys;
 mod kit;
 mod links;

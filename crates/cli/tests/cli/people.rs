@@ -19,7 +19,7 @@ fn a_name_that_two_people_go_by_is_refused_and_an_id_stands_for_one() {
     let desk = world.founder();
     let [laptop, phone, other] = ["sam/laptop", "sam/phone", "Sam/pc"].map(|it| world.device(it));
     desk.admit(&laptop, "news", "", "");
-    laptop.admit(&phone, "news", "--mine", "");
+    laptop.vouch_for(&phone, &desk);
     desk.admit(&other, "news", "--read-only", "");
     for line in ["role news sam admin --member", "revoke --member sam"] {
         assert!(desk.exits(1, line).err.contains("Several people"));
@@ -71,7 +71,7 @@ fn an_admin_hears_of_a_recovery_and_of_devices_that_others_let_in() {
     desk.admit(&laptop, "news", "", "");
     desk.admit(&colleague, "news", "--admin", "");
     assert!(causes(&desk, "news").is_empty() && causes(&colleague, "news").is_empty());
-    laptop.admit(&thief, "news", "--mine", "");
+    laptop.vouch_for(&thief, &desk);
     spare.ok("recover news --kit-file kit.txt");
     for admin in [&desk, &colleague] {
         let told = admin.exits(0, "sync").err;

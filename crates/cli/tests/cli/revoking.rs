@@ -89,7 +89,7 @@ fn done_waits_to_hear_about_devices_that_the_lost_one_let_in() {
     let (desk, laptop, thief) =
         (world.founder(), world.device("ben/laptop"), world.device("ben/spare"));
     desk.admit(&laptop, "news", "", "");
-    laptop.admit(&thief, "news", "--mine", "");
+    laptop.vouch_for(&thief, &desk);
     let ended = desk.exits(75, "--json revoke laptop");
     assert_eq!(field(&lines(&ended.out), "state"), ["pending", "cut-off"]);
     assert!(ended.err.contains("--since"), "{ended:?}");
@@ -103,7 +103,7 @@ fn a_member_is_demoted_and_removed_with_all_their_devices() {
     let (desk, laptop, phone) =
         (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
     desk.admit(&laptop, "news", "", "");
-    laptop.admit(&phone, "news", "--mine", "");
+    laptop.vouch_for(&phone, &desk);
     assert_eq!(field(&desk.json("role news ben read-only --member"), "role"), ["read-only"; 2]);
     until("the phone to learn its role", || phone.json("sync")[0]["role"] == "read-only");
     desk.ok("revoke --member ben");
@@ -117,7 +117,7 @@ fn a_member_cuts_off_their_own_device_with_no_admin_online() {
     let (desk, laptop, phone) =
         (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
     desk.admit(&phone, "news", "", "");
-    phone.admit(&laptop, "news", "--mine", "");
+    phone.vouch_for(&laptop, &desk);
     let _daemon = phone.daemon();
     phone.ok("revoke laptop --until cut-off");
     laptop.exits(77, "sync");
@@ -167,7 +167,7 @@ fn everyone_who_goes_with_a_lost_device_is_named_first() {
     // The revoker has not heard of these.
     let [editor, phone] = ["ben/pc", "ben/phone"].map(|name| world.device(name));
     laptop.admit(&editor, "news", "", "");
-    editor.admit(&phone, "news", "--mine", "");
+    editor.vouch_for(&phone, &laptop);
     let mut seat = Seat::new(&desk, "revoke desk --since 2h");
     let asked = seat.answers("Go ahead?", "n");
     assert!(asked.contains("ben/pc (writer, let in by ana/desk") && asked.contains("ben/phone"));
@@ -195,7 +195,7 @@ fn a_member_is_told_that_saves_stop_until_an_admin_is_online() {
     let (desk, laptop, phone) =
         (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
     desk.admit(&phone, "news", "", "");
-    phone.admit(&laptop, "news", "--mine", "");
+    phone.vouch_for(&laptop, &desk);
     assert!(phone.exits(0, "revoke laptop --until cut-off").err.contains("Nobody can save"));
     assert!(!desk.exits(0, "revoke laptop").err.contains("Nobody can save"));
 }

@@ -115,7 +115,7 @@ fn the_same_wrong_answer_twice_is_asked_for_again() {
     let (desk, laptop, phone) =
         (world.founder(), world.device("ben/laptop"), world.device("ben/phone"));
     desk.admit(&laptop, "news", "", "");
-    laptop.admit(&phone, "news", "--mine", "");
+    laptop.vouch_for(&phone, &desk);
     let mut seat = Seat::new(&desk, "revoke laptop --yes");
     seat.answers("When did it go missing?", "monday");
     seat.answers("is not a time", "monday");

@@ -50,7 +50,7 @@ fn only_its_own_revocation_holds_a_writer_back_and_force_overrules_that() {
     let world = World::new();
     let (desk, lost) = (world.founder(), world.device("ben/lost"));
     let [phone, bystander] = ["ben/phone", "cy/pc"].map(|name| traveller(&world, &desk, name));
-    phone.admit(&lost, "news", "--mine", "");
+    phone.vouch_for(&lost, &desk);
     phone.ok("revoke lost --until cut-off");
     bystander.ok("travel");
     assert!(phone.exits(75, "travel").err.contains("revocation"));

@@ -75,7 +75,9 @@ impl Space {
         let answer = read_answer(&reach, invite, &keys).await?;
         let Some(answer) = answer else {
             send_request(&env, &reach, &keys, anchor).await?;
-            return Err(Error::Waiting("the inviter's device has not admitted this one yet"));
+            return Err(Error::Waiting(
+                "this device is not let in yet: that takes the inviter's device, and an admin's if the inviter is not one",
+            ));
         };
         let db = env.disk.open(&keys.database_key())?;
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();

@@ -5,11 +5,12 @@ use std::time::Duration;
 use cranny_format::{
     DeviceTag, Signed, StoreId,
     code::Invite,
-    enrolment::{Answer, Request, Role, Welcome},
+    enrolment::{Answer, Profile, Request, Role, Welcome},
     envelope::wrap,
     keys::{MemberKey, Secret},
     manifest::Fact,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::create::enrolment;
@@ -34,6 +35,10 @@ const POLL_STALE: Duration = Duration::from_secs(10);
 const JUST_MADE_SECONDS: u64 = 60;
 /// How long such a joiner is given to put its request.
 const JOINER_HEAD_START: Duration = Duration::from_secs(2);
+/// How long a running admin is given to decide on a joiner, beyond S for each of [`ADMISSION_READS`].
+const ADMIN_PATIENCE: Duration = Duration::from_secs(6);
+/// The admin reads the enrolment and two rounds of ballots, and the sponsor reads the decision.
+const ADMISSION_READS: u32 = 4;
 /// A joiner whose clock is slow, or who was admitted at the last moment, can still collect.
 const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
 const INVITES_AT_ONCE: usize = 128;
@@ -45,6 +50,8 @@ const NAME_BYTES_MAX: usize = 256;
 pub(crate) struct Sponsor {
     /// An invite must not be withdrawn, or used twice, while it is being answered.
     admitting: tokio::sync::Mutex<()>,
+    /// When this run last asked the admins to let a device in.
+    asked_at: Mutex<Option<Duration>>,
 }
 
 /// An invite that this device made.
@@ -99,7 +106,8 @@ impl Offered {
 }
 
 impl Space {
-    /// Makes a single-use invite. [`Self::run`] or [`Self::tend`] admits whoever uses it first.
+    /// Makes a single-use invite. [`Self::run`] or [`Self::tend`] asks the admins to admit
+    /// whoever uses it first, and answers that device once one has.
     pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
         self.offer(terms, None)
     }
@@ -190,6 +198,35 @@ impl Space {
             self.clock().sleep(POLL_FRESH.min(last_look.saturating_sub(self.now()))).await;
         }
         Ok(())
+    }
+
+    /// Takes joins as far as they can go at the end of a pass, whose reading may have shown a joiner
+    /// to an admin, or an admin's decision to a sponsor.
+    ///
+    /// A sponsor that has only just asked the admins stays for as long as a running one would take.
+    pub async fn see_joiners_in(&self) -> Result<()> {
+        let any = |holds: &dyn Fn(&Offered) -> bool| Ok(self.offered()?.iter().any(holds));
+        let asked_at = self.sponsor.asked_at.lock().take();
+        if let Some(asked_at) = asked_at.filter(|_| !self.is_resident()) {
+            let patience = ADMIN_PATIENCE + ADMISSION_READS * self.staleness();
+            let left = (asked_at + patience).saturating_sub(self.now());
+            let waits = || any(&|offered| matches!(offered.stage, Stage::Enrolled(_)));
+            // What is not finished here is owed below, or by the next pass.
+            self.clock().timeout(left, self.work_while(waits)).await;
+        }
+        let decides = self.with(|it| it.is_acting_admin() && !it.admissions_due().is_empty());
+        match decides || any(&|offered| self.with(|state| offered.is_admitted(state)))? {
+            true => self.tend().await,
+            false => Ok(()),
+        }
+    }
+
+    /// The devices that have asked to join, and that no admin has let in yet.
+    pub fn joiners(&self) -> Result<Vec<Profile>> {
+        let due = self.with(State::admissions_due).into_iter();
+        let papers =
+            due.filter_map(|it| State::papers(&*self.db, it.device, it.papers).transpose());
+        papers.map(|papers| Ok(papers?.profile)).collect()
     }
 
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
@@ -283,7 +320,9 @@ impl Space {
             }
             Ok(())
         };
-        self.publish_with(draft, spend).await
+        self.publish_with(draft, spend).await?;
+        *self.sponsor.asked_at.lock() = Some(self.now());
+        Ok(())
     }
 
     /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.
