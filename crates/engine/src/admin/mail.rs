@@ -10,7 +10,7 @@ use cranny_format::{
     DeviceId, Hash, StoreId,
     chain::{Change, History},
     encode,
-    enrolment::Enrolment,
+    enrolment::{Enrolment, Role},
     envelope::{Place, unwrap, wrap},
     epoch::Epoch,
     keys::Identity,
@@ -124,6 +124,8 @@ impl Space {
             None => peers = outboxes.keys().cloned().collect(),
             Some(_) => outboxes.retain(|peer, _| peers.contains(peer)),
         }
+        // Its letters are being withdrawn, and it can cast no vote.
+        self.with(|state| peers.retain(|it| !state.cut_reaches(it.identity.id(), |cut| cut.quorum)));
         let sends = peers.into_iter().map(|peer| {
             let (outbox, vote) = (outboxes.remove(&peer), &vote);
             async move {
@@ -233,6 +235,29 @@ impl Space {
             })
         });
         try_concurrently(PEERS_AT_ONCE, spreads).await.map(drop)
+    }
+
+    /// Deletes this admin's letters to one that it has cut off. Nobody else who stays can name them.
+    pub(crate) async fn withdraw_letters(&self, device: DeviceId) -> Result<()> {
+        let peers = self.with(|state| {
+            let identity = state.identity(device).filter(|_| state.ever_was(device, Role::Admin));
+            let homes = state.epochs.strata.values().map(|stratum| stratum.homes.clone());
+            BTreeSet::from_iter(homes.filter_map(|homes| Some(Peer { identity: identity?, homes })))
+        });
+        for peer in &peers {
+            let _alone = self.admin.outboxes.lock().await;
+            let from = self.spread_length(peer)?;
+            // The last two may not show yet.
+            let end = from + self.letters((peer, true), from, Need::All).await?.len() as u64 + 2;
+            self.update(|_, update| {
+                update.tx.put(self.row(Table::Sent, peer), &end);
+                Ok(())
+            })?;
+            let names = (0..end).map(|position| self.letter(peer, true, position).name);
+            let deletions = names.map(|name| self.reach.delete_all(&peer.homes, name, Traffic::Control));
+            try_concurrently(PEERS_AT_ONCE, deletions).await?;
+        }
+        Ok(())
     }
 
     /// Reads the peers' mailboxes to their ends, and takes in the chains that they tell of.

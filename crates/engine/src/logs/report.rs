@@ -68,11 +68,11 @@ impl Space {
         let report = |admin: Identity| async move {
             let (place, mut rng) =
                 (self.reach.pair(&self.keys, &admin).report(self.me, admin.id()), self.rng());
-            let key = self
-                .wrap_key_of(admin.id())?
-                .filter(|_| !epoch.stratum.excluded.contains(&admin.id()));
+            // One that is revoked there learns only that, in case it is the victim and not the thief.
+            let is_in = !epoch.stratum.excluded.contains(&admin.id());
+            let key = self.wrap_key_of(admin.id())?.filter(|_| is_in);
             let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
-            let sealed = place.seal(&Report { epoch: epoch.id(), offer }, &mut rng);
+            let sealed = place.seal(&Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer }, &mut rng);
             for homes in homes {
                 // One that was sent after the next epoch's would replace it.
                 self.reach
