@@ -60,6 +60,8 @@ pub(crate) struct Notes {
     counted: BTreeMap<DeviceId, u32>,
     /// The removed admins whose mailboxes this one has read for the last time.
     pub last_read: BTreeSet<DeviceId>,
+    /// During a fork, the committed epochs of the other sides. They are read, and nothing more.
+    pub contested: BTreeSet<EpochId>,
     /// Up to which of this admin's numbers every home store has a grant for every device.
     pub granted: u32,
     /// The last number that this admin gave a grant in format 1. Its stop signs have the next.
@@ -146,12 +148,32 @@ impl Authority {
 impl State {
     /// Takes in the commits that a look for grants has found.
     pub fn hear_commits(&mut self, update: &mut Update, commits: Vec<Branch>) -> Result<()> {
-        if commits.is_empty() && self.authority.granted.is_empty() {
+        let Authority { granted, notes, .. } = &self.authority;
+        if commits.is_empty() && granted.is_empty() && notes.contested.is_empty() {
             return Ok(());
         }
         self.authority.granted = commits.clone();
         self.weigh(update)?;
-        commits.into_iter().try_for_each(|commit| self.adopt(update, commit))
+        commits.into_iter().try_for_each(|commit| self.adopt(update, commit))?;
+        self.read_other_sides(update);
+        Ok(())
+    }
+
+    /// Opens the epochs in which the other sides of a fork have saved. Its reset will take them in,
+    /// but may have to wait for a user.
+    fn read_other_sides(&mut self, update: &mut Update) {
+        let Authority { own, granted, is_forked, notes, .. } = &self.authority;
+        let is_rival = |it: &&Branch| *is_forked && !own.chain.chain().covers(it.chain.chain());
+        let epochs =
+            Vec::from_iter(granted.iter().filter(is_rival).filter_map(|it| it.epoch.clone()));
+        let contested = BTreeSet::from_iter(epochs.iter().map(|it| it.id()));
+        if contested != notes.contested {
+            for epoch in epochs {
+                self.epochs.adopt(&mut update.tx, (*epoch).clone());
+            }
+            self.authority.note(update, |notes| notes.contested = contested);
+            self.reconsider(update);
+        }
     }
 
     /// Takes in a chain that this admin was told of.

@@ -41,6 +41,8 @@ pub(crate) struct Standing {
     pub closed: BTreeSet<EpochId>,
     /// The epochs of a branch that this device took and has given up. They are not read.
     pub shunned: BTreeSet<EpochId>,
+    /// The epochs that only another side of a fork has. They are read, and their closings count for nothing.
+    pub contested: BTreeSet<EpochId>,
     /// The epochs whose logs are deleted.
     pub purged: BTreeSet<EpochId>,
     /// The epochs of which nothing is left.
@@ -72,7 +74,11 @@ impl Standing {
         let top = top.expect("a space has an epoch").clone();
         let mut lineage = &epochs.ancestors(top.id()) | &[top.id()].into();
         lineage.extend(in_chain.iter().filter(|id| epochs.strata.contains_key(id)));
-        let shunned = epochs.strata.keys().filter(|id| !lineage.contains(id)).copied().collect();
+        let mut contested = authority.notes.contested.clone();
+        contested.extend(authority.notes.contested.iter().flat_map(|id| epochs.ancestors(*id)));
+        contested.retain(|id| !lineage.contains(id) && epochs.strata.contains_key(id));
+        let read = &lineage | &contested;
+        let shunned = epochs.strata.keys().filter(|id| !read.contains(id)).copied().collect();
         let below = |all: &mut dyn Iterator<Item = EpochId>| -> BTreeSet<_> {
             // What was moved into a branch that is given up is still to be moved.
             all.filter(|id| lineage.contains(id)).flat_map(|id| epochs.ancestors(id)).collect()
@@ -82,7 +88,7 @@ impl Standing {
         let mut emptied = below(&mut jobs.cleared(true));
         emptied.extend(flagged.filter(|it| it.emptied && it.id != top.id()).map(|it| it.id));
         let purged = &emptied | &below(&mut jobs.cleared(false));
-        let open = &(&lineage - &closed) - &emptied;
+        let open = &(&read - &closed) - &emptied;
 
         let gone = BTreeSet::from_iter(chain.revoked());
         let named = chain.devices().iter().filter_map(|(id, it)| Some((*id, it.revoked.as_ref()?)));
@@ -102,6 +108,7 @@ impl Standing {
             open,
             closed,
             shunned,
+            contested,
             purged,
             emptied,
             revocations,
@@ -190,14 +197,16 @@ impl State {
         self.acting_admins().filter(stays).eq([self.me])
     }
 
-    /// Whether an epoch lies on a branch that is given up.
+    /// Whether an epoch lies on a branch that this device does not follow.
     pub fn is_astray(&self, epoch: EpochId) -> bool {
-        self.standing.shunned.contains(&epoch) || !self.epochs.strata.contains_key(&epoch)
+        self.standing.shunned.contains(&epoch)
+            || self.standing.contested.contains(&epoch)
+            || !self.epochs.strata.contains_key(&epoch)
     }
 
     /// Whether every device can be counted on to read an epoch.
     pub fn is_read_by_all(&self, epoch: EpochId) -> bool {
-        self.standing.open.contains(&epoch)
+        self.standing.open.contains(&epoch) && !self.standing.contested.contains(&epoch)
     }
 
     /// The admins that nobody has asked to revoke.
