@@ -23,6 +23,7 @@ const ASK_ALL_STORES_MAX: usize = 12;
 /// A name, with what it takes to open the object there.
 pub(crate) enum Target {
     Share(Place),
+    ParityKey(Place),
     Notice(Place),
     Request(Place),
     Answer(Place),
@@ -50,6 +51,7 @@ impl Target {
         match self {
             Self::Grant { name, .. } | Self::Introduction(name) => *name,
             Self::Share(place)
+            | Self::ParityKey(place)
             | Self::Notice(place)
             | Self::Request(place)
             | Self::Answer(place)
@@ -68,7 +70,7 @@ impl Target {
 
     pub(crate) fn kind(&self) -> Kind {
         match self {
-            Self::Share(_) => Kind::Share,
+            Self::Share(_) | Self::ParityKey(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
             Self::Request(_) | Self::Answer(_) => Kind::Entry,
             Self::Grant { .. } | Self::Introduction(_) => Kind::Grant,
@@ -103,6 +105,7 @@ impl Loot {
             let shares = 0..ticket.homes.len();
             targets
                 .extend(shares.map(|at| Target::Share(ticket.share(at, &self.anchor.unwrap_key))));
+            targets.push(Target::ParityKey(ticket.parity_key()));
             targets.extend([ticket.notice(), ticket.slow_flag()].map(Target::Notice));
         }
         // An answer cannot be opened before the pickup, and each name is asked for once.

@@ -1,9 +1,6 @@
 //! Asks the stores for every name, learns from the answers, and repeats until nothing is new.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use cranny_engine::{Connector, Disk, Store, Traffic};
@@ -18,6 +15,7 @@ use cranny_format::{
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
     news::Board,
+    parity::{Parity, Piece},
     pickup::Share,
 };
 use futures::{StreamExt, future, stream};
@@ -88,7 +86,8 @@ struct Walk {
     /// A client for each of the loot's stores, in the same order.
     clients: Vec<Arc<dyn Store>>,
     asked: BTreeSet<(usize, Name)>,
-    shares: BTreeMap<Name, Share>,
+    /// What was served under the names of shares and of their parities' keys.
+    pickups: BTreeSet<(Name, Bytes)>,
     blobs: Blobs,
     pages_read: BTreeSet<Hash>,
 }
@@ -142,7 +141,10 @@ impl Walk {
 
     fn open(&mut self, loot: &mut Loot, target: &Target, bytes: Bytes) -> Result<(), FormatError> {
         match target {
-            Target::Share(place) => drop(self.shares.insert(place.name, place.open(bytes)?)),
+            Target::Share(place) | Target::ParityKey(place) => {
+                self.pickups.insert((place.name, bytes.clone()));
+                decrypt(place, bytes)?;
+            }
             Target::Notice(place)
             | Target::Bell(place)
             | Target::Marker(place)
@@ -194,10 +196,21 @@ impl Walk {
     }
 
     fn open_pickup(&mut self, loot: &mut Loot) {
+        let served = |name| self.pickups.iter().filter(move |it| it.0 == name).map(|it| &it.1);
         for ticket in &loot.tickets {
-            let names = (0..ticket.homes.len()).map(|index| ticket.share_name(index));
-            let shares: Vec<_> = names.filter_map(|name| self.shares.get(&name).cloned()).collect();
-            if let Ok(root) = Share::combine(&shares, ticket.homes.len()) {
+            let piece = |index| {
+                let open = |sealed: &Bytes| {
+                    let parity = |key: &Bytes| Parity { sealed: sealed.clone(), key: key.clone() };
+                    let mut parities = served(ticket.parity_key().name).map(parity);
+                    Piece::of_share(sealed)
+                        .or_else(|| parities.find_map(|it| it.open(ticket, index).ok()))
+                };
+                served(ticket.share_name(index)).find_map(open)
+            };
+            let pieces = Vec::from_iter((0..ticket.homes.len()).filter_map(piece));
+            let open = |pieces| ticket.open_shares(pieces, &loot.anchor.unwrap_key);
+            let shares = pieces.chunks(2).chain([&pieces[..]]).map(open).max_by_key(Vec::len);
+            if let Ok(root) = Share::combine(&shares.unwrap_or_default(), ticket.homes.len()) {
                 self.report.pickup_opened = true;
                 loot.root = Some(root);
             }

@@ -35,7 +35,7 @@ const STRIDES: [u64; 7] = [1, 2, 6, 24, 24, 96, 384];
 
 /// For each urgency, about how long its requests stay away after a shortage. Whichever device has the
 /// most urgent work is then the first to find the store ready again.
-const HOLD_OFFS_MS: [u64; 7] = [100, 100, 300, 700, 700, 1500, 2000];
+const HOLD_OFFS_MS: [u64; 7] = [0, 0, 50, 150, 150, 1500, 2000];
 
 /// One account's allowance.
 #[derive(Default)]

@@ -33,7 +33,7 @@ const BACK_OFF_MIN: Duration = Duration::from_millis(50);
 /// How long a store that serves some requests and refuses others is kept asking, and the longest
 /// back-off meanwhile. Giving up would waste the requests that led to this one.
 const RATIONED_PATIENCE: Duration = Duration::from_secs(10);
-const RATIONED_BACK_OFF_MAX: Duration = Duration::from_millis(200);
+const RATIONED_BACK_OFF_MAX: Duration = Duration::from_millis(50);
 
 /// How often a request that failed, and was not throttled, is sent again. The engine has other
 /// copies to turn to, and retries in its own time.
@@ -164,10 +164,15 @@ impl Client {
                 }
                 Retry::IfHarmless | Retry::Never => return Err(failure.error),
             };
-            let is_rationed = failure.error.kind == StoreErrorKind::Throttled
-                && failure.pause.is_none()
-                && self.pacer.allowance.is_in_service();
-            let patience = if is_rationed { patience.max(RATIONED_PATIENCE) } else { patience };
+            let is_refusal =
+                failure.error.kind == StoreErrorKind::Throttled && failure.pause.is_none();
+            let is_rationed = is_refusal && self.pacer.allowance.is_in_service();
+            let patience = match traffic {
+                // A lease runs from the first try, so the engine had better start afresh.
+                Traffic::Lease if is_refusal => Duration::ZERO,
+                _ if is_rationed => patience.max(RATIONED_PATIENCE),
+                _ => patience,
+            };
             if first_failure.get_or_insert_with(Instant::now).elapsed() + wait > patience {
                 return Err(failure.error);
             }

@@ -110,10 +110,11 @@ impl Context {
         Ok((session, path.ok_or_else(whole)?))
     }
 
-    /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so.
+    /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so. Either way it
+    /// may lack the last few seconds' changes.
     pub async fn catch_up(&self, session: &Session) -> Result<()> {
         if !self.is_running() || !session.space.is_caught_up() {
-            let refreshed = self.retry(|| session.catch_up());
+            let refreshed = self.retry(|| session.space.read_news());
             self.showing(|| "Catching up".to_owned(), refreshed).await?;
         }
         Ok(())

@@ -76,6 +76,10 @@ impl Space {
                 Ok(top) if top == lease.epoch.id() => return Ok(lease),
                 Ok(_) => {}
                 Err(error) if self.now() >= deadline => return Err(error),
+                // Looks for the new keys must not take the requests that the admin needs to issue them.
+                Err(_) if self.reach.are_homes_short() => {
+                    self.clock().sleep(ROTATION_WAIT / 3).await
+                }
                 Err(_) => self.clock().sleep(self.reach.lease_length() / 2).await,
             }
             lease = self.recheck_epoch().await?;

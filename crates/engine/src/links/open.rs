@@ -13,7 +13,10 @@ use cranny_format::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use crate::{Connector, DiskError, Error, Result, Runtime, Sink, Store, StoreErrorKind, Traffic};
+use crate::{
+    Connector, DiskError, Error, Result, Runtime, Sink, Store, StoreErrorKind, Traffic,
+    news::wait_for_promise,
+};
 
 /// An edition can be overwritten while it is read, if two more follow it meanwhile.
 const ATTEMPTS: usize = 3;
@@ -22,7 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Writes the document that a link shows to `sink`, and returns its size.
 ///
-/// It waits out the stores' staleness first, so it sees every edition that was put before the call.
+/// It may miss an edition of the last few seconds. That there is nothing to show, it says only once
+/// the stores' staleness has passed.
 /// If it has to start over, the sink may be left with bytes past the size returned.
 pub async fn open_link(
     runtime: Arc<dyn Runtime>,
@@ -35,7 +39,16 @@ pub async fn open_link(
         return Err(Error::Invalid("the link names no usable stores; ask for a new one".into()));
     }
     let reader = Reader::new(connector, link);
-    runtime.sleep(staleness).await;
+    let visible = runtime.now() + staleness;
+    runtime.sleep(wait_for_promise(staleness)).await;
+    if runtime.now() < visible {
+        match reader.read(sink).await {
+            Err(Error::Missing | Error::Invalid(_) | Error::Unavailable { .. }) => {
+                runtime.sleep_until(visible).await
+            }
+            result => return result,
+        }
+    }
     for _ in 1..ATTEMPTS {
         match reader.read(sink).await {
             Err(Error::Missing) => runtime.sleep(staleness.max(RETRY_PAUSE)).await,

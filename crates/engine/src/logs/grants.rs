@@ -20,7 +20,7 @@ use futures::FutureExt;
 
 use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Found, Need, Reach},
     state::{State, epochs::rotations, standing::Standing},
     tasks::try_concurrently,
@@ -335,11 +335,11 @@ impl Space {
     }
 
     async fn look_for_grants(&self) -> Result<()> {
-        let space = self.clone();
-        self.lookout
-            .flight
-            .join(&self.reach, || async move { space.walk_grants().await }.boxed())
-            .await
+        self.reach.hold_lease().await?;
+        // Once begun it is urgent, since one that outlasts the lease that it was to give is wasted.
+        let (space, urgency) = (self.clone(), Urgency::of(Traffic::Control).min(Urgency::Save));
+        let look = || urgency.over(async move { space.walk_grants().await }).boxed();
+        self.lookout.flight.join(&self.reach, look).await
     }
 
     async fn walk_grants(&self) -> Result<()> {

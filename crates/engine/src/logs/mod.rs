@@ -12,6 +12,7 @@ mod publish;
 mod pull;
 mod rivals;
 mod rollback;
+mod scan;
 mod skipped;
 mod slow;
 mod spare;

@@ -1,19 +1,18 @@
 //! Reading logs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId,
     epoch::{EpochId, Stratum},
     keys::Identity,
     manifest::LogEntry,
+    pickup::read_quorum,
 };
 
+use super::scan::Lengths;
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic, Urgency,
     news::wait_for_promise,
     reach::Need,
     state::{State, chains::Verified},
@@ -23,16 +22,6 @@ use crate::{
 /// One device's log in one epoch.
 pub(crate) type Log = (EpochId, DeviceId);
 
-/// How long some logs are said to be.
-pub(crate) type Lengths = BTreeMap<Log, u64>;
-
-/// Logs are read in batches that each commit once. Several overlap, so that one slow answer does
-/// not leave the link idle.
-const LOGS_PER_BATCH: usize = 64;
-/// Each read in flight needs a connection, so a scan overlaps only enough batches to finish in about
-/// five rounds.
-const LOGS_PER_OVERLAP: usize = 5 * LOGS_PER_BATCH;
-const BATCHES_AT_ONCE: [usize; 2] = [2, 16];
 /// The most positions of one log that are asked for together.
 const READ_AHEAD_MAX: u64 = 32;
 /// Up to this many devices, one that has just started reads this many times as far ahead as it has come.
@@ -116,6 +105,11 @@ impl Space {
 
     /// Reads every open log to its end.
     pub(crate) async fn catch_up(&self) -> Result<()> {
+        // It is no more urgent than a poll, whoever waits for it. Devices tend to start together.
+        Urgency::News.over(self.read_open_logs()).await
+    }
+
+    async fn read_open_logs(&self) -> Result<()> {
         let began = self.now();
         self.recheck_epoch().await?;
         // With one open epoch no log can have closed, and the admins' are read with the rest.
@@ -219,69 +213,7 @@ impl Space {
         self.read_closings().await
     }
 
-    async fn scan_with(
-        &self,
-        mut logs: BTreeSet<Log>,
-        lengths: &Lengths,
-        need: Need,
-        guarded: bool,
-    ) -> Result<()> {
-        let mut result = Ok(());
-        while !logs.is_empty() {
-            let round = Vec::from_iter(std::mem::take(&mut logs));
-            // No read may be left unpolled while a batch is accepted. It would keep its place in
-            // the store's queue, in front of the requests that accepting makes.
-            let batches = round
-                .chunks(LOGS_PER_BATCH)
-                .map(|batch| self.scan_batch(batch, lengths, need, guarded));
-            let [least, most] = BATCHES_AT_ONCE;
-            let at_once = round.len().div_ceil(LOGS_PER_OVERLAP).clamp(least, most);
-            for (unfinished, outcome) in concurrently(at_once, batches).await {
-                logs.extend(unfinished);
-                result = result.and(outcome);
-            }
-        }
-        result
-    }
-
-    /// Reads some logs and accepts what they hold. Returns those that may go on.
-    async fn scan_batch(
-        &self,
-        logs: &[Log],
-        lengths: &Lengths,
-        need: Need,
-        guarded: bool,
-    ) -> (Vec<Log>, Result<()>) {
-        let read =
-            |&log| async move { (log, self.read_log(log, lengths.get(&log).copied(), need).await) };
-        let (mut entries, mut unfinished, mut result) = (Vec::new(), Vec::new(), Ok(()));
-        for (log, read) in concurrently(LOGS_PER_BATCH, logs.iter().map(read)).await {
-            match read {
-                Ok((read, more)) => {
-                    unfinished
-                        .extend(read.last().filter(|_| more).map(|e| (log, e.manifest.position)));
-                    entries.extend(read);
-                }
-                Err(error) => result = Err(error),
-            }
-        }
-        // Older epochs first, so that few manifests have to wait for their predecessors.
-        entries.sort_by_key(|entry| entry.manifest.epoch);
-        let accepted = async {
-            if guarded || entries.is_empty() {
-                return self.accept(entries).await;
-            }
-            self.hold_epoch().await?;
-            self.accept_unguarded(entries).await
-        };
-        let result = accepted.await.and(result);
-        let taken = |((epoch, device), last): &(Log, u64)| {
-            self.with(|state| state.chains.cursor(*epoch, *device)) > *last
-        };
-        (unfinished.into_iter().filter(taken).map(|(log, _)| log).collect(), result)
-    }
-
-    async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
+    pub(super) async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
         let mut entries = entries.iter().peekable();
         while entries.peek().is_some() {
             let (mut taken, mut bytes) = (Vec::new(), 0);
@@ -315,7 +247,7 @@ impl Space {
     }
 
     /// Reads a log from this device's cursor, and says whether it may go on.
-    async fn read_log(
+    pub(super) async fn read_log(
         &self,
         log: Log,
         length: Option<u64>,
@@ -332,7 +264,9 @@ impl Space {
         let bold = GROWTHS.into_iter().find(|(most, _)| devices <= *most).map(|(_, growth)| growth);
         // A log that this run has read before is at most an entry or two longer.
         let is_read = start > 0 && self.with(|state| state.chains.heard.contains_key(&log.1));
-        let growth = bold.filter(|_| !is_read && !self.is_caught_up()).unwrap_or(1);
+        let growth = bold
+            .filter(|_| !is_read && !self.is_caught_up() && !self.reach.are_homes_short())
+            .unwrap_or(1);
         // Large manifests alternate with small reservations, so the latest entry is no guide.
         let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
@@ -414,12 +348,19 @@ impl Space {
         }
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
-        if !found.values.is_empty() && self.keeps(Safeguard::WriteBack) {
+        let is_scarce = (1..read_quorum(stratum.homes.len())).contains(&found.holders.len());
+        if is_scarce && self.keeps(Safeguard::WriteBack) {
             let lease = self.hold_epoch().await?;
             if lease.epoch.id() == epoch {
                 let cover = self.cover(&lease);
                 let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
-                self.sweep_rest_if_late(&lease, place.name, put).await?;
+                if let Err(error) = self.sweep_rest_if_late(&lease, place.name, put).await {
+                    // Full stores take no copy, and the one that was not asked may have its own.
+                    let copies = find(Need::Present).await.map_or(0, |found| found.holders.len());
+                    if copies < read_quorum(stratum.homes.len()) {
+                        return Err(error);
+                    }
+                }
             }
         }
         Ok(found.values)

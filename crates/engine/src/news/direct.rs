@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{
     Listener,
-    pace::{DIRECT_PAUSE, HOT_FOR, SWEEP_PAUSE, own_sweep_pause},
+    pace::{self, DIRECT_PAUSE, HOT_FOR, SWEEP_PAUSE, own_sweep_pause},
 };
 use crate::{
     Result, Space,
@@ -32,27 +32,40 @@ impl Space {
             hot.retain(|(epoch, _)| !drained.contains(epoch));
             self.scan(hot, Need::Peek(self.reach.turn())).await?;
         }
-        Ok(if is_large { own_sweep_pause(devices, self.news_delay()) } else { DIRECT_PAUSE })
+        Ok(if is_large {
+            own_sweep_pause(devices, self.news_delay() + pace::tail(self.reach.mean_latency()) / 2)
+        } else {
+            DIRECT_PAUSE
+        })
     }
 
     /// Reads every log that may still grow, and returns whether that ends the watch. Where reads are
     /// cheap it takes in the drained ones too, which a device on a slow link may have added to.
     pub(super) async fn sweep_alone(&self, listener: &mut Listener) -> Result<bool> {
-        let (began, top) = (self.now(), self.top().id());
-        let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES
-            && listener.thrifty_pause < DIRECT_PAUSE;
+        let began = self.now();
+        let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES && !listener.is_thrifty();
         let drained = listener.drained.filter(|_| !is_cheap);
-        let scan = || self.scan_all(|state| state.logs_to_sweep(drained), Need::Quorum);
-        if listener.thrifty_pause < DIRECT_PAUSE {
-            let (lease, scanned) = tokio::join!(biased; self.hold_epoch(), scan());
-            lease.and(scanned)?;
-        } else {
+        // Only a copy of this device could add to its log, and each of its own writes looks for one.
+        let skips_own = listener.is_thrifty() && self.is_caught_up();
+        let wanted = |state: &State| {
+            let mut logs = state.logs_to_sweep(drained);
+            logs.retain(|(_, device)| !skips_own || *device != self.me);
+            logs
+        };
+        let first = self.with(wanted);
+        let scan = self.scan(first.clone(), Need::Quorum);
+        if listener.is_thrifty() {
             // A look that came first could lapse before anything was found, and be needed again.
-            scan().await?;
+            scan.await?;
             self.hold_epoch_for(Duration::ZERO).await?;
+        } else {
+            let (lease, scanned) = tokio::join!(biased; self.hold_epoch(), scan);
+            lease.and(scanned)?;
         }
-        if self.top().id() != top {
-            scan().await?;
+        self.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;
+        if listener.is_thrifty() && self.news.with(|tidings| tidings.loud_at) >= Some(began) {
+            // Whoever wrote will ring again, and the bell is one request more.
+            listener.watch(self.now(), self.staleness());
         }
         self.swept(listener, began)
     }

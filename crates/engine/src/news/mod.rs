@@ -127,6 +127,8 @@ struct Listener {
     thrifty_pause: Duration,
     /// The latest shortage that it allows for.
     short_at: Option<Duration>,
+    /// How often they had run short by then.
+    short_spells: u64,
     lanes: [Lane; LANES as usize],
     backlog: Backlog,
 }
@@ -178,7 +180,7 @@ impl Space {
         self.look_for_spares(listener).await?;
         let (began, rang) = (self.now(), self.news.with(|tidings| tidings.rang_myself));
         let relayed = self.uses_relays();
-        if listener.watch_until.is_none() || !relayed {
+        if listener.watch_until.is_none() || !relayed && !self.can_skip_bell(listener) {
             self.listen(listener).await?;
         }
         let pause = match listener.watch_until {
@@ -209,19 +211,31 @@ impl Space {
 
     /// The least pause before the next poll. Polls would use up all of a small allowance of requests.
     fn give_way_to_saves(&self, listener: &mut Listener, began: Duration) -> Duration {
-        let short_at = self.reach.short_at(&self.top().stratum.homes);
+        let homes = &self.top().stratum.homes;
+        let (short_at, spells) = (self.reach.short_at(homes), self.reach.short_spells(homes));
         let was_short = std::mem::replace(&mut listener.short_at, short_at) != short_at;
-        let short = was_short.then(|| self.now() - began);
+        // A poll that sat out one long run of refusals met an outage, and must not rest as long again.
+        let spells = spells.saturating_sub(std::mem::replace(&mut listener.short_spells, spells));
+        let took = (self.now() - began).min(pace::SPELL_TIME_MAX * spells.min(100) as u32);
+        let short = was_short.then_some(took);
         let pause = pace::thrifty_pause(listener.thrifty_pause, short, self.news_delay());
         listener.thrifty_pause = pause;
         // A follower that came more rarely would need the digests that it had missed.
         let pause = if self.uses_relays() { pause.min(2 * DIGEST_PAUSE) } else { pause };
+        let pause = pause.max(short.map_or(Duration::ZERO, pace::overloaded_pause));
         // Devices that were refused together must not come back together.
         pause - self.clock().jitter(pause / 16)
     }
 
+    /// Whether requests are scarce, and the watch will outlast the next poll whatever the bell says.
+    fn can_skip_bell(&self, listener: &Listener) -> bool {
+        let next = self.now() + listener.thrifty_pause;
+        listener.is_thrifty() && listener.watch_until.is_some_and(|until| next < until)
+    }
+
     fn route(&self) -> Route {
-        pace::route(self.with(State::headcount), self.staleness(), self.reach.lease_length())
+        let (devices, lease) = (self.with(State::headcount), self.reach.lease_length());
+        pace::route(devices, self.staleness(), lease, self.reach.mean_latency())
     }
 
     fn uses_relays(&self) -> bool {
@@ -296,7 +310,7 @@ impl Space {
 
     /// Notes entries that have just been accepted or saved.
     pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
-        let (now, relayed) = (self.now(), self.uses_relays());
+        let (now, relayed) = (self.now(), self.uses_relays() || self.news.is_relaying());
         self.news.with(|tidings| {
             for Verified { entry, manifest } in entries {
                 if bell::is_loud(manifest) {
@@ -345,6 +359,11 @@ impl Space {
 }
 
 impl Listener {
+    /// Whether a rate limit is holding the polls back.
+    fn is_thrifty(&self) -> bool {
+        self.thrifty_pause > pace::DIRECT_PAUSE
+    }
+
     /// Watches until whatever a ring sent before `now` announces must be visible.
     fn watch(&mut self, now: Duration, staleness: Duration) {
         self.watch_until = self.watch_until.max(Some(now + RING_COVERS + staleness));

@@ -59,7 +59,9 @@ const CLAIMANTS_MAX: f64 = 48.0;
 const EARLY_SWEEPERS: [f64; 2] = [2.0, 8.0];
 
 /// Left, under a rate limit, for a poll that is refused at first, and for fetching the file.
-const THRIFTY_POLL_TIME: Duration = millis(9_500);
+const THRIFTY_POLL_TIME: Duration = millis(12_000);
+/// The most of a poll's time that one run of refusals accounts for.
+pub(super) const SPELL_TIME_MAX: Duration = millis(2_000);
 /// The first pause between polls once a home store has run short of requests.
 const THRIFTY_PAUSE_MIN: Duration = millis(1_500);
 
@@ -81,8 +83,9 @@ const SWEEP_PAUSE_PER_DEVICE: Duration = millis(100);
 /// With more devices, such sweeps would be too far apart to beat a relay.
 const SWEEPING_DEVICES_MAX: usize = 150;
 
-/// The waits above allow for a link on which the read lease is this long.
+/// The waits above allow for a link on which the read lease is this long, and a request takes this.
 const ORDINARY_LEASE: Duration = millis(2_000);
+const ORDINARY_LATENCY: Duration = millis(150);
 
 /// How long news may take to show: staleness, and on a slow link the round trips of a whole poll.
 pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
@@ -93,6 +96,12 @@ pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
 /// takes time too, and so does a link's keeper, so most of the 30 s are left for those.
 pub(crate) fn wait_for_promise(staleness: Duration) -> Duration {
     staleness.saturating_sub(PROMISE / 3)
+}
+
+/// What the slowest of its requests add to a sweep, given how long one takes on average. A lease
+/// is set by the quickest round trips, and says nothing of those.
+pub(super) fn tail(latency: Duration) -> Duration {
+    (16 * latency.saturating_sub(ORDINARY_LATENCY)).min(SWEEP_TIME)
 }
 
 /// How a device in an active space finds the news.
@@ -108,12 +117,19 @@ pub(super) enum Route {
 
 /// The cheapest route that keeps the promise. Through a relay a write pays staleness and the link
 /// twice, and up to four times if the relay has to be replaced first.
-pub(super) fn route(devices: usize, staleness: Duration, lease: Duration) -> Route {
+pub(super) fn route(
+    devices: usize,
+    staleness: Duration,
+    lease: Duration,
+    latency: Duration,
+) -> Route {
     let is_takeover_late = staleness > RELAYED_STALENESS_MAX || lease > RELAYED_LEASE_MAX;
     let can_sweep = devices <= SWEEPING_DEVICES_MAX && delay(staleness, lease) <= DIRECT_DELAY_MAX;
     match is_takeover_late && can_sweep {
         _ if devices <= SMALL_SPACE_DEVICES => Route::Direct,
-        true if 2 * staleness + 4 * lease + RELAYED_TIME > PROMISE => Route::Direct,
+        true if 2 * (staleness + tail(latency)) + 4 * lease + RELAYED_TIME > PROMISE => {
+            Route::Direct
+        }
         true => Route::Guarded,
         false => Route::Relayed,
     }
@@ -125,16 +141,22 @@ pub(super) fn affordable_sweep_pause(devices: usize) -> Duration {
 }
 
 /// The least pause between polls, given the one before, and how long the latest poll took if the
-/// home stores have run short since. It grows fast, because saves wait meanwhile, and stays within
-/// the promise.
+/// home stores have run short since. Polls take longer as the allowance fills, so this leaves
+/// about a quarter of it free. It stays within the promise.
 pub(super) fn thrifty_pause(
     before: Duration,
     short: Option<Duration>,
     delay: Duration,
 ) -> Duration {
     let longest = PROMISE.saturating_sub(delay + THRIFTY_POLL_TIME).max(SWEEP_PAUSE);
-    let grown = |took: Duration| (3 * before).max(4 * took).clamp(THRIFTY_PAUSE_MIN, longest);
+    let grown = |took: Duration| (before * 7 / 8).max(4 * took).clamp(THRIFTY_PAUSE_MIN, longest);
     short.map_or(before * 7 / 8, grown)
+}
+
+/// The least pause after a poll that took this long for want of requests. Where the allowance is too
+/// small for the promise, news comes late, and saves still get through.
+pub(super) fn overloaded_pause(took: Duration) -> Duration {
+    took + (2 * took).min(PROMISE)
 }
 
 /// The pause between the sweeps of one that has no use for relays. It is as long as the promise and their cost allow.
@@ -207,7 +229,10 @@ mod tests {
 
     #[test]
     fn the_route_is_the_cheapest_that_keeps_the_promise() {
-        let at = |devices, stale| route(devices, Duration::from_secs(stale), ORDINARY_LEASE);
+        let at = |devices, stale| {
+            route(devices, Duration::from_secs(stale), ORDINARY_LEASE, ORDINARY_LATENCY)
+        };
+        assert_eq!(route(100, millis(7_000), ORDINARY_LEASE, millis(500)), Route::Direct);
         assert_eq!([at(16, 0), at(100, 12)], [Route::Direct; 2]);
         assert_eq!([at(17, 5), at(150, 7)], [Route::Guarded; 2]);
         assert_eq!([at(17, 3), at(151, 7)], [Route::Relayed; 2]);
@@ -218,7 +243,7 @@ mod tests {
         let after = |pause, short, polls| {
             (0..polls).fold(pause, |pause, _| thrifty_pause(pause, short, millis(5_000)))
         };
-        let longest = after(Duration::ZERO, Some(DIRECT_PAUSE), 4);
+        let longest = after(Duration::ZERO, Some(SWEEP_PAUSE), 1);
         assert_eq!(longest + millis(5_000) + THRIFTY_POLL_TIME, PROMISE);
         assert!(after(longest, None, 30) < DIRECT_PAUSE);
     }

@@ -7,8 +7,8 @@ const SHUN_FOR: Duration = Duration::from_secs(15);
 
 /// A second request sent sooner saves nothing that a user would notice.
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
-/// A request is slow once it has taken this many times the mean. About one in twenty does.
-const PATIENCE_PER_MEAN: f64 = 2.5;
+/// A request is slow once it has taken this many times the mean. About one in ten does.
+const PATIENCE_PER_MEAN: u32 = 2;
 
 /// One store's record. All moments are by the device's clock.
 #[derive(Clone, Copy, Default)]
@@ -65,19 +65,26 @@ impl Health {
 
 /// How long small requests have taken lately, over all stores.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Latency(Option<Duration>);
+pub(super) struct Latency {
+    /// The mean of the last few, and of the last few dozen.
+    means: Option<[Duration; 2]>,
+}
 
 impl Latency {
     pub fn add(&mut self, sample: Duration) {
-        self.0 = Some(self.0.map_or(sample, |mean| (mean * 7 + sample) / 8));
+        let [brief, steady] = self.means.unwrap_or([sample; 2]);
+        self.means = Some([(brief * 7 + sample) / 8, (steady * 63 + sample) / 64]);
+    }
+
+    pub fn mean(self) -> Duration {
+        self.means.map_or(Duration::ZERO, |[_, steady]| steady)
     }
 
     /// How long a request is given before another store is asked too. It grows with the queues, so
     /// an overload does not bring on more requests.
     pub fn patience(self, lease: Duration) -> Duration {
-        self.0
-            .map_or(lease / 4, |mean| mean.mul_f64(PATIENCE_PER_MEAN).min(lease))
-            .max(PATIENCE_MIN)
+        let usual = |[mean, _]: [Duration; 2]| (mean * PATIENCE_PER_MEAN).min(lease);
+        self.means.map_or(lease / 4, usual).max(PATIENCE_MIN)
     }
 }
 
@@ -110,7 +117,7 @@ mod tests {
         let (mut latency, lease) = (Latency::default(), 2 * SECOND);
         latency.add(Duration::from_millis(40));
         assert_eq!(latency.patience(lease), PATIENCE_MIN);
-        (0..20).for_each(|_| latency.add(SECOND));
+        (0..20).for_each(|_| latency.add(2 * SECOND));
         assert_eq!(latency.patience(lease), lease);
     }
 }

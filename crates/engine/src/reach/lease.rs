@@ -18,9 +18,12 @@ use cranny_format::{
     pickup::{Anchor, Notice, Share, Ticket, read_quorum, write_quorum},
 };
 use futures::FutureExt;
-use rand::RngExt;
 
-use super::{Need, Reach, Urgency, survey::Survey};
+use super::{
+    Need, Reach,
+    survey::Survey,
+    thrift::{self, SHORT_FOR},
+};
 use crate::{Error, Result, Runtime, Safeguard, Traffic, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
@@ -28,9 +31,8 @@ const NOMINAL_LEASE: Duration = Duration::from_secs(2);
 
 /// How many renewals in a row show what the link is like. One slow answer is not a slow link.
 const RENEWALS_JUDGED: usize = 3;
-
-/// The longest that work which can wait leaves a lease lapsed, while requests are scarce.
-const REST_MAX: Duration = Duration::from_secs(3);
+/// How many show it if they left a little of each lease. An uneven link has runs of those by chance.
+const TIGHT_RENEWALS_MAX: usize = 6;
 
 pub(super) struct Lease {
     anchor: Option<Anchor>,
@@ -40,14 +42,14 @@ pub(super) struct Lease {
     doubt_until: Duration,
     /// Advances with each renewal, so that the device does not always ask the same stores.
     turn: usize,
-    /// A number in `0..1` that is drawn anew with each renewal.
-    draw: f64,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
     discounted: BTreeSet<StoreId>,
     /// The parity that each repaired home store last served, sealed and opened.
     parities: BTreeMap<StoreId, (Bytes, Piece)>,
     /// How long the latest renewals took.
     round_trips: VecDeque<Duration>,
+    /// How many in a row left less than a quarter of the lease.
+    tight_renewals: usize,
     /// The quickest of all in this run.
     quickest: Duration,
     /// Whether the long lease comes from the disk. That may be a backup, and the flag long gone.
@@ -66,17 +68,13 @@ impl Lease {
             doubt_until,
             until: Duration::ZERO,
             turn,
-            draw: 0.0,
             discounted,
             parities,
             round_trips,
+            tight_renewals: 0,
             quickest: Duration::MAX,
             owes_flag,
         }
-    }
-
-    fn begin_turn(&mut self, draw: f64) {
-        (self.turn, self.draw) = (self.turn + 1, draw);
     }
 }
 
@@ -162,40 +160,49 @@ impl Reach {
 
     /// Renews the lease whenever half of it is gone, until that fails.
     async fn keep_lease(&self) -> Error {
+        let mut refused_at = None;
         loop {
+            let length = self.lease_length();
             let until = self.lease.lock().until;
-            self.runtime().sleep_until(until.saturating_sub(self.lease_length() / 2)).await;
-            if let Some(moment) = self.thrifty_renewal() {
-                self.runtime().sleep_until(moment).await;
+            self.runtime().sleep_until(until.saturating_sub(length / 2)).await;
+            if self.are_homes_short() {
+                self.runtime().sleep_until(until.saturating_sub(length / 16)).await;
+                // Work that can wait makes do with the leases that other work has taken.
+                let rested = self.now() + self.runtime().jitter(thrift::longest_rest());
+                while self.now() < rested
+                    && self.lease.lock().until == until
+                    && self.are_homes_short()
+                {
+                    self.runtime().sleep(length / 8).await;
+                }
             }
             if self.lease.lock().until > until {
+                refused_at = None;
                 continue;
             }
             let reach = self.clone();
             let renewal = self.renewal.join(self, || async move { reach.renew().await }.boxed());
-            if let Err(error) = renewal.await {
-                return self.check_running().err().unwrap_or(error);
+            let Err(error) = renewal.await else {
+                refused_at = None;
+                continue;
+            };
+            let now = self.now();
+            let waited = now - *refused_at.get_or_insert(now);
+            match thrift::pause_after(&error, waited).filter(|_| self.are_homes_short()) {
+                Some(pause) => self.runtime().sleep(pause / 4 + self.runtime().jitter(pause)).await,
+                None => return self.check_running().err().unwrap_or(error),
             }
         }
     }
 
-    /// When to renew a lease during which the home stores ran short of requests. Devices that all kept
-    /// theirs going could use up the allowance on renewals alone. So work that can wait lets the lease
-    /// lapse, which also holds its requests back, and the devices come to take turns.
-    fn thrifty_renewal(&self) -> Option<Duration> {
-        let lease = self.lease.lock();
-        let Ticket { homes, lease: length, .. } = &lease.anchor.as_ref()?.ticket;
-        let (until, draw, homes, length) = (lease.until, lease.draw, homes.clone(), *length);
-        drop(lease);
-        self.short_at(&homes).filter(|at| *at + length > until)?;
-        Some(match Urgency::of(Traffic::Control) {
-            Urgency::News => until + REST_MAX.mul_f64(draw),
-            _ => until.saturating_sub(length / 8),
-        })
+    /// Whether the home stores have just run short of requests.
+    pub fn are_homes_short(&self) -> bool {
+        let homes = self.lease.lock().anchor.as_ref().map(|anchor| anchor.ticket.homes.clone());
+        homes.and_then(|homes| self.short_at(&homes)).is_some_and(|at| self.now() < at + SHORT_FOR)
     }
 
     async fn renew(&self) -> Result<()> {
-        for _ in 0..=RENEWALS_JUDGED {
+        for _ in 0..=TIGHT_RENEWALS_MAX {
             if self.is_link_too_slow() {
                 self.take_slow_lease().await?;
             }
@@ -210,10 +217,9 @@ impl Reach {
     /// Whether renewals leave too little of each lease to work in, and a longer one can be had.
     fn is_link_too_slow(&self) -> bool {
         let length = self.lease_length();
-        let trips = &self.lease.lock().round_trips;
-        length < SLOW_LEASE
-            && trips.len() == RENEWALS_JUDGED
-            && trips.iter().all(|trip| *trip > length * 3 / 4)
+        let Lease { round_trips, tight_renewals, .. } = &*self.lease.lock();
+        let useless = round_trips.iter().filter(|trip| **trip >= length).count();
+        length < SLOW_LEASE && (useless == RENEWALS_JUDGED || *tight_renewals >= TIGHT_RENEWALS_MAX)
     }
 
     /// The longest of the latest renewals.
@@ -299,8 +305,7 @@ impl Reach {
     async fn ask_for_pickup(&self) -> Result<Secret> {
         let anchor = self.anchor().ok_or(Error::PickupLost)?;
         let ticket = &anchor.ticket;
-        let draw = self.runtime().rng().random();
-        self.lease.lock().begin_turn(draw);
+        self.lease.lock().turn += 1;
         let sent = self.now();
         let (survey, shares) = self.gather_shares(&anchor).await;
         let opens = shares.len() >= read_quorum(ticket.homes.len());
@@ -324,6 +329,8 @@ impl Reach {
                     lease.round_trips.pop_front();
                 }
                 lease.round_trips.push_back(trip);
+                lease.tight_renewals =
+                    if trip > length * 3 / 4 { lease.tight_renewals + 1 } else { 0 };
                 lease.quickest = lease.quickest.min(trip);
             }
             lease.discounted.len() > before

@@ -187,6 +187,11 @@ impl Reach {
         self.with_health(store, |health| health.note_slow(self.now()));
     }
 
+    /// How long a small request takes on average.
+    pub fn mean_latency(&self) -> Duration {
+        self.latency.lock().mean()
+    }
+
     /// How long a small request is given before it counts as slow.
     pub fn patience(&self) -> Duration {
         let latency = *self.latency.lock();
@@ -380,9 +385,10 @@ impl Reach {
     fn record<T>(&self, store: StoreId, result: Result<T, StoreError>) -> Result<T> {
         let trouble = result.as_ref().err().cloned();
         let fails = trouble.is_some();
+        self.note_shortages(store);
         let before = self.stores.lock().get_mut(&store).and_then(|known| {
-            if let Some(client) = &known.client {
-                known.thrift.note(client.shortages(), self.now());
+            if !fails {
+                known.thrift.note_answer();
             }
             std::mem::replace(&mut known.trouble, trouble)
         });

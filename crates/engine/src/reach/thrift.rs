@@ -9,10 +9,10 @@ use std::time::Duration;
 use cranny_format::{StoreId, pickup::read_quorum};
 
 use super::{Known, Reach};
-use crate::Traffic;
+use crate::{Error, StoreErrorKind, Traffic};
 
 /// How long a store counts as short after it last was.
-const SHORT_FOR: Duration = Duration::from_secs(5);
+pub(super) const SHORT_FOR: Duration = Duration::from_secs(5);
 
 /// The time that each request of a move costs once a store runs short: at first, and at most.
 const SPACINGS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(8)];
@@ -22,6 +22,9 @@ const DOUBLING_PAUSE: Duration = Duration::from_millis(500);
 const HALF_LIFE: Duration = Duration::from_secs(5);
 /// So many requests go together, and share one renewal of the read lease.
 const BURST: u32 = 4;
+
+/// The longest that moves and upkeep put off a renewal of the read lease.
+const REST_MAX: Duration = Duration::from_secs(20);
 
 tokio::task_local! {
     static URGENCY: Urgency;
@@ -65,12 +68,37 @@ impl Urgency {
     }
 }
 
+/// The longest that the calling task goes without a read lease while requests are scarce.
+pub(super) fn longest_rest() -> Duration {
+    let can_wait = URGENCY.try_with(|work| *work >= Urgency::Move).unwrap_or(false);
+    if can_wait { REST_MAX } else { Duration::ZERO }
+}
+
+/// About how long the calling task stays away after a renewal of the read lease has failed, unless it
+/// gives up.
+///
+/// A device without a lease sends nothing else. So while the less urgent stay away, those that have
+/// begun some work can finish it, and the allowance is not used up on renewals.
+pub(super) fn pause_after(error: &Error, waited: Duration) -> Option<Duration> {
+    let (pause_ms, patience_s) = match Urgency::of(Traffic::Control) {
+        Urgency::Lease | Urgency::CutOff => (100, 8),
+        Urgency::Save => (400, 15),
+        _ => (2_500, 20),
+    };
+    let is_refusal = matches!(error, Error::Unavailable { cause, .. } if cause.kind == StoreErrorKind::Throttled);
+    (is_refusal && waited.as_secs() < patience_s).then_some(Duration::from_millis(pause_ms))
+}
+
 /// What this device has learned of one store's allowance.
 #[derive(Default)]
 pub(super) struct Thrift {
     /// The store's count of shortages when it was last looked at.
     shortages: Option<u64>,
     short_at: Option<Duration>,
+    /// How many runs of those there have been, and whether an answer has ended the latest. A store
+    /// that refuses everything is out, and that is one run however long it lasts.
+    spells: u64,
+    has_answered: bool,
     /// What each request that can wait cost at `doubled_at`.
     spacing: Duration,
     doubled_at: Duration,
@@ -85,14 +113,20 @@ impl Thrift {
             return;
         }
         self.short_at = Some(now);
-        if now >= self.doubled_at + DOUBLING_PAUSE {
+        let is_new = std::mem::take(&mut self.has_answered);
+        self.spells += u64::from(is_new);
+        if is_new && now >= self.doubled_at + DOUBLING_PAUSE {
             (self.spacing, self.doubled_at) =
                 ((2 * self.spacing(now)).clamp(SPACINGS[0], SPACINGS[1]), now);
         }
     }
 
+    pub fn note_answer(&mut self) {
+        self.has_answered = true;
+    }
+
     fn spacing(&self, now: Duration) -> Duration {
-        let halvings = (now - self.doubled_at).div_duration_f64(HALF_LIFE);
+        let halvings = now.saturating_sub(self.doubled_at).div_duration_f64(HALF_LIFE);
         Some(self.spacing.mul_f64(0.5f64.powf(halvings)))
             .filter(|spacing| *spacing >= SPACINGS[0] / 8)
             .unwrap_or_default()
@@ -115,6 +149,7 @@ impl Thrift {
 impl Reach {
     /// When these home stores last ran short of requests, so that no read quorum had any to spare.
     pub fn short_at(&self, homes: &[StoreId]) -> Option<Duration> {
+        homes.iter().for_each(|home| self.note_shortages(*home));
         let known = self.stores.lock();
         let homes_known = homes.iter().filter_map(|home| known.get(home));
         let is_out =
@@ -125,15 +160,30 @@ impl Reach {
         moments.get(read_quorum(homes.len()) - 1).copied().flatten()
     }
 
+    /// How often the shortest of these stores has run short anew.
+    pub fn short_spells(&self, stores: &[StoreId]) -> u64 {
+        let known = self.stores.lock();
+        stores.iter().filter_map(|store| Some(known.get(store)?.thrift.spells)).max().unwrap_or(0)
+    }
+
     /// Whether a store has just run short of requests.
     pub(super) fn is_short(&self, store: StoreId) -> bool {
+        self.note_shortages(store);
         let short_at = self.stores.lock().get(&store).and_then(|known| known.thrift.short_at);
         short_at.is_some_and(|at| self.now() < at + SHORT_FOR)
+    }
+
+    pub(super) fn note_shortages(&self, store: StoreId) {
+        if let Some(Known { client: Some(client), thrift, .. }) = self.stores.lock().get_mut(&store)
+        {
+            thrift.note(client.shortages(), self.now());
+        }
     }
 
     /// Holds a request back if it can wait and its store is short. That comes before its lease, which
     /// would take requests of its own to keep.
     pub(super) async fn give_way(&self, store: StoreId, traffic: Traffic) {
+        self.note_shortages(store);
         let turn = || self.stores.lock().get_mut(&store)?.thrift.take_turn(self.now());
         while traffic == Traffic::Move
             && let Some(wait) = turn()
@@ -160,9 +210,20 @@ mod tests {
         let mut thrift = Thrift::default();
         thrift.note(7, SECOND);
         assert_eq!(turns(&mut thrift, SECOND), 100);
-        (2..20).for_each(|at| thrift.note(u64::from(at) + 7, SECOND * at));
+        for at in 2..20 {
+            thrift.note_answer();
+            thrift.note(u64::from(at) + 7, SECOND * at);
+        }
         assert_eq!([19, 22].map(|at| turns(&mut thrift, SECOND * at)), [BURST as usize, 0]);
         assert_eq!(turns(&mut thrift, SECOND * 100), 100);
+    }
+
+    #[test]
+    fn a_store_that_refuses_everything_for_a_while_slows_no_move_afterwards() {
+        let mut thrift = Thrift::default();
+        thrift.note_answer();
+        (0..20).for_each(|at| thrift.note(at.into(), SECOND * at));
+        assert_eq!((thrift.spells, turns(&mut thrift, SECOND * 20)), (1, 100));
     }
 
     #[test]

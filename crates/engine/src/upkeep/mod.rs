@@ -118,13 +118,11 @@ impl Duty {
     /// Where it stands when requests are scarce.
     fn urgency(self) -> Urgency {
         match self {
-            Self::StateRevocations | Self::CutOff => Urgency::CutOff,
-            Self::Outbox
-            | Self::Repacks
-            | Self::Admit
-            | Self::Rotate
-            | Self::Forward
-            | Self::Links => Urgency::Save,
+            // Every save waits for the rotation that follows a cut-off.
+            Self::StateRevocations | Self::CutOff | Self::Rotate => Urgency::CutOff,
+            Self::Outbox | Self::Repacks | Self::Admit | Self::Forward | Self::Links => {
+                Urgency::Save
+            }
             Self::News | Self::Rivals => Urgency::News,
             Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
                 Urgency::Move

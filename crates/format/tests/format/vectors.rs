@@ -19,6 +19,7 @@ use cranny_format::{
     layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
     news::{Board, Digest, Ring},
+    parity::{Parity, Piece},
     pickup::{Anchor, Notice, SealedTicket, Share},
 };
 use data_encoding::HEXLOWER;
@@ -102,6 +103,23 @@ fn pickup() {
         shares.rotate_left(1);
     }
     check_sealed("notice", &ticket().notice(), Notice);
+}
+
+#[test]
+fn parity() {
+    let (mut ticket, unwrap_key) = (ticket(), secret("unwrap"));
+    ticket.homes.resize(3, store().id);
+    let fresh = Share::split(&secret("laptop"), 3, &mut rng());
+    let shares = [1, 2].map(|index| {
+        let place = ticket.share(index, &unwrap_key);
+        let sealed = place.seal(&fresh[index], &mut rng());
+        Piece::of_share(&frozen_object(&format!("share-{index}"), place.name, &sealed)).unwrap()
+    });
+    let Parity { sealed, key } = Piece::sum(&shares).unwrap().seal(&ticket, 0, &mut rng());
+    let sealed = frozen_object("parity", ticket.share_name(0), &sealed);
+    let key = frozen_object("parity-key", ticket.parity_key().name, &key);
+    let pieces = [Parity { sealed, key }.open(&ticket, 0).unwrap(), shares[0].clone()];
+    assert_eq!(Share::combine(&ticket.open_shares(&pieces, &unwrap_key), 3), Ok(secret("laptop")));
 }
 
 #[test]

@@ -81,6 +81,10 @@ impl Store for LinkedStore {
         self.line.carry(self.store.delete(name, traffic)).await
     }
 
+    fn shortages(&self) -> u64 {
+        self.store.shortages()
+    }
+
     async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
         self.line.carry(self.store.grants(power, traffic)).await
     }

@@ -163,6 +163,7 @@ fn a_carried_entry_is_deleted_without_a_move_though_its_last_copy_was_late() {
             // No closing follows, so only the writer can delete its entry.
             admin.crash();
             cluster.world().sleep(2 * STALENESS).await;
+            until(cluster, "the writer hears of it", || epoch(&writer) != old).await;
             let is_carrier = named(log_of(&writer));
             let carrier = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Put), is_carrier);
             quorum.release();

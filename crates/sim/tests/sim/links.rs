@@ -46,7 +46,9 @@ fn with_link(test: impl AsyncFnOnce(&Scene)) {
 }
 
 impl Scene {
+    /// What the link shows once all that has been put so far must show.
     async fn open(&self) -> Result<String, Error> {
+        self.world.sleep(self.cluster.setup().profile.staleness).await;
         self.cluster.open_link(&self.link).await.map(|bytes| String::from_utf8(bytes).unwrap())
     }
 
@@ -113,6 +115,16 @@ fn a_keeper_that_is_behind_does_not_move_a_link_back() {
         assert!(puts.caught().is_empty());
         assert_eq!(scene.open().await.unwrap(), "third draft");
         scene.admin.start();
+    });
+}
+
+#[test]
+fn a_link_opens_without_waiting_out_staleness() {
+    with_link(async |scene| {
+        let staleness = scene.cluster.setup().profile.staleness;
+        scene.world.sleep(staleness).await;
+        let opened = tokio::time::timeout(staleness / 2, scene.cluster.open_link(&scene.link));
+        assert_eq!(opened.await.unwrap().unwrap(), b"first draft");
     });
 }
 
@@ -239,6 +251,9 @@ fn a_holder_can_spoil_the_link_and_cannot_forge_it() {
         let plant = |name, bytes: bytes::Bytes| {
             scene.world.stores().iter().for_each(|store| store.poke(name, Some(bytes.clone())));
         };
+        // A keeper that ran would soon put the link back.
+        let keepers = [scene.sharer.machine(), scene.admin.machine()];
+        keepers.iter().for_each(|keeper| keeper.pause());
         for place in [key.part(0, 0), key.part(1, 0)] {
             plant(place.name, place.seal_bytes(b"a lie", &mut rng));
         }
@@ -248,7 +263,9 @@ fn a_holder_can_spoil_the_link_and_cannot_forge_it() {
         let edition = Edition { number: u64::MAX, version, parts: Some(vec![Hash::of(b"a lie")]) };
         let signed = Signed::new(&edition, SpaceId::default(), &DeviceKeys::new(key.0.clone()));
         plant(key.head().name, key.head().seal(&signed, &mut rng));
-        assert!(matches!(scene.open().await, Err(Error::Invalid(_))));
+        let opened = scene.open().await;
+        assert!(matches!(opened, Err(Error::Invalid(_))), "{opened:?}");
+        keepers.iter().for_each(|keeper| keeper.resume());
 
         assert_eq!(scene.colleague.read(PATH).await.unwrap(), b"first draft");
         assert_eq!(scene.sharer.share(PATH).await.unwrap(), scene.link);

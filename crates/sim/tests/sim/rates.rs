@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Connector, Lease, Store, StoreError, StoreErrorKind, Traffic, Urgency};
+use cranny_engine::{Connector, Lease, Stage, Store, StoreError, StoreErrorKind, Traffic, Urgency};
 use cranny_format::{Name, enrolment::Role::Writer, epoch::StoreSpec};
 use cranny_sim::{Cluster, Setup, StoreProfile, World, simulate};
 use parking_lot::Mutex;
@@ -18,9 +18,9 @@ use rand::RngExt;
 
 use crate::script::*;
 
-/// As in the real client, a refused request is sent again for this long, and the sooner the more
-/// urgent it is.
+/// As in the real client, a refused request is sent again for this long, unless it renews a lease.
 const PATIENCE: Duration = secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A limit on the requests in each second, over all devices.
 struct Limit {
@@ -47,14 +47,9 @@ impl Connector for Limited<dyn Connector> {
 impl Limited<dyn Store> {
     async fn turn(&self, traffic: Traffic) -> Result<(), StoreError> {
         let Limit { world, per_second, used } = &*self.limit;
-        let (deadline, pause) = (
-            world.now() + PATIENCE,
-            match Urgency::of(traffic) {
-                Urgency::Lease | Urgency::CutOff => Duration::from_millis(200),
-                Urgency::Save => Duration::from_millis(300),
-                _ => Duration::from_millis(700),
-            },
-        );
+        let deadline = world.now() + PATIENCE;
+        let pause =
+            if Urgency::of(traffic) >= Urgency::News { 2 * RETRY_PAUSE } else { RETRY_PAUSE };
         while world.now() < deadline {
             let (second, before) = (world.now().as_secs(), *used.lock());
             let count = if before.0 == second { before.1 + 1 } else { 1 };
@@ -63,6 +58,9 @@ impl Limited<dyn Store> {
                 return Ok(());
             }
             self.refusals.fetch_add(1, Relaxed);
+            if traffic == Traffic::Lease {
+                break;
+            }
             world.sleep(pause.mul_f64(world.fork_rng().random_range(0.5..1.5))).await;
         }
         Err(StoreError { kind: StoreErrorKind::Throttled, message: "too many requests".into() })
@@ -113,6 +111,26 @@ async fn on_one_store(world: &World) -> (Cluster, Arc<Limit>) {
     });
     let profile = StoreProfile { staleness: Duration::ZERO, ..StoreProfile::default() };
     (Cluster::create(world, Setup { stores: 1, profile, adapt, ..setup() }).await, limit)
+}
+
+#[test]
+fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
+    simulate(1, async |world| {
+        let (cluster, limit) = on_one_store(&world).await;
+        let (admin, [lost, others @ ..]) = team(&cluster, [Writer; 7]).await;
+        limit.per_second.store(10, Relaxed);
+        world.sleep(secs(60)).await;
+        for (turn, writer) in others.iter().enumerate() {
+            let path = format!("note-{turn}");
+            let saved = tokio::time::timeout(secs(30), writer.write(&path, "news")).await;
+            saved.expect("the save is in time").unwrap();
+            world.sleep(secs(30)).await;
+            assert!(others.iter().all(|reader| reader.entry(&path).is_some()), "{path} was late");
+        }
+        admin.revoke(&lost).await.unwrap();
+        assert!(world.until(secs(15), || admin.stage(&lost) >= Some(Stage::CutOff)).await);
+        admin.reach(&lost, Stage::Done).await;
+    });
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{
+    Error, Stage,
+    StoreErrorKind::{Full, Unreachable},
+};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, Node, Setup, Verb};
 
@@ -78,6 +81,43 @@ fn a_file_that_shows_late_is_read_past_a_store_that_is_out() {
             cluster.store(0).start();
         });
     }
+}
+
+#[test]
+fn an_entry_that_two_full_stores_hold_is_seen_whichever_two_are_asked() {
+    play(setup(), async |cluster| {
+        let (_, [writer, readers @ ..]) = team(cluster, [Writer; 8]).await;
+        readers.iter().for_each(Node::start_idle);
+        cluster.store(0).fail_with(Full);
+        writer.write("last to fit", "").await.unwrap();
+        let full = cluster.world().rule(Action::Fail(Full), |request| request.verb == Verb::Put);
+        cluster.store(0).start();
+        cluster.world().sleep(secs(20)).await;
+        for reader in &readers {
+            reader.call(async |space| space.refresh().await).await.unwrap();
+            assert!(reader.entry("last to fit").is_some());
+            reader.start();
+        }
+        full.release();
+    });
+}
+
+#[test]
+fn news_does_not_wait_for_the_slowest_log() {
+    play(setup(), async |cluster| {
+        let (writer, [reader, slow]) = team(cluster, [Writer; 2]).await;
+        reader.start_idle();
+        writer.write("news", "").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let held = on(cluster, Action::Hold, (&reader, Verb::Get), named(log_of(&slow)));
+        tokio::select! {
+            biased;
+            _ = reader.call(async |space| space.read_news().await) => panic!("one log is held"),
+            seen = cluster.world().until(STALENESS, || reader.entry("news").is_some()) => assert!(seen),
+        }
+        held.release();
+        reader.start();
+    });
 }
 
 #[test]

@@ -1,0 +1,138 @@
+//! Reading many logs at once. Each is accepted soon after it is read, so none waits for the slowest.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+
+use super::Log;
+use crate::{Result, Space, reach::Need, state::chains::Verified};
+
+/// How long some logs are said to be.
+pub(crate) type Lengths = BTreeMap<Log, u64>;
+
+/// Each read in flight needs a connection, so a scan has only enough to finish in about this many
+/// rounds, within these bounds.
+const ROUNDS: usize = 5;
+const LOGS_AT_ONCE: [usize; 2] = [128, 1024];
+/// The most logs whose new entries are accepted together.
+const LOGS_PER_BATCH: usize = 64;
+
+/// The longest that a batch waits for more.
+const LINGER_MAX: Duration = Duration::from_secs(10);
+
+/// What a log had that is new, and whether it may go on.
+struct Read {
+    log: Log,
+    entries: Vec<Verified>,
+    may_go_on: bool,
+}
+
+impl Space {
+    /// Reads these logs to their ends. One that fails does not stop the others. Unless `guarded`, it
+    /// accepts what a revoked device wrote without a look for closings.
+    pub(super) async fn scan_with(
+        &self,
+        mut logs: BTreeSet<Log>,
+        lengths: &Lengths,
+        need: Need,
+        guarded: bool,
+    ) -> Result<()> {
+        let mut result = Ok(());
+        while !logs.is_empty() {
+            let (sender, receiver) = mpsc::channel(LOGS_PER_BATCH);
+            // The reads go on while a batch is accepted. One that was left unpolled would keep its
+            // place in the store's queue, in front of the requests that accepting makes.
+            let (read, (unfinished, accepted)) = tokio::join!(
+                biased;
+                self.read_logs(logs, lengths, need, sender),
+                self.accept_as_read(receiver, guarded),
+            );
+            (logs, result) = (unfinished, result.and(accepted).and(read));
+        }
+        result
+    }
+
+    async fn read_logs(
+        &self,
+        logs: BTreeSet<Log>,
+        lengths: &Lengths,
+        need: Need,
+        sender: mpsc::Sender<Read>,
+    ) -> Result<()> {
+        let at_once = (logs.len() / ROUNDS).clamp(LOGS_AT_ONCE[0], LOGS_AT_ONCE[1]);
+        let sender = &sender;
+        let read = |log| async move {
+            let (entries, may_go_on) = self.read_log(log, lengths.get(&log).copied(), need).await?;
+            if !entries.is_empty() {
+                // The receiver outlives the sender.
+                let _ = sender.send(Read { log, entries, may_go_on }).await;
+            }
+            Ok(())
+        };
+        let reads = stream::iter(logs).map(read).buffer_unordered(at_once);
+        reads.fold(Ok(()), async |all: Result<()>, one| all.and(one)).await
+    }
+
+    /// Accepts logs in batches until all are read. Returns those that may go on.
+    async fn accept_as_read(
+        &self,
+        mut receiver: mpsc::Receiver<Read>,
+        guarded: bool,
+    ) -> (BTreeSet<Log>, Result<()>) {
+        let (mut unfinished, mut result, mut suspect) = (BTreeSet::new(), Ok(()), Vec::new());
+        while let Some(first) = receiver.recv().await {
+            let mut batch = vec![first];
+            // Each batch costs a write to disk, so it waits a moment for others. It may also cost a
+            // look for grants, so while requests are scarce it waits for all.
+            let fill = async {
+                while batch.len() < LOGS_PER_BATCH
+                    && let Some(read) = receiver.recv().await
+                {
+                    batch.push(read);
+                }
+            };
+            let linger =
+                if self.reach.are_homes_short() { LINGER_MAX } else { self.reach.patience() };
+            self.clock().timeout(linger, fill).await;
+            // A revoked device's entries need a look for closings, which the others need not wait for.
+            let is_suspect =
+                |read: &mut Read| self.with(|it| it.standing.revoked.contains(&read.log.1));
+            suspect.extend(batch.extract_if(.., is_suspect));
+            if suspect.len() >= LOGS_PER_BATCH {
+                batch.append(&mut suspect);
+            }
+            result = result.and(self.accept_batch(batch, guarded, &mut unfinished).await);
+        }
+        let accepted = self.accept_batch(suspect, guarded, &mut unfinished).await;
+        (unfinished, result.and(accepted))
+    }
+
+    async fn accept_batch(
+        &self,
+        mut batch: Vec<Read>,
+        guarded: bool,
+        unfinished: &mut BTreeSet<Log>,
+    ) -> Result<()> {
+        // Older epochs first, so that few manifests have to wait for their predecessors.
+        batch.sort_by_key(|read| read.log);
+        let end = |read: &Read| Some((read.log, read.entries.last()?.manifest.position));
+        let ends = Vec::from_iter(batch.iter().filter(|read| read.may_go_on).filter_map(end));
+        let entries = Vec::from_iter(batch.into_iter().flat_map(|read| read.entries));
+        let accepted = async {
+            if guarded || entries.is_empty() {
+                return self.accept(entries).await;
+            }
+            self.hold_epoch().await?;
+            self.accept_unguarded(entries).await
+        };
+        let accepted = accepted.await;
+        let is_taken =
+            |(log, last): &(Log, u64)| self.with(|it| it.chains.cursor(log.0, log.1)) > *last;
+        unfinished.extend(ends.into_iter().filter(is_taken).map(|(log, _)| log));
+        accepted
+    }
+}
