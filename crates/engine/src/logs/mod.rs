@@ -12,7 +12,7 @@ mod publish;
 mod pull;
 mod report;
 mod rollback;
-
+mod scan;
 mod slow;
 mod spare;
 mod strays;
