@@ -125,7 +125,9 @@ impl Space {
             Some(_) => outboxes.retain(|peer, _| peers.contains(peer)),
         }
         // Its letters are being withdrawn, and it can cast no vote.
-        self.with(|state| peers.retain(|it| !state.cut_reaches(it.identity.id(), |cut| cut.quorum)));
+        self.with(|state| {
+            peers.retain(|it| !state.cut_reaches(it.identity.id(), |cut| cut.quorum))
+        });
         let sends = peers.into_iter().map(|peer| {
             let (outbox, vote) = (outboxes.remove(&peer), &vote);
             async move {
@@ -254,7 +256,8 @@ impl Space {
                 Ok(())
             })?;
             let names = (0..end).map(|position| self.letter(peer, true, position).name);
-            let deletions = names.map(|name| self.reach.delete_all(&peer.homes, name, Traffic::Control));
+            let deletions =
+                names.map(|name| self.reach.delete_all(&peer.homes, name, Traffic::Control));
             try_concurrently(PEERS_AT_ONCE, deletions).await?;
         }
         Ok(())

@@ -72,7 +72,10 @@ impl Space {
             let is_in = !epoch.stratum.excluded.contains(&admin.id());
             let key = self.wrap_key_of(admin.id())?.filter(|_| is_in);
             let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
-            let sealed = place.seal(&Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer }, &mut rng);
+            let sealed = place.seal(
+                &Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer },
+                &mut rng,
+            );
             for homes in homes {
                 // One that was sent after the next epoch's would replace it.
                 self.reach
