@@ -69,6 +69,7 @@ static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 fn main() -> ExitCode {
     memory::share_pools();
+    cranny_device::start_log();
     let Cli { command, globals } = Cli::parse();
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),

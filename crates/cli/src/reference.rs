@@ -20,6 +20,7 @@ unless it is given `--yes` or `--json`.
 | variable | use |
 |---|---|
 | `CRANNY_HOME` | the same as `--home` |
+| `CRANNY_LOG` | `1` logs to standard error each step of a revocation, each uncommon path and why work is held up. A line has a time, fixed words, counts and the first digits of device ids: no file name, path, URL or key. While `cranny run` runs it does the work, so set it there |
 | `CRANNY_PASSPHRASE` | the device's passphrase, where nobody can type it |
 | `CRANNY_STORE_TOKEN`, `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` | a store's credential, read once when the store is added |
 | `http_proxy`, `https_proxy`, `all_proxy` | proxies, SOCKS5 included. Those of `cranny run` apply while it runs |

@@ -22,6 +22,7 @@ mod session;
 mod signposts;
 mod slot_disk;
 mod target;
+mod trace;
 
 pub use database::Database;
 pub use device::{Device, OnOpen, Options};
@@ -36,3 +37,4 @@ pub use runtime::SystemRuntime;
 pub use session::Session;
 pub use slot_disk::SlotDisk;
 pub use target::{Target, namesakes};
+pub use trace::start_log;

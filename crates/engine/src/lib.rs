@@ -17,6 +17,7 @@
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `links` | read-only links to one document |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
+//! | `status`, `warning`, `trace` | what a device tells its user, and its diagnostic log |
 
 mod admin;
 mod api;
@@ -40,6 +41,7 @@ mod state;
 mod status;
 pub mod tables;
 mod tasks;
+mod trace;
 mod upgrade;
 mod upkeep;
 mod waits;

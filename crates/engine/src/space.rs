@@ -38,6 +38,7 @@ use crate::{
         roster::Roster,
     },
     tables::{Table, Tx},
+    trace::Progress,
     upgrade,
     upkeep::{Duties, hung::HungPuts},
     waits::Waits,
@@ -129,6 +130,7 @@ impl Space {
             return Err(Error::Cloned);
         }
         reach.describe(state.reachable_stores());
+        reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;
         Ok(Self(Arc::new(Inner {
             me: keys.id(),
@@ -242,6 +244,7 @@ impl Space {
             rare: Vec::new(),
         };
         let saved = state.chains.surely_saved();
+        let progress = Progress::of(self, &state);
         let result = change(&mut state, &mut update);
         if result.is_ok() && update.standing_changed {
             state.reconsider(&mut update);
@@ -261,6 +264,9 @@ impl Space {
                 Err(_) => drop(self.reach.stop(error.clone())),
             }
             return result;
+        }
+        if let Some(progress) = progress {
+            progress.log_steps(self, &state);
         }
         if !heads.is_empty() || !paths.is_empty() {
             let (heads, paths) = (heads.into_iter().collect(), paths.into_iter().collect());

@@ -18,5 +18,6 @@ mod sleep;
 mod slips;
 mod stores;
 mod terminal;
+mod trace;
 mod travel;
 mod upgrade;

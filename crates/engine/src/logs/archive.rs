@@ -18,7 +18,7 @@ use cranny_format::{
 
 use super::Draft;
 use crate::{
-    Error, Result, Source, Space,
+    Error, Obstacle, Result, Source, Space,
     blobs::Transfer,
     content::{self, Item, Wanted},
     save::Buffer,
@@ -90,9 +90,7 @@ impl Space {
             })?;
         }
         if self.with(|state| state.archive.unread.keys().any(|hash| unreadable.contains(hash))) {
-            return Err(Error::Waiting(
-                "the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one",
-            ));
+            return Err(Obstacle::ArchiveUnreadable.error());
         }
         Ok(())
     }

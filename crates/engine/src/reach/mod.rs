@@ -11,7 +11,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -54,6 +54,8 @@ pub(crate) struct Reach(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub env: Env,
+    /// Whom the log names, once the space is open.
+    pub device: OnceLock<DeviceId>,
     stores: Mutex<BTreeMap<StoreId, Known>>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
@@ -101,6 +103,7 @@ impl Reach {
         let reach = Self(Arc::new(Shared {
             lease: Mutex::new(lease::Lease::new(anchor, &*env.runtime)),
             env,
+            device: OnceLock::new(),
             stores: Mutex::default(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
@@ -297,6 +300,7 @@ impl Reach {
     }
 
     pub fn rare(&self, path: &'static str) {
+        crate::trace::rare(self.device.get().copied(), path);
         self.emit(Event::Rare(path));
     }
 

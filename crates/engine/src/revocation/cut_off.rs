@@ -16,7 +16,8 @@ use crate::{
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
-    upkeep::Next,
+    trace,
+    upkeep::{Duty, Next},
 };
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -85,7 +86,9 @@ impl Space {
             let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
             let trouble = self.destroy_pickups(device, everywhere).await.err();
             let before = self.revoker.cutting.lock().insert(device, trouble.clone());
-            if before.flatten() != trouble {
+            let before = before.flatten();
+            trace::trouble(self.me, Duty::CutOff, before.as_ref(), trouble.as_ref());
+            if before != trouble {
                 self.reach.announce_change();
             }
             if trouble.is_some() {

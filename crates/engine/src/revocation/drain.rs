@@ -9,7 +9,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Result, Safeguard, Space, Traffic, reach::Need, state::State, upkeep::Next, waits::Wait,
+    Result, Safeguard, Space, Traffic, reach::Need, state::State, trace, upkeep::Next, waits::Wait,
 };
 
 /// How long, beyond 2S, each admin leaves a closing to the one before it in the queue.
@@ -118,6 +118,7 @@ impl Space {
         tokio::try_join!(biased; self.scan_all(old_logs, Need::All), self.look_for_rivals())?;
         // The looks may have shown a fork, or a device with a longer lease.
         if has_drained() && self.with(State::undrained).iter().any(|other| other.id() == epoch) {
+            trace::drained(self.me, epoch);
             self.write_closing(epoch).await?;
         }
         Ok(())

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 
-use crate::{Error, Result, Space, Urgency, state::State, tasks::Signal};
+use crate::{Error, Result, Space, Urgency, state::State, tasks::Signal, trace};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -329,6 +329,7 @@ impl Space {
             Some(error) => self.duties.troubles.lock().insert(duty, error.clone()),
             None => self.duties.troubles.lock().remove(&duty),
         };
+        trace::trouble(self.me, duty, before.as_ref(), trouble);
         if before.is_some() != trouble.is_some() {
             self.reach.announce_change();
         }

@@ -52,6 +52,7 @@ struct Host {
 /// Serves requests until standard input closes.
 pub fn run(args: Args) -> Result<ExitCode> {
     cranny_platform::process::raise_file_limit();
+    cranny_device::start_log();
     let config: Config = serde_json::from_slice(&fs::read(&args.config)?)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads)
