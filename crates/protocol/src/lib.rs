@@ -21,3 +21,5 @@ pub mod mailbox;
 pub mod proven;
 pub mod revocation;
 pub mod roster;
+#[cfg(test)]
+mod tests;
