@@ -113,7 +113,7 @@ impl Space {
         let is_told = removals.iter().all(|removal| removal.has_notice);
         let deleted = Vec::from_iter(removals.into_iter().flat_map(|removal| removal.deleted));
         if everywhere {
-            self.withdraw_grants(device, &tickets).await?;
+            tokio::try_join!(biased; self.withdraw_grants(device, &tickets), self.withdraw_letters(device))?;
         }
         let stale = deleted
             .iter()
