@@ -4,12 +4,15 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::mpsc::{self, RecvTimeoutError},
     time::Duration,
 };
 
 use parking_lot::Mutex;
 
 use crate::{Excuse, Options, Summary, Threat, run_seed};
+
+const SLOW_RUN: Duration = Duration::from_secs(60);
 
 /// The totals of the runs against each threat.
 pub type Sweep = BTreeMap<Threat, Totals>;
@@ -53,7 +56,8 @@ pub fn sweep(
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     let threat = options.threat_of(seed);
-                    match catch_unwind(AssertUnwindSafe(|| run_seed(seed, options))) {
+                    let run = || catch_unwind(AssertUnwindSafe(|| run_seed(seed, options)));
+                    match name_if_slow(seed, run) {
                         Ok(summary) => totals.lock().entry(threat).or_default().add(summary),
                         Err(panic) => {
                             let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -73,6 +77,19 @@ pub fn sweep(
         }
     });
     totals.into_inner()
+}
+
+/// Names a seed that takes long. A loop that never awaits stops virtual time, so no check ends it.
+fn name_if_slow<T>(seed: u64, run: impl FnOnce() -> T) -> T {
+    let (running, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(SLOW_RUN) == Err(RecvTimeoutError::Timeout) {
+            eprintln!("seed {seed} is still running after {SLOW_RUN:?}");
+        }
+    });
+    let result = run();
+    drop(running);
+    result
 }
 
 impl Totals {

@@ -144,9 +144,12 @@ impl Space {
     pub(crate) async fn advance_chain(&self, entrant: Option<&Enrolment>) -> Result<()> {
         self.settle().await?;
         let mut outboxes = self.admin.outboxes.lock().await;
-        if !self.with(|state| {
-            state.owes_commit() || state.unpublished().is_some() && !state.needs_rotation()
-        }) {
+        // The kit has no log to publish in. Its commit carries whatever it has heard of.
+        let publishes_first = |state: &State| {
+            state.owes_commit()
+                || !state.is_kit() && state.unpublished().is_some() && !state.needs_rotation()
+        };
+        if !self.with(publishes_first) {
             if self.with(|state| state.needs_rotation() && !state.knows_everyone()) {
                 self.catch_up().await?;
             }

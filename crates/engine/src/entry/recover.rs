@@ -19,7 +19,7 @@ use crate::{
     Env, Error, Result, Space,
     logs::{Lead, walk},
     reach::Reach,
-    state::{State, authority::Branch, local::Local},
+    state::{State, authority::Branch, local::Local, standing::FORKED},
     upgrade,
 };
 
@@ -109,7 +109,12 @@ impl Space {
         let is_in = |state: &State| state.authority.roster().is_in(entrant.identity.id());
         while !self.with(|state| is_in(state) && state.is_committed() && !state.authority.is_forked)
         {
+            let progress = |state: &State| (state.authority.place(), state.is_committed());
+            let before = self.with(progress);
             self.advance_chain(Some(entrant)).await?;
+            if self.with(progress) == before {
+                return Err(FORKED);
+            }
         }
         Ok(())
     }

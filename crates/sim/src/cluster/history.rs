@@ -77,8 +77,6 @@ pub(crate) struct History {
     pub signed: Vec<Claim>,
     /// What thieves and twins had spoiled when the ledger had this many writes.
     pub harm: Mutex<(usize, Arc<Harm>)>,
-    /// The names in epochs that missed a joining admin, which then revoked all their holders.
-    pub unheard: BTreeSet<Name>,
     /// How often live keys were tried after `done`, and how often only an excuse covered their gains.
     pub done_checks: u64,
     pub done_checks_excused: u64,

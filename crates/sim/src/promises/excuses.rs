@@ -38,8 +38,6 @@ pub enum Excuse {
     TwoShares,
     /// The device put it after its own revocation had begun.
     PutByTheRevoked,
-    /// The epoch missed a joining admin, which then revoked all its holders.
-    EpochMissedAdmin,
 }
 
 impl Threat {
@@ -58,7 +56,7 @@ impl Threat {
             PutOnItsWay | BackupBroughtBack => true,
             ThiefTouched | ErasedRecord | ThiefAtWork | SignedInRole => self == Self::Thief,
             TwinOverwrote | TwinUnaware => self == Self::Clones,
-            TwoShares | PutByTheRevoked | EpochMissedAdmin => false,
+            TwoShares | PutByTheRevoked => false,
         }
     }
 }

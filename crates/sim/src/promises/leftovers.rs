@@ -12,9 +12,6 @@ use super::{
 };
 use crate::{Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim};
 
-/// A rotation that ends this near to the entry of a device can have missed it.
-const JOINING_TIME: Duration = Duration::from_secs(10);
-
 /// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
 const EPOCH_LEASE_MAX: Duration = Duration::from_secs(8);
 
@@ -36,12 +33,12 @@ pub(super) fn excuse_for(
     served: &Served,
     moment: Moment,
 ) -> Option<Excuse> {
-    let (world, entered_at) = (node.world(), node.state().entered_at);
+    let world = node.world();
     let store = world.store(u32::from_be_bytes(served.store.0) as usize);
     let marks = world.with_ledger(|ledger| ledger.of(served.name).to_vec());
     let on_store = |mark: &&Mark| mark.request.store == store.index();
     let put = marks.iter().filter(on_store).rfind(|mark| mark.request.verb == Verb::Put)?;
-    let mut history = node.history();
+    let history = node.history();
     let is_deletion =
         |it: &&Mark| it.request.verb == Verb::Delete && !history.is_thief(it.request.from);
     let deletions = marks.iter().filter(on_store).filter(is_deletion).map(|it| it.at).collect();
@@ -64,7 +61,6 @@ pub(super) fn excuse_for(
             .or_else(|| copy.is_of_a_blind_recovery(node, &history))
             .or_else(|| copy.is_by_a_device_let_back_in(&history))
             .or_else(|| copy.is_by_the_revoked(&history))
-            .or_else(|| copy.is_of_an_epoch_that_missed(entered_at, &mut history))
     }
 }
 
@@ -185,27 +181,6 @@ impl Leftover<'_> {
                 .is_some_and(|id| history.is_disowned(*id, put.at))
         };
         puts.any(is_disowned).then_some(PutByTheRevoked)
-    }
-
-    /// Whether this is the commit or a hint of an epoch that was issued while the reporter joined, and
-    /// that only devices which are being revoked ever knew. The last check excuses only what an earlier
-    /// one did.
-    fn is_of_an_epoch_that_missed(
-        &self,
-        entered_at: Duration,
-        history: &mut History,
-    ) -> Option<Excuse> {
-        let name = self.served.name;
-        let is_leaving =
-            |from| history.devices.get(&from).is_some_and(|id| history.is_leaving(*id));
-        let is_unheard = self.is_fixture()
-            && self.world.with_log(|log| {
-                log.iter().all(|it| it.request.name != name || is_leaving(it.request.from))
-            });
-        if is_unheard && self.marks[0].at.abs_diff(entered_at) < JOINING_TIME {
-            history.unheard.extend((self.moment != Moment::End).then_some(name));
-        }
-        (is_unheard && history.unheard.contains(&name)).then_some(EpochMissedAdmin)
     }
 
     fn is_fixture(&self) -> bool {

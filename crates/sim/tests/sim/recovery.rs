@@ -1,6 +1,7 @@
 //! The recovery kit, used while admins rotate and stores fail.
 
 use cranny_crack::Kind;
+use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
 use cranny_sim::{Action, Node, Rule, Verb};
 
@@ -220,5 +221,22 @@ fn a_late_recovery_does_not_give_up_the_branch_of_an_admin_that_was_demoted_and_
         deputy.crash();
         recovering.machine().resume();
         sees(cluster, &recovering, "plan").await;
+    });
+}
+
+#[test]
+fn the_kit_gets_past_an_admission_that_was_never_published() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let unpublished =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named(log_of(&admin)));
+        let joiner = apply(cluster, &writer).await;
+        caught(cluster, &unpublished, 1).await;
+        cluster.world().sleep(secs(1)).await;
+        admin.go_away();
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        joiner.opened().await.unwrap();
+        revoke(&recovered, &admin).await;
     });
 }
