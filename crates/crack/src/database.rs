@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cranny_engine::{
     Db, Disk,
-    tables::{self, LinkRow, Local, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
+    tables::{self, LinkRow, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
 };
 use cranny_format::{
     DeviceId, Hash,
@@ -25,11 +25,15 @@ use crate::Loot;
 /// Adds what the database holds to the loot. Returns `None` if it cannot be opened.
 pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
     let db = disk.open(&loot.device_keys()?.database_key()).ok()?;
-    let local: Local = rows(&db, Table::Local).next()?;
-    loot.member_key = Some(local.member_key);
-    loot.warden = loot.warden.take().or(local.warden);
+    let (member_key, warden) = rows(&db, Table::Local).next()?;
+    loot.member_key = Some(member_key);
+    loot.warden = loot.warden.take().or(warden);
 
-    rows::<Epoch>(&db, Table::Epoch).for_each(|epoch| loot.learn_epoch(&epoch));
+    // A database of format 1 has no chain.
+    match rows::<()>(&db, Table::Authority).next() {
+        Some(()) => rows(&db, Table::Epoch).for_each(|epoch| loot.learn_epoch(&epoch)),
+        None => rows(&db, Table::Epoch).for_each(|epoch| loot.learn_former_epoch(&epoch)),
+    }
     for (history, newest) in rows::<(History, Option<Epoch>)>(&db, Table::Authority).take(1) {
         loot.learn_history(&history);
         newest.iter().for_each(|epoch| loot.learn_epoch(epoch));

@@ -14,6 +14,7 @@ use cranny_format::{
     document::{Content, UploadId, Version},
     enrolment::{Enrolment, Welcome},
     epoch::{Epoch, EpochId, Offer, StoreSpec, Stratum},
+    former,
     keys::{DeviceKeys, Identity, MemberKey, Secret},
     link::{LinkId, Shared},
     manifest::{Fact, LogEntry, Manifest, Vector},
@@ -33,6 +34,8 @@ pub struct Loot {
     pub(crate) warden: Option<Secret>,
     pub(crate) member_key: Option<MemberKey>,
     pub(crate) content_key: Option<Secret>,
+    /// Whether the space may have grants under the names of format 1.
+    pub(crate) began_in_format_1: bool,
     /// Each store, once for each URL and credential seen.
     pub(crate) stores: Vec<StoreSpec>,
     /// The stores that were ever home stores.
@@ -72,6 +75,7 @@ impl Loot {
             warden: None,
             member_key: None,
             content_key: None,
+            began_in_format_1: false,
             stores: anchor.homes.clone(),
             homes: anchor.homes.iter().map(|home| home.id).collect(),
             keys: BTreeMap::new(),
@@ -130,6 +134,14 @@ impl Loot {
         self.learn_admins(&[&epoch.admins[..], &[epoch.settings.kit.0]].concat(), &BTreeMap::new());
         self.content_key = Some(epoch.settings.content_key.0.clone());
         epoch.roots.iter().for_each(|root| self.learn_enrolment(root));
+    }
+
+    pub(crate) fn learn_former_epoch(&mut self, epoch: &former::Epoch) {
+        self.began_in_format_1 = true;
+        self.learn_epoch(&epoch.terms());
+        self.learn_admins(&[], &epoch.rotations);
+        let devices = epoch.recipients.iter().chain(epoch.revocations.keys());
+        devices.for_each(|device| self.learn_log(*device, 0));
     }
 
     pub(crate) fn learn_history(&mut self, history: &History) {

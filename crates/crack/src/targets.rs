@@ -32,6 +32,11 @@ pub(crate) enum Target {
         issuer: DeviceId,
         number: u32,
     },
+    FormerGrant {
+        name: Name,
+        issuer: DeviceId,
+        number: u32,
+    },
     /// With the name that its wrapping is bound to.
     Letter(Place, Name, DeviceId),
     Report(Place),
@@ -51,7 +56,7 @@ pub(crate) enum Target {
 impl Target {
     pub(crate) fn name(&self) -> Name {
         match self {
-            Self::Grant { name, .. } => *name,
+            Self::Grant { name, .. } | Self::FormerGrant { name, .. } => *name,
             Self::Share(place)
             | Self::ParityKey(place)
             | Self::Notice(place)
@@ -75,7 +80,9 @@ impl Target {
             Self::Share(_) | Self::ParityKey(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
             Self::Request(_) | Self::Answer(_) => Kind::Entry,
-            Self::Grant { .. } | Self::Letter(..) | Self::Report(_) => Kind::Grant,
+            Self::Grant { .. } | Self::FormerGrant { .. } | Self::Letter(..) | Self::Report(_) => {
+                Kind::Grant
+            }
 
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
@@ -171,6 +178,10 @@ impl Loot {
             targets.extend(numbers(issuer).map(|number| {
                 let name = pair.grant(issuer, keys.id(), number);
                 Target::Grant { name, issuer, number }
+            }));
+            targets.extend(numbers(issuer).filter(|_| self.began_in_format_1).map(|number| {
+                let name = pair.former_grant(self.anchor.space, issuer, number);
+                Target::FormerGrant { name, issuer, number }
             }));
             if !self.rotations.contains_key(&keys.id()) {
                 continue;

@@ -12,6 +12,7 @@ use cranny_format::{
     enrolment::{Answer, Request, Welcome},
     envelope::{Place, unwrap},
     epoch::{self, Grant},
+    former,
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
@@ -170,6 +171,13 @@ impl Walk {
                 loot.learn_rotation(*issuer, *number);
                 loot.learn_offer(&grant.unverified()?.offer);
             }
+            Target::FormerGrant { name, issuer, number } => {
+                let grant = unwrap::<Signed<former::Grant>>(&keys(loot)?, *name, &bytes)?;
+                let grant = grant.unverified()?;
+                loot.learn_rotation(*issuer, *number);
+                let offer = grant.offer.as_ref().filter(|_| !grant.is_stop());
+                offer.into_iter().for_each(|offer| loot.learn_offer(offer));
+            }
             Target::Letter(place, bound_to, sender) => {
                 let letter: Option<Bytes> = place.open(bytes)?;
                 *loot.letters.entry(*sender).or_default() +=
@@ -187,6 +195,12 @@ impl Walk {
                 if let Some(wrapped) = place.open::<epoch::Report>(bytes)?.offer {
                     loot.learn_offer(&unwrap(&keys(loot)?, place.name, &wrapped)?);
                 }
+            }
+            Target::Commit(place)
+                if let Ok(signed) = place.open::<Signed<former::Epoch>>(bytes.clone())
+                    && let Ok(epoch) = signed.unverified() =>
+            {
+                loot.learn_former_epoch(&epoch);
             }
             Target::Commit(place) => {
                 let Commit { epoch, history } = place.open(bytes)?;

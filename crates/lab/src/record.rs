@@ -151,6 +151,8 @@ pub enum Fault {
     Partitioned(DeviceNo),
     /// A spare device has not entered the space.
     Outside(DeviceNo),
+    /// A device runs an earlier release than some admin, which stops it.
+    Outdated(DeviceNo),
     /// A device is not running.
     Killed(DeviceNo),
     /// A device is frozen.

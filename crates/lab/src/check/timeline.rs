@@ -176,6 +176,7 @@ impl Timeline {
                 Fault::Offline(no)
                 | Fault::Partitioned(no)
                 | Fault::Outside(no)
+                | Fault::Outdated(no)
                 | Fault::Killed(no)
                 | Fault::Paused(no) => _ = devices_out.insert(no),
                 Fault::StoreDown(no) | Fault::StorePaused(no) => stores_out.push((no, None)),

@@ -80,9 +80,9 @@ pub struct Options {
     /// Runs this `cranny` program for each device, and judges what it says and what reaches its folder.
     #[arg(long, value_name = "CRANNY", conflicts_with_all = ["stores", "devices_per_process", "no_watch"])]
     pub program: Option<PathBuf>,
-    /// Runs this other build for the devices with odd numbers, as in a space that is half upgraded.
+    /// Runs this earlier release on each device, until the trace upgrades it.
     #[arg(long, value_name = "CRANNY", requires = "program")]
-    pub beside: Option<PathBuf>,
+    pub upgrade_from: Option<PathBuf>,
     /// Leaves the disks and logs there afterwards.
     #[arg(long)]
     pub keep: bool,

@@ -93,6 +93,7 @@ impl Player {
             Op::Kill { device } => self.kill(device).await?,
             Op::KillRotating { device } => self.kill_rotating(device).await?,
             Op::Restart { device } => self.restart(device).await?,
+            Op::Upgrade { device } => self.upgrade(device).await?,
             Op::Pause { device, store, seconds } => self.pause(device, store, seconds).await?,
             Op::SnapshotDisk { device } => self.snapshot(device).await?,
             Op::RestoreDisk { device } => {
@@ -230,6 +231,17 @@ impl Player {
             }
         }
         Ok(())
+    }
+
+    async fn upgrade(&self, device: DeviceNo) -> Result<()> {
+        let rig = &self.rig;
+        self.kill(device).await?;
+        rig.outdated.lock().remove(&device);
+        rig.end(Fault::Outdated(device));
+        if rig.trace.setup.is_admin(device) {
+            rig.outdated.lock().iter().for_each(|other| rig.begin(Fault::Outdated(*other)));
+        }
+        self.restart(device).await
     }
 
     async fn pause(

@@ -61,6 +61,8 @@ pub(super) struct Rig {
     pub notes: watch::Sender<Notes>,
     /// The devices whose revocation has been asked for, each with who asked.
     pub revoked: Mutex<BTreeMap<DeviceNo, DeviceNo>>,
+    /// The devices that still run the earlier release.
+    pub outdated: Mutex<BTreeSet<DeviceNo>>,
     /// The last `cranny run` of each device, if the devices run the real program.
     pub daemons: Mutex<BTreeMap<DeviceNo, Arc<Daemon>>>,
     /// What was last seen in each folder. Whoever changes a folder, or dates a look at it, holds this.
@@ -87,6 +89,9 @@ impl Rig {
             record: Part::open(&root.join("record/replay.jsonl"))?,
             meeting: Meeting::new(options.share, options.meet.as_deref())?,
             sights: owners.iter().flatten().map(|device| (*device, <_>::default())).collect(),
+            outdated: Mutex::new(
+                options.upgrade_from.iter().flat_map(|_| 0..trace.setup.first_devices()).collect(),
+            ),
             owners,
             daemons: Mutex::default(),
             stores: (0..own_stores).map(store).collect(),
@@ -306,6 +311,7 @@ impl Rig {
         !self.has(Fault::Killed(device))
             && !self.has(Fault::Offline(device))
             && !self.has(Fault::Outside(device))
+            && !self.has(Fault::Outdated(device))
             && !self.revoked.lock().contains_key(&device)
     }
 }

@@ -14,11 +14,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cranny_crack::{Loot, Reach, StolenHome};
 use cranny_format::{
-    DeviceId, Name,
+    DeviceId, Name, Signed,
     chain::Commit,
     enrolment::Enrolment,
     envelope::Place,
     epoch::Epoch,
+    former,
     keys::ContentKey,
     manifest::{self, LogEntry, Manifest},
     names::EpochKey,
@@ -144,7 +145,9 @@ impl Tap {
 
     fn epochs(&self, keys: &[EpochKey]) -> impl Iterator<Item = Epoch> {
         let commits = keys.iter().flat_map(|key| self.open::<Commit>(key.commit()));
-        commits.map(|(_, commit)| commit.epoch)
+        let former = keys.iter().flat_map(|key| self.open::<Signed<former::Epoch>>(key.commit()));
+        let former = former.filter_map(|(_, signed)| Some(signed.unverified().ok()?.terms()));
+        commits.map(|(_, commit)| commit.epoch).chain(former)
     }
 
     /// Every log entry that was put for a device, in any epoch.

@@ -45,6 +45,8 @@ pub enum Name {
     ChangeStores,
     /// Every admin is lost, and the recovery kit takes over while devices and stores fail.
     Recovery,
+    /// Every device is upgraded under load, between two revocations. Replay it with --upgrade-from.
+    Upgrade,
     /// One store after another takes requests and never answers, through two revocations.
     SilentStores,
     /// Stores answer 503 with `Retry-After`, to all or to one writer, through two revocations.
@@ -164,6 +166,7 @@ impl Name {
             Self::Recovery => {
                 (Shape { seconds: 200.0, rate: 10.0, ..SMALL }, 12, changes::recovery)
             }
+            Self::Upgrade => (TROUBLED, 8, changes::upgrade),
             Self::SilentStores => (TROUBLED, 6, troubles::silent_stores),
             Self::BusyStores => (TROUBLED, 8, troubles::busy_stores),
             Self::RetriedPuts => {

@@ -64,6 +64,28 @@ pub(super) fn recovery(b: &mut Builder) {
     store_faults(b);
 }
 
+/// The devices are upgraded one by one, the first admin during another's revocation. The two that
+/// are revoked never are. A device joins afterwards, and stores fail throughout.
+pub(super) fn upgrade(b: &mut Builder) {
+    b.setup.late_put_chance = 0.01;
+    let (stolen, joiner) = ([b.writer(0), b.writer(1)], add_spare_device(b));
+    b.steal_and_revoke(b.part(0.1), 0, stolen[0]);
+    for device in (0..b.shape.devices).filter(|device| !stolen.contains(device)) {
+        let moments = match device {
+            0 => 0.25..0.5,
+            1 => 0.1..0.25,
+            _ if b.setup.is_admin(device) => 0.25..0.6,
+            _ => 0.0..0.6,
+        };
+        let moment = b.rng.random_range(moments);
+        b.at(b.part(moment), Op::Upgrade { device });
+    }
+    b.steal_and_revoke(b.part(0.55), 1, stolen[1]);
+    b.at(b.part(0.65), Op::Join { by: 1, device: joiner });
+    b.write(b.part(0.8), joiner, archived(0));
+    store_faults(b);
+}
+
 fn add_spare_device(b: &mut Builder) -> DeviceNo {
     b.setup.spare_devices += 1;
     b.setup.devices += 1;

@@ -45,6 +45,8 @@ pub enum Op {
     KillRotating { device: DeviceNo },
     /// Starts a killed device again.
     Restart { device: DeviceNo },
+    /// Kills a device, and starts it again on the build under test.
+    Upgrade { device: DeviceNo },
     /// Freezes a device or a store with its requests in flight.
     Pause {
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -161,6 +163,7 @@ impl Op {
             | Self::Kill { device }
             | Self::KillRotating { device }
             | Self::Restart { device }
+            | Self::Upgrade { device }
             | Self::SnapshotDisk { device }
             | Self::RestoreDisk { device }
             | Self::Share { device, .. }
@@ -204,6 +207,7 @@ impl Op {
             self,
             Self::Kill { .. }
                 | Self::KillRotating { .. }
+                | Self::Upgrade { .. }
                 | Self::SnapshotDisk { .. }
                 | Self::Pause { device: Some(_), .. }
         )

@@ -134,7 +134,8 @@ impl Rig {
 
     /// The program, set to act as a device, in its folder.
     fn cranny(&self, device: DeviceNo, args: &[&str]) -> Result<Command> {
-        let other = self.options.beside.as_ref().filter(|_| device % 2 == 1);
+        let other =
+            self.options.upgrade_from.as_ref().filter(|_| self.outdated.lock().contains(&device));
         let program = other.or(self.options.program.as_ref()).context("no program was named")?;
         let program = program.canonicalize().with_context(|| format!("cannot run {program:?}"))?;
         let (mut command, disk) = (Command::new(program), self.disk(device));
