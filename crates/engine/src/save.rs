@@ -41,13 +41,14 @@ impl Space {
         }
         self.settle().await?;
         self.catch_up_once().await?;
-        let epoch = self.hold_clean_epoch().await?.epoch.id();
+        let mut transfer = Transfer::new(self);
+        let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
 
         // Until the manifest is in the chain, no view may release the chunks that it reuses.
         let _reuse = self.claims.begin_reuse();
         let mut rng = self.rng();
         let mut fresh = DocId::random(&mut rng);
-        let (mut plans, mut items, mut transfer) = (Vec::new(), Vec::new(), Transfer::new(self));
+        let (mut plans, mut items) = (Vec::new(), Vec::new());
         for change in &mut changes {
             change.base = self.past_repacks(&change.base)?;
             let mut plan = self.plan(change, &mut fresh)?;
@@ -89,13 +90,15 @@ impl Space {
         let wants_spare = uploaded && self.is_resident() && !self.claims.has_spare();
         let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
         facts.extend(reservation);
-        self.hold_clean_epoch().await?;
+        self.hold_cleared_epoch(&transfer.clearance).await?;
         let commit = |_: &mut _, update: &mut Update| {
             update.tx.batch.append(&mut remember(&outcomes));
             Ok(())
         };
-        self.publish_with(|state| state.check_writable().map(|()| Draft::from(facts)), commit)
-            .await?;
+        let draft = |state: &State| {
+            transfer.clearance.check(state, self.now()).map(|()| Draft::from(facts))
+        };
+        self.publish_with(draft, commit).await?;
         spare.into_iter().for_each(|spare| transfer.keep_spare(spare));
         Ok(outcomes)
     }

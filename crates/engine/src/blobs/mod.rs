@@ -2,6 +2,7 @@
 
 mod check;
 mod claims;
+mod clearance;
 mod get;
 mod local;
 mod put;
@@ -21,7 +22,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::{claims::Claims, local::Recipes, transfer::Transfer};
+pub(crate) use self::{claims::Claims, clearance::Clearance, local::Recipes, transfer::Transfer};
 use crate::{
     LocalFiles, Space,
     content::Budget,

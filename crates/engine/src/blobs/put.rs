@@ -16,6 +16,7 @@ use cranny_format::{
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
+use super::Clearance;
 use crate::{
     Error, Result, Space, Traffic,
     content::offload,
@@ -69,10 +70,19 @@ const TOO_FEW_STORES: Error = Error::Waiting("too many stores are destroyed");
 impl Space {
     /// Returns a lease on an epoch whose key no revoked device holds.
     pub(crate) async fn hold_clean_epoch(&self) -> Result<EpochLease> {
+        self.hold_epoch_once(State::check_writable).await
+    }
+
+    /// Returns a lease on an epoch that a write is cleared for.
+    pub(crate) async fn hold_cleared_epoch(&self, write: &Clearance) -> Result<EpochLease> {
+        self.hold_epoch_once(|state| write.check(state, self.now())).await
+    }
+
+    async fn hold_epoch_once(&self, check: impl Fn(&State) -> Result<()>) -> Result<EpochLease> {
         let deadline = self.now() + ROTATION_WAIT;
         let mut lease = self.hold_epoch().await?;
         loop {
-            match self.with(|state| state.check_writable().map(|()| state.standing.top.id())) {
+            match self.with(|state| check(state).map(|()| state.standing.top.id())) {
                 Ok(top) if top == lease.epoch.id() => return Ok(lease),
                 Ok(_) => {}
                 Err(error) if self.now() >= deadline => return Err(error),
@@ -92,7 +102,7 @@ impl Space {
         &self,
         blob: BlobId,
         mut plain: Bytes,
-        traffic: Traffic,
+        (traffic, write): (Traffic, &Clearance),
         keep_trying: impl Fn() -> bool,
     ) -> Result<EpochId> {
         let mut tried = BTreeMap::new();
@@ -104,7 +114,7 @@ impl Space {
             Ok(())
         };
         loop {
-            let lease = match self.hold_clean_epoch().await {
+            let lease = match self.hold_cleared_epoch(write).await {
                 Ok(lease) => lease,
                 Err(error) => {
                     sit_out(error).await?;
@@ -157,7 +167,7 @@ impl Space {
     /// Returns a lease on an epoch in which a blob is no more exposed than it was in `source`. That
     /// need not be clean: the admins may learn that it is not only from the manifests that wait for
     /// this copy, and their next move takes the copy along.
-    async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
+    pub(crate) async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
         let lease = self.hold_epoch().await?;
         let exposes_nothing = self.with(|State { authority, standing, epochs, .. }| {
             let still_in = &standing.revoked - &lease.epoch.stratum.excluded;

@@ -15,6 +15,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 
 use super::{
+    Clearance,
     resume::{LargeFile, Put},
     uplink::Lane,
 };
@@ -33,6 +34,7 @@ const OUTAGE_WAIT: Duration = Duration::from_secs(600);
 /// when it is dropped are released by the next manifest.
 pub(crate) struct Transfer {
     space: Space,
+    pub clearance: Clearance,
     /// Uploads whose records are in the very archive that is being read.
     described: Vec<Upload>,
     reserved: Mutex<Vec<UploadId>>,
@@ -52,7 +54,16 @@ impl Transfer {
     pub fn of_archive(space: &Space, uploads: &[Upload]) -> Self {
         let (reserved, blobs_put, large, lane, latest_row) = Default::default();
         let (space, described) = (space.clone(), uploads.to_vec());
-        Self { space, described, reserved, blobs_put, large, lane, latest_row }
+        Self {
+            clearance: space.clearance(),
+            space,
+            described,
+            reserved,
+            blobs_put,
+            large,
+            lane,
+            latest_row,
+        }
     }
 
     /// Lets the upload of the item at `position` be resumed if it is large, and resumes it if it was
@@ -91,7 +102,7 @@ impl Transfer {
                 "too many of this device's uploads were interrupted; compact on an admin's device",
             ));
         }
-        let epoch = space.hold_clean_epoch().await?.epoch.id();
+        let epoch = space.hold_cleared_epoch(&self.clearance).await?.epoch.id();
         let uploads = Vec::from_iter(wanted.iter().map(|(shift, _)| self.draw(*shift)));
         let facts = uploads.iter().zip(wanted).map(|(&upload, (_, blobs))| Fact::Reserve {
             upload,
@@ -189,11 +200,13 @@ impl Blobs for Transfer {
         let pass = self.space.freight.uplink.admit(&self.lane, size.into()).await;
         let began = self.space.now();
         let (space, blobs_put) = (self.space.clone(), self.blobs_put.clone());
+        let clearance = self.clearance.clone();
         let work = async move {
             let (up, deadline) = (plain.len() as u64, space.now() + OUTAGE_WAIT);
             let keep_trying =
                 || *blobs_put.lock() >= BLOBS_WORTH_RESUMING && space.now() < deadline;
-            let epoch = space.put_blob(blob, plain, Traffic::Content, keep_trying).await?;
+            let epoch =
+                space.put_blob(blob, plain, (Traffic::Content, &clearance), keep_trying).await?;
             *blobs_put.lock() += 1;
             space.reach.emit(Event::Transferred { up, down: 0, moved: 0 });
             Ok(epoch)

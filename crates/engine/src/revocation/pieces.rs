@@ -291,7 +291,7 @@ impl Round {
             }
         };
         let moved = plain.len() as u64;
-        let lease = space.hold_clean_epoch().await?;
+        let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
         let target = &lease.epoch.stratum;
         let above = space.with(|state| state.epochs.ancestors(target.id));
         if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {

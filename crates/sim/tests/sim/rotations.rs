@@ -108,6 +108,30 @@ fn twenty_revocations_in_four_minutes_are_each_done_within_a_minute() {
 }
 
 #[test]
+fn a_stream_of_revocations_starves_no_save() {
+    play(setup(), async |cluster| {
+        let (admins, writers) = large_team(cluster, 24).await;
+        let (world, (lost, staying)) = (cluster.world(), writers.split_at(20));
+        let revocations = async {
+            for (lost, admin) in lost.iter().zip(admins[..2].iter().cycle()) {
+                admin.revoke(lost).await.unwrap();
+                world.sleep(secs(3)).await;
+            }
+        };
+        // An admin knows of each of its own at once, so it is never without one that is pending.
+        let saves = [&admins[0], &staying[0]].map(async |writer| {
+            for turn in 0..10 {
+                let asked = world.now();
+                writer.write(&format!("{writer}/{turn}"), "text").await.unwrap();
+                assert!(world.now() - asked < secs(20), "{:?}", world.now() - asked);
+                world.sleep(secs(2)).await;
+            }
+        });
+        futures::join!(revocations, join_all(saves));
+    });
+}
+
+#[test]
 fn an_admin_that_is_slow_to_put_its_grants_is_not_raced() {
     play(setup(), async |cluster| {
         let ([slow, other, _], writers) = large_team(cluster, 20).await;

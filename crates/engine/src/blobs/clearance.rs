@@ -1,0 +1,45 @@
+//! Which revocations a write waits for.
+//!
+//! A write stays out of an epoch whose key a revoked device holds. If it also waited for revocations
+//! that became known after it was asked for, a stream of those would hold it up for ever.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::DeviceId;
+
+use crate::{Obstacle, Result, Space, state::State};
+
+/// For how long a write can overtake later revocations. A long upload then waits like any other.
+const OVERTAKES_FOR: Duration = Duration::from_secs(30);
+
+/// What was known when a write was asked for.
+#[derive(Clone)]
+pub(crate) struct Clearance {
+    asked_at: Duration,
+    /// The devices that were to go, and still held the newest key.
+    leaving: BTreeSet<DeviceId>,
+}
+
+impl Clearance {
+    /// Whether the write may be stored now.
+    pub fn check(&self, state: &State, now: Duration) -> Result<()> {
+        let overtakes = now < self.asked_at + OVERTAKES_FOR
+            && self.leaving.is_subset(&state.standing.top.stratum.excluded)
+            && !state.awaits_upgrade();
+        match state.check_writable() {
+            Err(error) if overtakes && error == Obstacle::KeysUnchanged.error() => Ok(()),
+            verdict => verdict,
+        }
+    }
+}
+
+impl Space {
+    /// The clearance of a write that is asked for now.
+    pub(crate) fn clearance(&self) -> Clearance {
+        let leaving = self.with(|State { standing, local, .. }| {
+            let all = standing.revoked.iter().chain(local.intents.keys());
+            all.filter(|id| !standing.top.stratum.excluded.contains(id)).copied().collect()
+        });
+        Clearance { asked_at: self.now(), leaving }
+    }
+}
