@@ -164,10 +164,14 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     let Signpost { space, issuer, number, ref homes } = kit.signpost;
     let keys = DeviceKeys::new(kit.secret.clone());
     let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
-    let former =
-        upgrade::walk(reach, &keys, (space, keys.identity()), [first.clone()].into()).await?;
-    let leads = &former.onward | &[first].into();
-    let found = walk(reach, &keys, ((space, None), keys.identity()), leads).await?;
+    let walk_from = |leads| walk(reach, &keys, ((space, None), keys.identity()), leads);
+    // What lies before a signpost may need stores and credentials that are gone.
+    let found = walk_from([first.clone()].into()).await?;
+    if !found.commits.is_empty() {
+        return Ok((Reached::Chains(found.commits), found.warden));
+    }
+    let former = upgrade::walk(reach, &keys, (space, keys.identity()), [first].into()).await?;
+    let found = walk_from(former.onward).await?;
     match (found.commits.is_empty(), former.epochs.is_empty()) {
         (false, _) => Ok((Reached::Chains(found.commits), found.warden)),
         (true, false) => Ok((Reached::Former(former.epochs), former.warden)),
