@@ -22,8 +22,8 @@ use serde_json::json;
 
 use self::{spaces::Space, summary::Outcome};
 use crate::{
-    record::{self, Entry, Micros},
-    replay::{self, Meeting, Options, Share, Store},
+    record::{self, Entry, Micros, SECOND},
+    replay::{self, Meeting, Options, Share, Starter, Store},
     served::{self, Targets},
     trace::{Name, Scale},
 };
@@ -50,7 +50,7 @@ pub struct Args {
     /// The time over which spaces are set up, largest first
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     ramp: Duration,
-    /// How long they then idle, so that the last have joined and the rest have slowed down
+    /// How long they then idle, at least, so that the rest have slowed down when the last have joined
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     rest: Duration,
     /// How long all of them then run together
@@ -87,7 +87,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let urls: Vec<_> = stores.iter().map(Store::url).collect();
     let pool = runtime.block_on(meeting.exchange("stores", urls))?.concat();
     let spaces = spaces::draw(&args, &pool)?;
-    let records = replay_all(&spaces, args.ramp + args.rest, &program, root.path());
+    let earliest = record::now() + (args.ramp + args.rest).as_micros() as Micros;
+    let agree = async || {
+        let proposals = meeting.exchange("start", earliest.max(record::now() + SECOND)).await?;
+        Ok(proposals.into_iter().fold(earliest, Micros::max))
+    };
+    let start = |starter: Starter| runtime.block_on(starter.start(agree));
+    let records = replay_all(&spaces, start, &program, root.path())?;
 
     eprintln!("Reading the stores' logs");
     let targets = spaces.iter().map(|space| (space.number, space.trace.targets()));
@@ -138,16 +144,15 @@ async fn start_stores(args: &Args, program: &Path, root: &Path) -> Result<Vec<St
     Ok(stores)
 }
 
-/// Replays each space on a thread of its own, and gives their records. Their clocks all start once
-/// `lead` has passed.
+/// Replays each space on a thread of its own, and gives their records. It calls `start` meanwhile.
 fn replay_all(
     spaces: &[Space],
-    lead: Duration,
+    start: impl FnOnce(Starter) -> Result<()>,
     program: &Path,
     root: &Path,
-) -> Vec<Result<Vec<Entry>>> {
-    let (began, start) = (Instant::now(), record::now() + lead.as_micros() as Micros);
-    let replay = |space: &Space| {
+) -> Result<Vec<Result<Vec<Entry>>>> {
+    let (began, (starter, gates)) = (Instant::now(), Starter::new(spaces.len()));
+    let replay = |space: &Space, gate| {
         thread::sleep(space.offset.saturating_sub(began.elapsed()));
         let options = Options {
             dir: Some(root.to_owned()),
@@ -156,14 +161,17 @@ fn replay_all(
             devices_per_process: Some(TENANTS_MAX),
             no_watch: true,
             quiet: true,
-            start,
+            gate: Some(gate),
             ..Options::default()
         };
         let record = replay::replay(space.trace.clone(), options, program);
         record.inspect_err(|error| eprintln!("Space {} failed: {error:#}", space.number))
     };
     thread::scope(|scope| {
-        let threads = Vec::from_iter(spaces.iter().map(|space| scope.spawn(|| replay(space))));
-        threads.into_iter().map(|thread| thread.join().expect("a replay panicked")).collect()
+        let threads = Vec::from_iter(
+            spaces.iter().zip(gates).map(|(space, gate)| scope.spawn(move || replay(space, gate))),
+        );
+        start(starter)?;
+        Ok(threads.into_iter().map(|thread| thread.join().expect("a replay panicked")).collect())
     })
 }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod enrol;
+mod gate;
 mod hosts;
 mod links;
 mod outages;
@@ -28,6 +29,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use cranny_format::keys::ContentKey;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+pub use gate::{Gate, Starter};
 use parking_lot::Mutex;
 pub(crate) use share::Meeting;
 pub use share::Share;
@@ -43,7 +45,7 @@ use self::{play::Player, process::Process, rig::Rig};
 use crate::{
     check,
     host::protocol::Request,
-    record::{self, Entry, Fact, Micros, SECOND},
+    record::{self, Entry, Fact, SECOND},
     served,
     trace::{Event, Op, Trace},
 };
@@ -110,9 +112,9 @@ pub struct Options {
     /// An empty plain store at which the shares meet.
     #[arg(long, value_name = "URL")]
     pub meet: Option<String>,
-    /// The devices idle until this moment, if they are ready sooner.
+    /// The devices idle here once they are ready.
     #[arg(skip)]
-    pub start: Micros,
+    pub gate: Option<Gate>,
 }
 
 /// Replays a trace and prints the report.
@@ -185,7 +187,10 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
         rig.trace.events.split_at(rig.trace.events.partition_point(|event| event.t < 0.0));
     let player = set_up(rig, loaded, say).await?;
 
-    let earliest = rig.options.start.max(record::now() + SECOND);
+    let earliest = match &rig.options.gate {
+        Some(gate) => gate.wait().await?,
+        None => record::now() + SECOND,
+    };
     let proposals = rig.meeting.exchange("start", earliest).await?;
     let t = proposals.into_iter().max().unwrap_or_default();
     let start = Instant::now() + Duration::from_micros((t - record::now()).max(0) as u64);
