@@ -105,6 +105,14 @@ impl Space {
         let refusal = self.reach.check_running().and(state.check_writable()).err();
         let troubles = refusal.into_iter().chain(self.duties.troubles().into_values());
         let mut warnings: Vec<_> = troubles.map(Warning::from).collect();
+        if state.authority.is_forked {
+            let name = |id: DeviceId| match state.roster.devices.get(&id) {
+                Some(it) => format!("{}/{}", owner_name(state, it), it.profile.device),
+                None => format!("{id:.8}"),
+            };
+            let names = Vec::from_iter(state.feud().into_iter().map(name));
+            warnings.extend((!names.is_empty()).then_some(Warning::Feud(names)));
+        }
         if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
             warnings.push(Warning::LateNews);
         }

@@ -10,6 +10,12 @@ pub enum Warning {
     /// Someone has to act.
     #[error("{}", .0.error())]
     Obstacle(Obstacle),
+    /// The admins with these names have revoked each other, so no other may reset unasked.
+    #[error(
+        "the admins {} have revoked each other, so one may be stolen. Another admin must run `cranny revoke` on the stolen one, or else run `cranny recover` with the recovery kit. The honest one then joins again",
+        .0.join(" and ")
+    )]
+    Feud(Vec<String>),
     /// The space has stopped, or a duty's latest attempt failed.
     #[error("{0}")]
     Trouble(Error),
@@ -78,7 +84,7 @@ impl Obstacle {
     pub const fn error(self) -> Error {
         Error::Waiting(match self {
             Self::Forked => {
-                "saving is paused, because two admins changed the keys without knowing of each other. Nothing is lost, and `cranny sync` on an admin's device mends it. If the two admins have revoked each other, one may be stolen: a third must `cranny revoke` that one, or else use the recovery kit"
+                "saving is paused, because two admins changed the keys without knowing of each other. Nothing is lost. `cranny sync` on an admin's device mends it, unless `cranny status` says that the two have revoked each other"
             }
             Self::BeingRevoked => "this device is being revoked",
             Self::Abandoned => {

@@ -53,6 +53,14 @@ impl State {
     /// Whether this admin ends a fork. Where each side revokes a signer of the other, it waits for its
     /// user: a reset keeps both sides' revocations, and one side may be a thief's from long after.
     fn may_reset(&self) -> bool {
+        let feud = self.feud();
+        let is_asked = self.is_kit() || feud.iter().any(|it| self.local.intents.contains_key(it));
+        (feud.is_empty() || is_asked)
+            && self.side_to_reset(&self.authority.sides(), &Rotation::default()).is_some()
+    }
+
+    /// The admins that have revoked each other: none, unless each side has a signer that another revokes.
+    pub fn feud(&self) -> BTreeSet<DeviceId> {
         let sides = self.authority.sides();
         let accused = |by: &Branch, side: &Branch| {
             let own = side
@@ -67,9 +75,7 @@ impl State {
             sides.iter().map(|side| Vec::from_iter(sides.iter().flat_map(|by| accused(by, side))));
         let charges = Vec::from_iter(charges);
         let is_feud = charges.iter().all(|signers| !signers.is_empty());
-        let is_asked =
-            self.is_kit() || charges.iter().flatten().any(|it| self.local.intents.contains_key(it));
-        (!is_feud || is_asked) && self.side_to_reset(&sides, &Rotation::default()).is_some()
+        charges.into_iter().flatten().filter(|_| is_feud).collect()
     }
 
     /// The next record. With `entrant`, the kit lets that device in as an admin.

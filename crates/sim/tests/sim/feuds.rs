@@ -1,6 +1,6 @@
 //! Revocations that cross. Whoever any of them has put out must stay out.
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Stage, StoreErrorKind::Unreachable, Warning};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, NOW, Node, Rule, Setup, Threat, Verb};
 
@@ -59,6 +59,12 @@ fn a_third_admin_lets_in_no_device_that_the_side_it_keeps_revoked() {
         sees(cluster, &cleo, "plan").await;
         let refusal = cleo.write("reply", "").await.unwrap_err();
         assert!(refusal.to_string().contains("revoked each other"), "{refusal}");
+        let warnings = cleo.space().status().warnings;
+        let feud = warnings.iter().find(|it| matches!(it, Warning::Feud(_))).unwrap();
+        for device in cleo.space().devices() {
+            let is_named = feud.contains(&format!("/{} ", device.profile.device));
+            assert_eq!(is_named, [ana.id(), ben.id()].contains(&device.id), "{feud}");
+        }
         revoke(&cleo, &ben).await;
         assert_eq!(grants.caught().len(), 0);
     });
