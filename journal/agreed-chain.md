@@ -82,6 +82,38 @@ chain, or the closer sees the device's.
 One counterexample was the model's own fault: a second acknowledgement of a letter made the first look
 recent.
 
+## Holes that the forgery scripts found in the engine
+
+The model has no terms and no grant numbers, and each of these passed it.
+
+| the thief | answer |
+|---|---|
+| changes a store's address, drops a root, or tells a sleeper that an epoch was on fewer stores | Each rotation names by hash what later terms must repeat. Correcting the terms on arrival, as format 1 did, would change their hash. |
+| names the kit as its accomplice's sponsor | Only a record's signer can make a device a root. |
+| signs a reset that overstates an admin's rotations, so that a device never finds that admin's grant | The device looks under the old count too, until it has reported. A count that exceeds the epochs is refused. |
+| has its accomplice taken in by an honest admin's reset, whose signer then answers for it | Until a device's own sponsor is known, it goes with anyone whom the chain names. |
+| begins a late fork with an honest admin's losing ballot | A closing voids a fork in which any signer has been removed, not only the first. |
+| shows a sleeper a fork that revokes the closer, which nothing then ended | Whoever is trusted and signs after a closing vouches for it. |
+
+## What became of the first release's limits
+
+| limit | now |
+|---|---|
+| A rotation misses a joining admin, whose revocations leave that epoch behind. | gone: joining is a record |
+| An erased enrolment hides an admin from the kit. | gone: the chain names it |
+| A late commit begins an epoch that `done` did not know. | gone: it was decided before it was put. The object itself is a late put (2). |
+| A device saves under a key that no other admin hears of. | gone: reports. Left for one that knows no other admin (4). |
+| A writer reports pieces of a move as finished. | gone: its revocation looks |
+| A joiner with two shares is locked out by one lost disk. | traded for a `cut off` that needs both stores |
+| Vandalism; an erased request, record, drop or archive; edits, added data and siblings' locks in the stolen role; slow flags; an unused invite; copied shares | 1, live keys |
+| A late get or put; saves before the cut-off; objects put back at old names | 2, requests on their way |
+| A restored store; a pickup missed through two failed homes; a store declared destroyed | 3, stores |
+| A stolen admin's revocations, roles and stores; a feud; erased grants; a misled sleeper; a hidden demotion | 4, a stolen admin |
+| Overwritten writes, enrolments and links; a copy's compaction or move; the kit on two machines | 5, copies |
+| Dates of enrolments; grants and notices that stay | neither: choices, listed as such |
+
+The numbers are those of [`docs/security.md`](../docs/security.md#limits-of-cut-off-and-done).
+
 ## What is not modelled
 
 Changes of home stores, tickets, requests from members to admins, the leases (`rotation.rs` has those),

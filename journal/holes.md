@@ -207,30 +207,23 @@ ranked the third store last on purpose, for lacking its share.
 
 ## Open
 
-All but the last three come from admins not agreeing on the next epoch, or from an epoch and a closing
-being their signer's word. One agreed chain of authority would remove those.
+The [agreed chain](agreed-chain.md) closed the holes that came from admins not agreeing on the next epoch.
+These remain, and none follows from the stores.
 
-- **A branch that no admin knows** (seed 770036720 of the first release). A copy of an admin rotates, a
-  member follows and writes there, and the twin or a thief replaces the admins' grants. Another admin, or
-  the kit, revokes the issuer and reports `done` before the member has told it of the branch. The old keys
-  open that member's entries until it carries and deletes them. Pinned in `branches.rs`.
-- **A clone that vanishes** before it notices its twin leaves no note of its epoch, with the same result.
-- **A forwarder's copy** waits for a clean epoch if the blob's branch excluded a revoked device that the
-  newest epoch does not. The admins may learn of that device only from what waits for the copy.
-- **A resumed rotation** gives no grant to a recipient that is revoked by then. If that request becomes
-  void before any admin has cut the device off, it has no grant. It stops saving once its epoch is emptied.
-- **An own entry in a branch that is given up** is deleted only by its writer, and never if another device
-  carried it first. No admin has that branch's key.
 - **A stolen admin's closing** can leave out manifests that no other admin has read, while its heads claim
   them. Their authors then forget them, and no move knows their uploads. Its logs are measured and
   deleted, and not read again.
-- **A stolen admin's epoch** can drop a replaced credential that can list, understate a store's staleness,
-  or describe an ancestor falsely to an admin that never read its commit. The last can also undo a
-  revocation, if that admin has neither cut the device off nor read that it was `done`.
 - **A revoked admin's keys** can sign a manifest for an epoch in which it was an admin, and a second stolen
   device can carry it. It looks like one that a thief had erased, so it counts.
-- **A demoted admin keeps the warden key,** which the kit endorsed once and for all, and so can still open
-  tickets and lock devices out. Changing that key needs a new format.
+- **A stolen admin that is not revoked yet** can say that another's revocation is done. Only its own
+  revocation looks again.
+- **A stolen admin can replace the homes** in two rotations that it shows to one device, and close them.
+  The device reports on the last two sets of homes only, and no longer looks for grants on the first.
+  Looking there until it has reported would not be enough, since the thief can call those destroyed.
+  Found by reading; it has no script.
+- **Terms that a stolen admin eased** are put back only by an admin whose device saw the stricter ones.
+- **A demoted admin keeps the warden key,** which the founding fixes once and for all, and so can still open
+  tickets and lock devices out.
 - **A demoted writer that has been off since** can pass changes off as queued ones, and **an upload that the
   first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
@@ -238,16 +231,6 @@ being their signer's word. One agreed chain of authority would remove those.
 
 ## Left as limits
 
-Most need compare-and-swap or listing. `docs/security.md` has them all, and `crates/sim/src/promises` has
-the checkers' excuses.
-
-- Two running copies of a device overwrite each other's log entries. Whatever only such an entry
-  recorded can be lost: a write, an upload, an enrolment or a pickup's names.
-- A thief who erases a record that nobody has read also hides what it named from the move.
-- If a thief vandalises the stores and no admin from before remains, the kit recovers only what is left.
-- A put can land after the move has deleted its name, since no store can refuse an old writer.
-- An admin cannot name an epoch that missed it. If it revokes all the holders, the commit and hints stay.
-- The kit cannot reach an admin whose enrolment a thief erased, and may grant to a device that it revokes.
-- A stolen last admin can hide from a sleeping admin that it was demoted.
-- A removed home store holds `done` up until it is declared destroyed. Old shares and grants stay on it,
-  and a store that is off for good looks like one that is out.
+`docs/security.md` has them, under the five things that such stores make impossible, and
+`crates/sim/src/promises` has the checkers' excuses. One more is not about safety: a removed home store
+holds `done` up until it is declared destroyed, since a store that is off for good looks like one that is out.

@@ -4,6 +4,7 @@ The simulator's vandal only erased and replayed, so every sweep passed while eac
 most facts, were believed on their signer's word. Scripts that sign showed a false `done` or a lost
 document for each row below. They are in `crates/sim/tests/sim/forgeries/`, and each fails on the first
 release. The stored format had to stay, so every fix is a rule for readers or for the admin that acts.
+The [agreed chain](agreed-chain.md) has since replaced the rules for copied keys and forgotten revocations.
 
 | the thief | the rule |
 |---|---|

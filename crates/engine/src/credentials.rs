@@ -154,7 +154,8 @@ impl State {
     fn recorded_credentials(&self) -> Vec<StrongCredential> {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
         let tips = self.authority.own.epoch.iter().chain([&self.standing.top]);
-        for credential in tips.flat_map(|tip| &tip.strong_credentials) {
+        let listed = tips.flat_map(|tip| &tip.strong_credentials);
+        for credential in listed.chain(self.credentials_in_doubt()) {
             let entry = merged.entry((credential.store, &credential.secret));
             let known = entry.or_insert_with(|| credential.clone());
             known.can_undelete |= credential.can_undelete;

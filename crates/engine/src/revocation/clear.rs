@@ -320,8 +320,8 @@ impl Space {
 
     /// Waits until nothing that was just deleted from a job's epochs can be served.
     pub(super) async fn wait_out_staleness(&self, job: &Job) {
-        let bounds = job.from.iter().map(|epoch| self.stratum(*epoch).staleness);
-        let staleness = bounds.fold(self.staleness(), Duration::max);
+        let bound = self.with(|state| state.staleness_of(job.from.iter().copied()));
+        let staleness = bound.max(self.staleness());
         if self.keeps(Safeguard::StalenessWait) {
             self.clock().sleep_until(self.now() + staleness).await;
         }

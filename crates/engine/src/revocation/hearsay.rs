@@ -1,5 +1,5 @@
 //! Looking for oneself. `done` must rest on nothing that only its target vouched for: that a piece
-//! was moved, that an epoch is empty, where a log ends, or that a store is destroyed.
+//! was moved, that an epoch is empty, where a log ends, that a link has ended or that a store is destroyed.
 //!
 //! An admin looks at each emptied epoch once at most, and only at one that a leaver had a say in.
 
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Name, StoreId,
+    enrolment::Role,
     epoch::{StoreSpec, StoreState, Stratum},
     manifest::{Job, Vector},
 };
@@ -41,6 +42,13 @@ impl Space {
             }
             for store in answering {
                 self.withdraw_cuts_undone_by(store).await?;
+            }
+        }
+        // Any writer can say that a link has ended.
+        if self.with(|state| state.leavers(job).iter().any(|it| state.ever_was(*it, Role::Writer)))
+        {
+            for store in self.reach.existing(&self.stratum(job.below).stores) {
+                self.sweep_links(store).await?;
             }
         }
         for stratum in doubted.into_iter().map(|epoch| self.stratum(epoch)) {

@@ -162,7 +162,8 @@ impl Space {
             )
             .await?;
         }
-        self.clock().sleep_until(self.now() + stratum.staleness).await;
+        let staleness = self.with(|state| state.staleness_of([stratum.id]));
+        self.clock().sleep_until(self.now() + staleness).await;
         self.confirm_gone(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
             .await?;
         self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)

@@ -10,7 +10,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update};
+use super::{State, Update, store_terms::Eased};
 use crate::{
     Db, Error, Result,
     tables::{self, Table},
@@ -28,6 +28,8 @@ pub(crate) struct Doubts {
     pub reads_since: BTreeMap<DeviceId, EpochId>,
     /// Whether this disk is a backup, and has yet to read its own log on every home store.
     pub is_restored: bool,
+    /// What other admins have made less strict of the stores' terms.
+    pub eased: Vec<Eased>,
     /// The stores that another admin has declared destroyed and that still answer.
     #[serde(skip)]
     pub answering: BTreeMap<StoreId, StoreSpec>,

@@ -19,6 +19,7 @@ pub(crate) mod repacks;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
+pub(crate) mod store_terms;
 mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
@@ -87,6 +88,7 @@ impl State {
     /// Reads the state back from the database.
     pub fn load(db: &Arc<dyn Db>, space: SpaceId, me: DeviceId) -> Result<Self> {
         let local = tables::get(&**db, &Table::Local.key(()))?;
+        let local = local.ok_or_else(|| DiskError("the local database is empty".into()))?;
         let mut authority = Authority::load(&**db, space)?;
         let epochs = Epochs::load(db)?;
         let roster = Roster::load(db)?;
@@ -96,8 +98,8 @@ impl State {
         Ok(Self {
             space,
             me,
-            local: local.ok_or_else(|| DiskError("the local database is empty".into()))?,
-            standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs),
+            standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs, &local),
+            local,
             chains: Chains::load(db)?,
             links: Links::load(db)?,
             doubts: Doubts::load(&**db)?,
@@ -114,13 +116,17 @@ impl State {
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
         self.authority.presume(&self.epochs, &self.roster);
-        let standing =
-            Standing::of(&self.authority, &self.epochs, &self.roster, &self.archive, &self.jobs);
+        let Self { authority, epochs, roster, archive, jobs, local, .. } = &*self;
+        let standing = Standing::of(authority, epochs, roster, archive, jobs, local);
         // No closing will hold what was read in a branch that is shunned.
         self.chains.unchecked |= standing.shunned != self.standing.shunned;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);
 
-        self.standing = standing;
+        let before = std::mem::replace(&mut self.standing, standing).top;
+        if before.id() != self.standing.top.id() {
+            self.note_eased(update, &before, &self.standing.top.clone());
+        }
+        self.restore_eased_stores(update);
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);
         update.standing_changed = true;

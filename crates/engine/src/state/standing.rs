@@ -10,7 +10,7 @@ use std::{
 use cranny_format::{
     DeviceId, StoreId,
     enrolment::Role,
-    epoch::{Epoch, EpochId, Revocations, StoreSpec, StoreState},
+    epoch::{Epoch, EpochId, Revocations, StoreSpec},
     keys::Identity,
 };
 
@@ -20,7 +20,9 @@ use super::{
     authority::Authority,
     epochs::{self, Epochs},
     jobs::Jobs,
+    local::Local,
     roster::{Descendants, Roster},
+    store_terms::staleness,
 };
 use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
@@ -67,6 +69,7 @@ impl Standing {
         roster: &Roster,
         archive: &Archive,
         jobs: &Jobs,
+        local: &Local,
     ) -> Self {
         let chain = authority.roster();
         let in_chain = BTreeSet::from_iter(chain.epochs());
@@ -102,7 +105,7 @@ impl Standing {
                 && chain.epoch() == top.id()
                 && revoked.is_subset(&top.stratum.excluded),
             epoch_lease: epoch_lease(roster),
-            staleness: open.iter().map(|id| epochs.strata[id].staleness).max().unwrap_or_default(),
+            staleness: staleness(&top, local, open.iter().map(|id| &*epochs.strata[id])),
             stores: top.stores.iter().map(|store| (store.id, store.clone())).collect(),
             top,
             open,
@@ -144,17 +147,6 @@ impl State {
     pub fn home_specs(&self) -> Vec<StoreSpec> {
         let homes = self.standing.top.stratum.homes.iter();
         homes.map(|home| self.standing.stores[home].clone()).collect()
-    }
-
-    /// The stores as this device is to treat them. Its user's word that one is destroyed counts at
-    /// once, since the rotation that says so could otherwise wait for that very store. Another's
-    /// word does not count against a store that has been seen to answer.
-    pub fn reachable_stores(&self) -> impl Iterator<Item = &StoreSpec> {
-        self.standing.stores.values().map(|store| {
-            let declared = self.local.store_changes.get(&store.id);
-            let declared = declared.filter(|it| it.state == StoreState::Destroyed);
-            declared.or(self.doubts.answering.get(&store.id)).unwrap_or(store)
-        })
     }
 
     /// A device's present role.

@@ -7,6 +7,7 @@ mod moves;
 mod pairing_keys;
 mod requests;
 mod sleepers;
+mod store_terms;
 mod uploads;
 
 use cranny_crack::{Kind, Loot};

@@ -9,7 +9,7 @@ use cranny_format::{
 use cranny_sim::{Action, Cluster, Node, Verb};
 
 use super::{Forger, Plot, last_upload, readable, revoke_stolen, spare_keys, theft};
-use crate::script::{epoch, is_content, on, revoke, team, until};
+use crate::script::{epoch, is_content, is_stored, on, revoke, team, until};
 
 /// An admin with a document, and the thief of another admin.
 async fn scene(cluster: &Cluster) -> (Node, Node, Forger<'_>) {
@@ -113,6 +113,21 @@ fn blobs_that_a_stolen_admin_calls_long_freed_are_deleted() {
         forger.append(vec![freed], Vec::new()).await;
         revoke_stolen(&admin, &stolen).await;
         assert_eq!(readable(cluster, &forger.loot).await, []);
+    });
+}
+
+#[test]
+fn a_link_that_a_stolen_writer_calls_ended_is_deleted() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        let doc = stolen.write("plan", "a source").await.unwrap().doc;
+        // The checkers do not hear of it, since the lie is believed until the revocation.
+        let link = stolen.call(async |space| space.share(doc).await).await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let ended = Fact::Unshare { link: link.signer.id(), finished: true };
+        forger.append(vec![ended], Vec::new()).await;
+        revoke_stolen(&admin, &stolen).await;
+        assert!(!link.key.places().any(|place| is_stored(cluster, place.name)));
     });
 }
 

@@ -1,0 +1,82 @@
+//! A stolen admin describes the stores falsely.
+
+use std::time::Duration;
+
+use cranny_engine::Stage;
+use cranny_format::{
+    enrolment::Role,
+    epoch::{Epoch, StoreSpec},
+};
+
+use super::{Forger, Plot, readable, revoke_stolen, theft};
+use crate::script::{STALENESS, secs, team};
+
+fn staleness<'a>(bound: Duration) -> Plot<'a> {
+    Plot::terms(move |epoch| {
+        epoch.stores.iter_mut().for_each(|store| store.staleness = bound);
+        epoch.stratum.staleness = bound;
+    })
+}
+
+#[test]
+fn bounds_that_it_lowered_are_raised_again() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        forger.issue(&admin, staleness(Duration::ZERO)).await;
+        assert!(admin.space().stores().iter().all(|store| store.staleness.is_zero()));
+        revoke_stolen(&admin, &stolen).await;
+        assert!(admin.space().stores().iter().all(|store| store.staleness == STALENESS));
+    });
+}
+
+#[test]
+fn bounds_that_it_raised_hold_nothing_up_once_the_user_has_restated_them() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+        admin.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        forger.issue(&admin, staleness(secs(86_400))).await;
+        cluster.world().stores().iter().for_each(|it| admin.space().set_store(it.spec()).unwrap());
+        // A wait that has begun is not cut short.
+        admin.start();
+        admin.opened().await.unwrap();
+        let asked = cluster.world().now();
+        revoke_stolen(&admin, &stolen).await;
+        assert!(cluster.world().now() - asked < secs(120));
+        assert_eq!(readable(cluster, &forger.loot).await, []);
+    });
+}
+
+#[test]
+fn a_credential_that_it_calls_harmless_still_holds_done_back() {
+    let lies: [fn(&mut Epoch); 2] = [
+        |epoch| {
+            epoch.strong_credentials.clear();
+            epoch.stores.iter_mut().for_each(|store| store.can_undelete = false);
+        },
+        |epoch| _ = epoch.strong_credentials[0].denied.insert(epoch.issuer),
+    ];
+    for lie in lies {
+        theft(async |cluster| {
+            let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+            let store = cluster.store(2);
+            let spec = |secret: &str| StoreSpec {
+                credential: secret.into(),
+                can_undelete: true,
+                ..store.spec()
+            };
+            admin.space().set_store(spec("token")).unwrap();
+            cluster.world().sleep(secs(120)).await;
+            Forger::steal(cluster, &stolen).await.issue(&admin, Plot::terms(lie)).await;
+            admin.revoke(&stolen).await.unwrap();
+            cluster.world().sleep(secs(300)).await;
+            assert_eq!(admin.stage(&stolen), Some(Stage::Pending));
+
+            admin.space().set_store(spec("new")).unwrap();
+            cluster.world().sleep(secs(120)).await;
+            store.cancel_credential("token");
+            admin.reach(&stolen, Stage::Done).await;
+        });
+    }
+}
