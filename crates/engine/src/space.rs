@@ -250,6 +250,7 @@ impl Space {
             state.reconsider(&mut update);
             self.reach.describe(state.reachable_stores());
         }
+        assert!(state.chains.surely_saved() >= saved, "what was called saved stays saved");
         let Update { mut tx, heads, versions, paths, rare, .. } = update;
         rare.into_iter().for_each(|path| self.reach.rare(path));
         if tx.batch.is_empty() {

@@ -97,11 +97,9 @@ pub enum Table {
     /// Manifest hash: that of a closing that was written beside another, until an admin has checked
     /// the archive.
     Unchecked,
-    /// Epoch, position: an entry of this device's that it left unsaved in an epoch that nothing
-    /// follows, and the sequence that carries it.
-    Skipped,
+    // Homes of format 1 may have rows in table 34, which nothing reads.
     /// No key: how far the closings went that this device could not read.
-    GivenUp,
+    GivenUp = 35,
     /// Epoch: the id of a shunned one that blobs may have been moved to, until they are rescued.
     Shunned,
     /// Author, sequence: the bytes of the kept versions that this manifest superseded.

@@ -20,7 +20,6 @@ pub(crate) enum Wait {
     Job,
     /// The last revoked device with no grant has been cut off.
     LastSaves,
-
     Pickup,
     /// The keys are due to change.
     Rotation,

@@ -184,7 +184,8 @@ pub(crate) async fn read_commit(
 }
 
 impl State {
-    /// The same on the home stores of the other open epochs, where a rival would have put its grants.
+    /// The [leads](Self::leads) on the home stores of the other open epochs, where a rival would have
+    /// put its grants.
     fn former_leads(&self) -> BTreeSet<Lead> {
         let open = self.standing.open.iter().map(|id| &self.epochs.strata[id].homes);
         let (former, leads) = (

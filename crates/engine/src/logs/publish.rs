@@ -190,6 +190,7 @@ impl Space {
                 });
             };
             let manifest = entry.manifest.unverified()?;
+            assert_eq!(manifest.author, self.me, "a device puts only its own manifests in its log");
             if manifest.epoch != lease.epoch.id() {
                 if manifest.epoch != self.top().id() {
                     self.update(|state, update| self.compose(state, update, Draft::default()))?;

@@ -94,7 +94,7 @@ impl State {
         let entered = |it: &Device| if strata.contains_key(&it.epoch) { it.epoch.depth } else { 0 };
         let mut entries = Vec::from_iter(self.roster.devices.values().map(entered));
         entries.sort_unstable();
-        // Among concurrent epochs, a device may know of entries and not count the revocations.
+        // During a fork, a device may know of entries and not count the revocations.
         let headcount = |stratum: &Arc<Stratum>| {
             let entered = entries.partition_point(|depth| *depth <= stratum.id.depth);
             2 * entered.saturating_sub(stratum.excluded.len())

@@ -23,7 +23,7 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Epochs {
     pub strata: BTreeMap<EpochId, Arc<Stratum>>,
-    /// The full records of those that were read directly and are not closed. Tips always have one.
+    /// The full records of those that were read directly and are not closed. The newest has one.
     pub records: BTreeMap<EpochId, Arc<Epoch>>,
 }
 

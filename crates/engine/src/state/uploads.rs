@@ -148,7 +148,7 @@ impl State {
         let receives_moves = self.epochs.strata.get(&epoch).is_some_and(|s| s.receives_moves);
         match (&row.complete, born.into_iter().chain(row.epochs.first().copied()).min()) {
             (_, None) => true,
-            // Concurrent epochs have no order that a writer is bound to, whatever their depths.
+            // The sides of a fork have no order that a writer is bound to, whatever their depths.
             (None, Some(lowest)) => !self.epochs.follows(lowest, epoch),
             (Some(_), Some(lowest)) => {
                 row.epochs.contains(&epoch) || receives_moves && epoch > lowest

@@ -125,7 +125,14 @@ impl Chains {
         self.cursors.get(&epoch).and_then(|logs| logs.get(&device)).copied().unwrap_or(0)
     }
 
+    /// Changes anything but a device's head.
     pub fn edit(&mut self, tx: &mut Tx, device: DeviceId, edit: impl FnOnce(&mut Chain)) {
+        let head = self.get(device).head;
+        self.store(tx, device, edit);
+        assert_eq!(self.get(device).head, head, "only `raise` moves a head, so none goes back");
+    }
+
+    fn store(&mut self, tx: &mut Tx, device: DeviceId, edit: impl FnOnce(&mut Chain)) {
         let chain = self.chains.entry(device).or_default();
         edit(chain);
         tx.put(Table::Chain.key(device), &(device, &*chain));
@@ -134,7 +141,7 @@ impl Chains {
     /// Raises a device's head. It never goes down.
     pub fn raise(&mut self, update: &mut Update, device: DeviceId, head: Head, seen_at: u64) {
         if head.sequence > self.get(device).head.sequence || !update.keeps_high_water {
-            self.edit(&mut update.tx, device, |chain| {
+            self.store(&mut update.tx, device, |chain| {
                 (chain.head, chain.seen_at) = (head, seen_at)
             });
             update.heads.insert(device, head.sequence);

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The only variables that the program is given. A proxy or a session bus would change what it does.
-const KEPT_VARIABLES: [&str; 3] = ["PATH", "TMPDIR", "CRANNY_STORE_TOKEN"];
+const KEPT_VARIABLES: [&str; 4] = ["PATH", "TMPDIR", "CRANNY_LOG", "CRANNY_STORE_TOKEN"];
 
 /// One `cranny run`.
 pub(super) struct Daemon {

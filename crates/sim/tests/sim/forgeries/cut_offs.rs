@@ -19,7 +19,14 @@ fn an_admin_that_was_denied_the_warden_key_reports_nothing_until_the_kit_has_cut
         cluster.world().sleep(secs(300)).await;
         let report = deputy.space().revocation(founder.id()).unwrap();
         assert_eq!(report.stage, Stage::Pending);
-        assert!(deputy.space().status().warnings.iter().any(|it| it.contains("cranny recover")));
+        assert!(
+            deputy
+                .space()
+                .status()
+                .warnings
+                .iter()
+                .any(|it| it.to_string().contains("cranny recover"))
+        );
 
         cluster.recover().opened().await.unwrap();
         deputy.reach(&founder, Stage::Done).await;

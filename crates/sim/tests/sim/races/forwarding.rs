@@ -1,6 +1,6 @@
 //! A device that is no admin holds the only record of something that the admin must learn.
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Stage, StoreErrorKind::Unreachable, Warning};
 use cranny_format::{Name, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Verb};
 
@@ -115,7 +115,7 @@ fn an_admin_that_gives_a_closing_up_asks_for_what_it_held_though_no_manifest_wai
         sleeper.opened().await.unwrap();
         revoke(&sleeper, &laptop).await;
 
-        let asks = || sleeper.space().status().warnings.iter().any(|it| it.contains("cranny role"));
+        let asks = || sleeper.space().status().warnings.contains(&Warning::LostHistory);
         until(cluster, "the admin says what to do", asks).await;
         sleeper.space().set_role(reader.id(), Admin).unwrap();
         cluster.world().sleep(secs(60)).await;
