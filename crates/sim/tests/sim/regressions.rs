@@ -99,10 +99,12 @@ fn an_interrupted_rotation_is_not_committed_after_its_recipients_done() {
         ben.machine().pause();
         grant.release();
         revoke(&ana, &laptop).await;
+        let puts = on(cluster, Action::Watch, (&ben, Verb::Put), named([new.commit().name]));
         ben.machine().resume();
         agree(cluster, &ben, &ana).await;
-        cluster.world().sleep(PAST_THE_PROMISE).await;
         assert!(!is_stored(cluster, new.commit().name));
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        assert_eq!(puts.caught(), []);
     });
 }
 

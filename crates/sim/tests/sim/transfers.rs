@@ -33,8 +33,12 @@ fn film() -> Vec<u8> {
 
 /// Runs a script on one store. The checkers know no write that has a source of its own.
 fn unchecked(script: impl AsyncFnOnce(&Cluster)) {
+    unchecked_with(STALENESS, script);
+}
+
+fn unchecked_with(staleness: Duration, script: impl AsyncFnOnce(&Cluster)) {
     simulate(0, async |world| {
-        let profile = StoreProfile { staleness: Duration::from_millis(500), ..setup().profile };
+        let profile = StoreProfile { staleness, ..setup().profile };
         script(&Cluster::create(&world, Setup { stores: 1, profile, ..setup() }).await).await;
     });
 }
@@ -157,7 +161,7 @@ fn an_upload_goes_on_after_a_revocation_has_moved_its_beginning() {
 
 #[test]
 fn a_move_takes_an_upload_that_is_under_way_from_its_file() {
-    unchecked(async |cluster| {
+    unchecked_with(Duration::from_millis(500), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         let stalled = after_blobs(cluster, Action::Hold, &admin, 4);
         let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);

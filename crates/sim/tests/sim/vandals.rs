@@ -8,6 +8,29 @@ use cranny_sim::{Action, Cluster, NOW, Node, Request, Verb};
 use crate::script::*;
 
 #[test]
+fn a_reader_forwards_what_shows_that_the_newest_epoch_is_not_clean() {
+    play(setup(), async |cluster| {
+        let (admin, [reader, laptop]) = team(cluster, [Writer, Admin]).await;
+        admin.machine().pause();
+        laptop.mark_stolen();
+        let log = log_of(&laptop);
+        laptop.write("planted", "by the thief").await.unwrap();
+        let accomplice = cluster.join_mine(&laptop, Writer).await;
+        reader.sync().await.unwrap();
+        let end = log_end(cluster, &laptop);
+        laptop.go_away();
+        for name in &log[..end] {
+            laptop.tamper(*name, None).await;
+        }
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.machine().resume();
+        admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
+        admin.reach(&accomplice, Stage::Done).await;
+        reader.write("news", "").await.unwrap();
+    });
+}
+
+#[test]
 fn a_thiefs_request_to_join_lets_nobody_in_when_a_reader_forwards_it() {
     play(setup(), async |cluster| {
         let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
@@ -24,12 +47,9 @@ fn a_thiefs_request_to_join_lets_nobody_in_when_a_reader_forwards_it() {
         }
         cluster.world().sleep(2 * STALENESS).await;
         admin.machine().resume();
-        // What a thief has erased is beyond a `done` that comes before it is published again.
-        let deletions = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), is_move);
         admin.revoke_all(std::slice::from_ref(&laptop), Some(0)).await.unwrap();
-        sees(cluster, &admin, "planted").await;
-        deletions.release();
         admin.reach(&laptop, Stage::Done).await;
+        sees(cluster, &admin, "planted").await;
         assert_eq!((accomplice.device(), admin.space().devices().len()), (None, 3));
         accomplice.go_away();
         reader.write("news", "").await.unwrap();
