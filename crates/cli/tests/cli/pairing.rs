@@ -95,6 +95,18 @@ fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
 }
 
 #[test]
+fn a_traveller_pairs_again_though_a_space_was_offered_to_it_meanwhile() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ana/laptop"));
+    pair(&desk, &laptop);
+    laptop.ok("travel");
+    world.create(&desk, "later");
+    desk.ok("sync");
+    pair(&desk, &laptop);
+    assert_eq!(laptop.json("sync").len(), 2);
+}
+
+#[test]
 fn a_paired_device_shows_under_its_owners_name() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.unnamed("laptop"));

@@ -17,6 +17,7 @@ use cranny_format::{
     keys::{DeviceKeys, Identity, Secret, WrapKey},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use super::{
     Landing, Offer, Offers,
@@ -72,6 +73,8 @@ pub struct Meeting {
     code: PairCode,
     keys: DeviceKeys,
     mailbox: Mailbox,
+    /// Made once, since the caller may have read a reply that seemed to fail.
+    offers: OnceCell<Offers>,
 }
 
 /// The new device's side.
@@ -106,8 +109,8 @@ impl Meeting {
             let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
             let code =
                 PairCode { secret: Secret::random(&mut device.rng()), signer: keys.id(), store };
-            let meeting =
-                Self { device: device.clone(), mailbox: code.mailbox(device), code, keys };
+            let (mailbox, offers) = (code.mailbox(device), OnceCell::new());
+            let meeting = Self { device: device.clone(), mailbox, code, keys, offers };
             Box::pin(async { meeting.caller().await.map(|_| meeting) })
         });
         Ok(futures::future::select_ok(trials).await?.0)
@@ -147,14 +150,21 @@ impl Meeting {
             .cloned()
             .partition(|session| caller.spaces.contains(&session.space.id()));
         let carrier = shared.iter().chain(&lacking).next().ok_or(cranny_engine::Error::Closed)?;
-        let offer = |session: &Session| {
-            Ok((session.space.id(), Offer::new(session, tag, role, INVITES_VALID_FOR)?))
-        };
+        let offers = self.offers.get_or_try_init(async || {
+            let mut offers = Offers::new();
+            for session in &lacking {
+                // An earlier tie's offer would stay open, and be waited for.
+                session.space.withdraw_invites(tag).await?;
+                let offer = Offer::new(session, tag, role, INVITES_VALID_FOR)?;
+                offers.insert(session.space.id(), offer);
+            }
+            Ok::<_, Error>(offers)
+        });
         let reply = Reply {
             profile: self.device.profile()?,
             tie: Secret::random(&mut self.device.rng()),
             carrier: carrier.space.id(),
-            offers: lacking.iter().map(offer).collect::<Result<_>>()?,
+            offers: offers.await?.clone(),
         };
         let place = self.code.reply();
         let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
