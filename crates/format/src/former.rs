@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DeviceId, Hash, Name, Signable, Signed, SpaceId, StoreId, encode,
     enrolment::Enrolment,
+    envelope::Place,
     epoch::{self, Offer, Revocations, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
     keys::{Identity, MemberKey, PairSecret, Secret},
     manifest::Vector,
@@ -123,6 +124,13 @@ impl Grant {
     /// Whether it is a [`Self::stop`].
     pub fn is_stop(&self) -> bool {
         self.offer.iter().flat_map(|offer| &offer.homes).any(|home| home.url == STOP_URL)
+    }
+}
+
+impl EpochKey {
+    /// Where a device left word of the epochs that had been issued beside this one.
+    pub fn former_rivals(&self) -> Place {
+        Place::derive(&self.0, "rivals", &())
     }
 }
 

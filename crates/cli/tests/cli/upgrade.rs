@@ -2,6 +2,9 @@
 //!
 //! It is looked for on the PATH as `cranny-format-1`. `.ci/run` builds it.
 
+mod mishaps;
+mod people;
+
 use crate::harness::{Device, World, field, until};
 
 /// Devices that run the old program: an admin with one saved file, and others that it has let in.
@@ -21,6 +24,20 @@ fn old_space<const N: usize>(world: &World, names: [&str; N]) -> Option<(String,
 
 fn upgraded(device: Device) -> Device {
     Device { release: None, ..device }
+}
+
+/// Checks that the old program saves nothing more, and that its write reaches `admin` once it is upgraded.
+#[track_caller]
+fn catches_up(old: Device, admin: &Device) -> Device {
+    let path = format!("news/from-{}.txt", old.dir.file_name().unwrap().display());
+    old.write(&path, "kept");
+    old.exits(75, "sync --timeout 5s");
+    let new = upgraded(old);
+    new.ok("sync");
+    admin.ok("sync");
+    assert_eq!(admin.read(&path).unwrap(), "kept");
+    assert_eq!(new.read("news/draft.txt"), admin.read("news/draft.txt"));
+    new
 }
 
 #[test]

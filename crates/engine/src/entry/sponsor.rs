@@ -231,6 +231,10 @@ impl Space {
 
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
     pub(crate) async fn admit_joiners(&self) -> Result<Next> {
+        // An invite from format 1 waits, since an answer with no chain would only spend it.
+        if self.with(State::awaits_upgrade) {
+            return Ok(Next::Idle);
+        }
         let _alone = self.sponsor.admitting.lock().await;
         let wall = self.wall();
         let mut open = self.offered()?;

@@ -135,7 +135,8 @@ impl State {
         let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
         let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
         let single = [key.bell(), key.slow_flag(), key.spare_closing()];
-        relayed.chain(single).map(|place| place.name).collect()
+        let rivals = self.is_former_epoch(stratum.id).then(|| key.former_rivals());
+        relayed.chain(single).chain(rivals).map(|place| place.name).collect()
     }
 
     /// The logs that a sweep must read, given the latest epoch whose ancestors have drained.

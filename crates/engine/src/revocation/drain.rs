@@ -177,6 +177,7 @@ impl Space {
             return Ok(false);
         }
         let (commit, grants) = (self.put_commit(&own, true), self.complete_grants(false));
-        tokio::try_join!(biased; commit, grants, self.spread_decisions()).map(|_| true)
+        let (decisions, signs) = (self.spread_decisions(), self.spread_stop_signs());
+        tokio::try_join!(biased; commit, grants, decisions, signs).map(|_| true)
     }
 }

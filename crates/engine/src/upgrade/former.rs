@@ -7,7 +7,7 @@ use std::{
 
 use cranny_format::{
     DeviceId, Hash, Signed, StoreId,
-    chain::{Admission, Past, Rotation},
+    chain::{Admission, Change, Past, Rotation},
     enrolment::Role,
     epoch::{Epoch, EpochId, Revocations},
     former::{self, Endorsement},
@@ -147,7 +147,20 @@ impl State {
         self.authority.former.is_some()
     }
 
-    /// Fails until it has.
+    /// What the chain's first record says, if that is an upgrade.
+    pub(super) fn upgrade_record(&self) -> Option<(&Past, &Rotation)> {
+        match &self.authority.own.chain.chain().records().next()?.change {
+            Change::Upgrade(past, rotation) => Some((past, rotation)),
+            _ => None,
+        }
+    }
+
+    /// Whether older programs may have written in an epoch.
+    pub fn is_former_epoch(&self, epoch: EpochId) -> bool {
+        self.upgrade_record().is_some_and(|(past, _)| past.epochs.contains(&epoch))
+    }
+
+    /// Fails until it has found the chain.
     pub fn check_upgraded(&self) -> Result<()> {
         (!self.awaits_upgrade()).then_some(()).ok_or(Error::Waiting(
             "this space was made by an older version; an admin's device must come online with this one to upgrade it",

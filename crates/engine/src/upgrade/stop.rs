@@ -17,7 +17,7 @@ use crate::{
     Db, Error, Obstacle, Result, Space,
     reach::{Cover, Need},
     state::{State, roster::Papers},
-    tables::{self, Table},
+    tables::{self, Key, Table},
     tasks::try_concurrently,
 };
 
@@ -27,6 +27,11 @@ const UNHEARD: Error = Obstacle::UpgraderUnknown.error();
 
 /// A device, a number of this admin's under which it may look for a grant, and where.
 type Sign = (DeviceId, u32, Vec<StoreId>);
+
+/// Where an admin keeps its signs, for as long as the space lasts.
+fn signs_key(admin: DeviceId) -> Key {
+    Table::Former.key(admin)
+}
 
 impl State {
     /// The signs that stop every device that is in, and the kit.
@@ -62,6 +67,22 @@ impl State {
             .flat_map(|(to, it)| homes.iter().map(move |homes| (to, it, homes.clone())))
             .collect())
     }
+
+    /// The devices that may still run an older program, each with the numbers of this admin's signs.
+    /// An admin of format 1 that did not upgrade the space has one for each too.
+    fn lasting_signs(&self, db: &dyn Db) -> Result<BTreeSet<(DeviceId, u32)>> {
+        let Some((_, first)) = self.upgrade_record() else { return Ok(BTreeSet::new()) };
+        let put: Vec<Sign> = tables::get(db, &signs_key(self.me))?.unwrap_or_default();
+        let mut signs = BTreeSet::from_iter(put.into_iter().map(|(to, number, _)| (to, number)));
+        if signs.is_empty() && self.authority.own.chain.chain().first(1).roster().may_sign(self.me)
+        {
+            let devices = first.admit.iter().map(|it| it.device);
+            let devices = devices.chain([self.standing.top.settings.kit.0.id()]);
+            signs.extend(devices.map(|to| (to, self.authority.notes.former_grants + 1)));
+        }
+        signs.retain(|(to, _)| self.authority.roster().is_in(*to));
+        Ok(signs)
+    }
 }
 
 impl Space {
@@ -80,15 +101,38 @@ impl Space {
             let last = due.iter().map(|sign| sign.1 - 1).max().unwrap_or(0);
             self.update(|state, update| {
                 state.authority.note(update, |it| it.former_grants = it.former_grants.max(last));
+                update.tx.put(signs_key(self.me), &(&put | &due));
                 Ok(())
             })?;
-            try_concurrently(SIGNS_AT_ONCE, due.iter().map(|sign| self.put_stop_sign(sign)))
-                .await?;
+            let puts = due.iter().map(|sign| self.put_stop_sign(sign));
+            try_concurrently(SIGNS_AT_ONCE, puts).await?;
             put.extend(due);
             open = now_open;
             self.wait_out_leases(&open).await?;
         }
         Ok(())
+    }
+
+    /// Puts the signs on every home store, while an epoch of format 1 is still to be closed.
+    pub(crate) async fn spread_stop_signs(&self) -> Result<()> {
+        let homes = self.with(|state| {
+            let open = state.standing.open.iter().filter(|id| state.is_former_epoch(**id));
+            Vec::from_iter(BTreeSet::from_iter(
+                open.flat_map(|id| state.epochs.strata[id].homes.clone()),
+            ))
+        });
+        let homes = self.reach.existing(&homes);
+        let mends = homes.iter().map(|home| self.mend_stop_signs(*home));
+        try_concurrently(homes.len().max(1), mends).await.map(drop)
+    }
+
+    /// Puts this admin's signs on a store that may have missed or lost them. An older program that
+    /// finds none there and on one other saves in an epoch that nobody reads.
+    pub(crate) async fn mend_stop_signs(&self, store: StoreId) -> Result<()> {
+        let signs = self.with(|state| state.lasting_signs(&*self.db))?;
+        let signs = Vec::from_iter(signs.into_iter().map(|(to, number)| (to, number, vec![store])));
+        let puts = signs.iter().map(|sign| self.put_stop_sign(sign));
+        try_concurrently(SIGNS_AT_ONCE, puts).await.map(drop)
     }
 
     /// The names of all that this admin can have put for a device in format 1.

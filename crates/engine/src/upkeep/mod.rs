@@ -197,10 +197,10 @@ impl Space {
     /// and rotations as far as this device can.
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
-        self.work_while(|| Ok(self.with(State::awaits_upgrade) && self.owes_decision())).await?;
-        if !self.with(State::awaits_upgrade) {
-            self.admit_joiners().await?;
-        }
+        // Joiners wait for new keys, so an admin sees to those first.
+        let lacks_keys = |state: &State| state.awaits_upgrade() || !state.standing.is_clean();
+        self.work_while(|| Ok(self.with(lacks_keys) && self.owes_decision())).await?;
+        self.admit_joiners().await?;
         if self.with(|state| !state.local.intents.is_empty()) {
             self.mend_revocation_trail().await?;
         }

@@ -26,6 +26,8 @@ use crate::{
 /// How often an admin looks at every store's markers, and how soon at one that has been out.
 const WATCH_PAUSE: Duration = Duration::from_secs(3600);
 const RETURN_PAUSE: Duration = Duration::from_secs(10);
+/// How long a repair gives a closing, beyond the waits in it.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(30);
 const BLOBS_AT_ONCE: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
 
@@ -34,6 +36,18 @@ impl Space {
     pub async fn check(&self, repair: bool) -> Result<Check> {
         self.refresh().await?;
         if repair {
+            if !self.is_resident()
+                && self.with(|it| it.is_acting_admin() && !it.standing.is_settled())
+            {
+                // Nothing is put back into an older epoch until it is closed. A store that is out
+                // prevents that, and shows in the check.
+                let patience = CLOSING_PATIENCE + 3 * self.with(State::drain_time);
+                let close = async {
+                    self.close_older_epochs().await?;
+                    self.work_while(|| self.owes_work()).await
+                };
+                self.clock().timeout(patience, close).await;
+            }
             let stores =
                 self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>());
             self.sweep_reachable(&stores, Search::Thorough).await?;
@@ -47,7 +61,10 @@ impl Space {
             && self.with(|it| it.is_acting_admin() && it.standing.is_settled())
         {
             let homes = self.reach.existing(&self.top().stratum.homes);
-            let mends = homes.iter().map(|home| self.mend_shares(*home));
+            let mends = homes.iter().map(async |home| {
+                self.mend_stop_signs(*home).await?;
+                self.mend_shares(*home).await
+            });
             check.repaired +=
                 try_concurrently(homes.len().max(1), mends).await?.iter().sum::<u64>();
         }
@@ -121,6 +138,7 @@ impl Space {
         self.reach.rare("a wiped store was refilled");
         if top.stratum.homes.contains(&store) {
             self.complete_grants(true).await?;
+            self.mend_stop_signs(store).await?;
         }
         let check = self.check_on(Some(store), true).await?;
         let lease = self.hold_epoch().await?;
