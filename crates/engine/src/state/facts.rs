@@ -82,6 +82,9 @@ impl State {
             | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
             Fact::Enrol(enrolment) => {
                 self.note_papers(update, enrolment, Some(author), origin.seen_at)?;
+                if author == self.me {
+                    self.note_own_request(update, enrolment.hash(), sequence);
+                }
             }
             Fact::Pickup { ticket, lease } => {
                 self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;

@@ -240,3 +240,23 @@ fn the_kit_gets_past_an_admission_that_was_never_published() {
         revoke(&recovered, &admin).await;
     });
 }
+
+#[test]
+fn an_admin_admits_no_device_whose_papers_only_its_own_disk_has() {
+    play(setup(), async |cluster| {
+        let (admin, []) = team(cluster, []).await;
+        let unsaved =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named(log_of(&admin)));
+        let joiner = cluster.begin_join(&admin, Writer, true).await.unwrap();
+        let backup = admin.snapshot();
+        caught(cluster, &unsaved, 1).await;
+        cluster.world().sleep(secs(20)).await;
+        admin.crash();
+        admin.restore(backup);
+        unsaved.release();
+        admin.start();
+        joiner.opened().await.unwrap();
+        joiner.write("plan", "").await.unwrap();
+        sees(cluster, &admin, "plan").await;
+    });
+}

@@ -28,6 +28,9 @@ pub(crate) struct Applicant {
     /// The device whose signed manifest held the papers, if one has been read.
     sponsor: Option<DeviceId>,
     seen_at: u64,
+    /// The manifest of this device's own that must be saved first. Papers that are only on this disk
+    /// can be lost with it, and the chain would then name a device that nobody can know.
+    awaits_saving: u64,
 }
 
 pub(super) fn load(db: &Arc<dyn Db>) -> Result<Applicants> {
@@ -49,13 +52,22 @@ impl State {
             update.standing_changed = true;
             return self.roster.enrol(&mut update.tx, papers, (member, role), sponsor, seen_at);
         }
-        let applicant = Applicant { device: papers.identity.id(), member, role, sponsor, seen_at };
+        let device = papers.identity.id();
+        let applicant = Applicant { device, member, role, sponsor, seen_at, awaits_saving: 0 };
         if sponsor.is_some() || !self.roster.applicants.contains_key(&hash) {
             update.tx.put(Table::Applicant.key(hash), &(hash, applicant));
             update.tx.put(Table::Application.key(hash), papers);
             self.roster.applicants.insert(hash, applicant);
         }
         self.seat(update, hash)
+    }
+
+    /// Notes which manifest of this device's own holds some papers.
+    pub fn note_own_request(&mut self, update: &mut Update, papers: Hash, sequence: u64) {
+        if let Some(applicant) = self.roster.applicants.get_mut(&papers) {
+            applicant.awaits_saving = sequence;
+            update.tx.put(Table::Applicant.key(papers), &(papers, *applicant));
+        }
     }
 
     /// Moves those that the chain has admitted into the roster.
@@ -74,8 +86,9 @@ impl State {
             let admission = Admission { device, member, role, sponsors, papers: *papers };
             (by.role == Role::Admin || by.member == member).then_some((device, admission))
         };
-        let due = BTreeMap::from_iter(self.roster.applicants.iter().filter_map(admissible));
-        due.into_values().collect()
+        let saved =
+            self.roster.applicants.iter().filter(|(_, it)| it.awaits_saving <= self.chains.saved);
+        BTreeMap::from_iter(saved.filter_map(admissible)).into_values().collect()
     }
 
     /// The papers that the chain, or an admission that is due, names by this hash.
