@@ -14,7 +14,8 @@ pub struct Args {
     /// The seeds: `A..B` runs from A to before B, and `A` runs that one.
     #[arg(long, value_parser = parse_seeds)]
     seeds: Range<u64>,
-    /// What every seed is up against: `faults`, `thief` or `clones` [default: each in turn].
+    /// What every seed is up against: `faults`, `thief`, `clones`, or `both` a thief and clones
+    /// [default: the first three in turn].
     #[arg(long)]
     against: Option<Threat>,
     /// How many seeds run at once [default: one for each core].

@@ -13,6 +13,8 @@ pub enum Threat {
     Thief,
     /// Two running copies of one device.
     Clones,
+    /// A thief and copies in one run. A seed meets this only when it is asked for.
+    Both,
 }
 
 /// Why a promise could not be kept. Each is granted for one object or write, on the stores' evidence.
@@ -41,12 +43,12 @@ pub enum Excuse {
 }
 
 impl Threat {
-    /// Every one.
-    pub const ALL: [Self; 3] = [Self::Faults, Self::Thief, Self::Clones];
+    /// Those that seeds meet in turn.
+    const IN_TURN: [Self; 3] = [Self::Faults, Self::Thief, Self::Clones];
 
     /// The one that a seed meets unless another is asked for.
     pub fn of_seed(seed: u64) -> Self {
-        Self::ALL[(seed % Self::ALL.len() as u64) as usize]
+        Self::IN_TURN[(seed % Self::IN_TURN.len() as u64) as usize]
     }
 
     /// Whether its runs may plead an excuse. Some are only for the scripts that pin a stated limit.
@@ -54,8 +56,10 @@ impl Threat {
         use Excuse::*;
         match excuse {
             PutOnItsWay | BackupBroughtBack => true,
-            ThiefTouched | ErasedRecord | ThiefAtWork | SignedInRole => self == Self::Thief,
-            TwinOverwrote | TwinUnaware => self == Self::Clones,
+            ThiefTouched | ErasedRecord | ThiefAtWork | SignedInRole => {
+                matches!(self, Self::Thief | Self::Both)
+            }
+            TwinOverwrote | TwinUnaware => matches!(self, Self::Clones | Self::Both),
             TwoShares | PutByTheRevoked => false,
         }
     }
@@ -67,6 +71,7 @@ impl fmt::Display for Threat {
             Self::Faults => "faults",
             Self::Thief => "thief",
             Self::Clones => "clones",
+            Self::Both => "both",
         })
     }
 }
@@ -75,8 +80,9 @@ impl FromStr for Threat {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let found = Self::ALL.into_iter().find(|threat| threat.to_string() == text);
-        found.ok_or("choose faults, thief or clones")
+        let found =
+            Self::IN_TURN.into_iter().chain([Self::Both]).find(|threat| threat.to_string() == text);
+        found.ok_or("choose faults, thief, clones or both")
     }
 }
 

@@ -111,12 +111,13 @@ impl Plan {
             lateness: millis(one_of(rng, &[500, 5000, 60_000])),
         };
         let history = Duration::from_secs(one_of(rng, &[0, 0, 20, 86_400]));
-        let added = match threat {
-            Threat::Faults => &[],
-            Threat::Thief => THIEF_MENU,
-            Threat::Clones => CLONES_MENU,
+        let menus: &[_] = match threat {
+            Threat::Faults => &[MENU],
+            Threat::Thief => &[MENU, THIEF_MENU],
+            Threat::Clones => &[MENU, CLONES_MENU],
+            Threat::Both => &[MENU, THIEF_MENU, CLONES_MENU],
         };
-        let menu = MENU.iter().chain(added).filter(|(_, share, _)| rng.random_bool(*share));
+        let menu = menus.iter().copied().flatten().filter(|(_, share, _)| rng.random_bool(*share));
         let huge = sharded.then_some((Step::Work(Work::WriteHuge), HUGE_WEIGHT));
         Self {
             menu: menu.map(|(step, _, weight)| (*step, *weight)).chain(huge).collect(),

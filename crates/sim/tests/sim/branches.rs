@@ -1,11 +1,13 @@
 //! Rotations that overlap each other, or a join. Every device must end in one epoch.
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use std::sync::Arc;
+
+use cranny_engine::{Safeguard, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, NOW, Node, Request, Setup, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Promise, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -394,4 +396,42 @@ fn done_covers_an_epoch_of_which_its_admin_has_no_grant() {
         assert!(!is_stored(cluster, entry));
         assert!(ana.entry("plan").is_some());
     });
+}
+
+#[test]
+fn only_a_report_shows_an_epoch_whose_grants_and_letters_are_gone() {
+    play_needing(Safeguard::Report, Promise::Revocation, setup(), async |cluster| {
+        let (ana, [ben, writer, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (first, lost) = (epoch(&ana), [grants(&ben, &ana), letters(cluster, &ben)].concat());
+        let lost = unwritten(cluster, lost);
+        ana.crash();
+        ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        ben.go_away();
+        writer.write("plan", "").await.unwrap();
+        [&writer, &reader].into_iter().for_each(Node::crash);
+        lose(cluster, &lost).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        revoke(&ana, &ben).await;
+        assert!(ana.entry("plan").is_some());
+    });
+}
+
+#[test]
+fn only_the_wait_after_a_ballot_keeps_two_admins_on_one_chain() {
+    for sabotage in [None, Some(Safeguard::BallotWait)] {
+        let adapt = Arc::new(move |env: &mut cranny_engine::Env| env.sabotage = sabotage);
+        play(Setup { adapt, ..setup() }, async |cluster| {
+            let (ana, [ben, one, other]) = team(cluster, [Admin, Writer, Writer]).await;
+            let stale = all_stale(cluster);
+            ana.space().set_role(one.id(), ReadOnly).unwrap();
+            ben.space().set_role(other.id(), ReadOnly).unwrap();
+            let are_demoted =
+                || [&one, &other].iter().all(|it| it.space().status().role == ReadOnly);
+            until(cluster, "both changes hold", are_demoted).await;
+            stale.release();
+            assert_eq!(took(cluster, "the chain of admins forked"), sabotage.is_some());
+        });
+    }
 }
