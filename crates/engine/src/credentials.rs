@@ -153,8 +153,8 @@ impl State {
     /// The strong credentials of the trusted epochs. Where they disagree, the worse case stands.
     fn recorded_credentials(&self) -> Vec<StrongCredential> {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
-        let tips = self.authority.own.epoch.iter().chain([&self.standing.top]);
-        let listed = tips.flat_map(|tip| &tip.strong_credentials);
+        let newest = self.authority.own.epoch.iter().chain([&self.standing.top]);
+        let listed = newest.flat_map(|epoch| &epoch.strong_credentials);
         for credential in listed.chain(self.credentials_in_doubt()) {
             let entry = merged.entry((credential.store, &credential.secret));
             let known = entry.or_insert_with(|| credential.clone());

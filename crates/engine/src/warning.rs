@@ -109,13 +109,6 @@ impl From<Error> for Warning {
     }
 }
 
-impl Warning {
-    /// Whether its words include `text`.
-    pub fn contains(&self, text: &str) -> bool {
-        self.to_string().contains(text)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

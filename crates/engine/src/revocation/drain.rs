@@ -127,7 +127,7 @@ impl Space {
     /// How long until the last write must show of each revoked device that has no grant of `epoch`.
     /// Only its cut-off stops it, which is normally over well within the drain.
     ///
-    /// A recipient gets no grant either if it is revoked by then, which `may_be_early` allows for.
+    /// One that the epoch includes gets none either if it is revoked by then, which `may_be_early` allows for.
     /// One that is revoked later follows its grant, and a stream of those must not hold the drain up.
     fn last_saves_left(&self, epoch: &Epoch, may_be_early: bool) -> Option<Duration> {
         if !self.keeps(Safeguard::Drain) {

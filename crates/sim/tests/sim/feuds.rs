@@ -62,7 +62,7 @@ fn a_third_admin_lets_in_no_device_that_the_side_it_keeps_revoked() {
         let warnings = cleo.space().status().warnings;
         let feud = warnings.iter().find(|it| matches!(it, Warning::Feud(_))).unwrap();
         for device in cleo.space().devices() {
-            let is_named = feud.contains(&format!("/{} ", device.profile.device));
+            let is_named = feud.to_string().contains(&format!("/{} ", device.profile.device));
             assert_eq!(is_named, [ana.id(), ben.id()].contains(&device.id), "{feud}");
         }
         revoke(&cleo, &ben).await;

@@ -1,7 +1,7 @@
 //! A thief erases records that only some devices have read.
 
 use cranny_crack::Vandalism;
-use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable, Warning};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, NOW, Node, Request, Verb};
 
@@ -139,7 +139,7 @@ fn the_last_admin_does_not_wait_for_one_that_only_the_destroyed_archive_names() 
 
 /// Demands that an admin asks for lost history, and gets it by doing as it says.
 async fn assert_promotion_mends(cluster: &Cluster, sleeper: &Node, writer: &Node) {
-    let asks = || sleeper.space().status().warnings.iter().any(|it| it.contains("cranny role"));
+    let asks = || sleeper.space().status().warnings.contains(&Warning::LostHistory);
     until(cluster, "the admin says what to do", asks).await;
 
     sleeper.space().set_role(writer.id(), Admin).unwrap();
