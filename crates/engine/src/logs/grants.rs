@@ -23,7 +23,7 @@ use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Found, Need, Reach},
-    state::{State, authority::Branch},
+    state::{State, authority::Branch, standing::FORKED},
     tasks::try_concurrently,
 };
 
@@ -261,10 +261,14 @@ impl Space {
             return Cover::READ_LEASE;
         }
         let (space, epoch) = (self.clone(), lease.epoch.id());
-        Cover::renewed(lease.until, move || {
+        let until = if self.with(State::is_contested) { Duration::ZERO } else { lease.until };
+        Cover::renewed(until, move || {
             let space = space.clone();
             async move {
                 let lease = space.hold_epoch().await?;
+                if space.with(State::is_contested) {
+                    return Err(FORKED);
+                }
                 if lease.epoch.id() == epoch { Ok(lease.until) } else { Err(KEYS_CHANGED) }
             }
         })

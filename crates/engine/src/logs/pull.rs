@@ -351,7 +351,7 @@ impl Space {
         let is_scarce = (1..read_quorum(stratum.homes.len())).contains(&found.holders.len());
         if is_scarce && self.keeps(Safeguard::WriteBack) {
             let lease = self.hold_epoch().await?;
-            if lease.epoch.id() == epoch {
+            if lease.epoch.id() == epoch && !self.with(State::is_contested) {
                 let cover = self.cover(&lease);
                 let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
                 if let Err(error) = self.sweep_rest_if_late(&lease, place.name, put).await {
