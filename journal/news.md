@@ -88,6 +88,13 @@ devices squeezed onto a share of one core for a minute came back both before and
 and the longest wait was 50 s before and 57 s after, on a busy machine. So a mild shortage was never
 the problem, and the fix does not shorten it.
 
+## The herd
+
+A device that wakes has 4.5 s left, and another's board takes S to show. So on always-stale stores,
+77 of 160 devices swept after one write. Now a few dozen claim the lane with an empty board, and most
+of those wait S before they sweep. The same run has at most 20 (`takeovers.rs` in the simulator's tests).
+Terms are ordered by when their sweep begins, so the winner is the device that would have been first anyway.
+
 ## The storm on one machine
 
 With the collapse fixed, the storm still needed more than 32 cores. To profile it on a shared

@@ -16,6 +16,9 @@ use crate::pacing::jitter;
 /// The longest `Retry-After` that is obeyed. A wrong one must not silence a store for good.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 
+/// A store that asks for no longer a pause than this is rationing its requests, and is not out.
+pub(crate) const BRIEF_PAUSE_MAX: Duration = Duration::from_secs(2);
+
 /// How much of a rate limit may be spent at once.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -35,7 +38,7 @@ const STRIDES: [u64; 7] = [1, 2, 6, 24, 24, 96, 384];
 
 /// For each urgency, about how long its requests stay away after a shortage. Whichever device has the
 /// most urgent work is then the first to find the store ready again.
-const HOLD_OFFS_MS: [u64; 7] = [0, 0, 50, 150, 150, 1500, 2000];
+const HOLD_OFFS_MS: [u64; 7] = [0, 10, 80, 300, 300, 1500, 2000];
 
 /// One account's allowance.
 #[derive(Default)]
@@ -97,7 +100,12 @@ impl Allowance {
         }
         while let Some(pause) = self.pause_left(patience)? {
             // Without jitter, every paused device would come back in the same instant.
-            sleep(pause + jitter(pause / 4)).await;
+            sleep(
+                pause
+                    + hold_off / 2
+                    + jitter(hold_off.max(pause.saturating_sub(BRIEF_PAUSE_MAX) / 4)),
+            )
+            .await;
         }
         Ok(())
     }
@@ -126,7 +134,6 @@ impl Allowance {
     pub fn pause(&self, duration: Duration) {
         let mut ledger = self.0.lock();
         ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX)));
-        ledger.shortages += 1;
     }
 
     fn pause_left(&self, patience: Duration) -> Result<Option<Duration>, StoreError> {

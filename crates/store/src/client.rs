@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     address::{Address, Location},
-    allowance::Allowance,
+    allowance::{Allowance, BRIEF_PAUSE_MAX},
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
     logins::Logins,
     pacing::{Pacer, Slot, jitter},
@@ -149,7 +149,11 @@ impl Client {
         attempt: impl Fn(Duration) -> F,
     ) -> Result<T, StoreError> {
         // A lease is useless if it comes late, while a transfer is worth waiting for.
-        let patience = Duration::from_secs(if traffic <= Traffic::Control { 3 } else { 30 });
+        let patience = match traffic {
+            Traffic::Lease => Duration::from_millis(250),
+            Traffic::Control => Duration::from_secs(3),
+            Traffic::Content | Traffic::Move => Duration::from_secs(30),
+        };
         let (mut first_failure, mut back_off, mut retries) = (None, BACK_OFF_MIN, 0);
         loop {
             let failure = match attempt(patience).await {
@@ -164,8 +168,8 @@ impl Client {
                 }
                 Retry::IfHarmless | Retry::Never => return Err(failure.error),
             };
-            let is_refusal =
-                failure.error.kind == StoreErrorKind::Throttled && failure.pause.is_none();
+            let is_refusal = failure.error.kind == StoreErrorKind::Throttled
+                && failure.pause.is_none_or(|pause| pause <= BRIEF_PAUSE_MAX);
             let is_rationed = is_refusal && self.pacer.allowance.is_in_service();
             let patience = match traffic {
                 // A lease runs from the first try, so the engine had better start afresh.

@@ -255,18 +255,27 @@ impl Space {
     /// Returns a valid lease, looking for grants if it has less than `margin` left.
     pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<EpochLease> {
         for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
-            let margin = if attempt == 0 { margin } else { Duration::ZERO };
+            let is_short = self.reach.are_homes_short();
+            let margin = if attempt == 0 && !is_short { margin } else { Duration::ZERO };
             if let Some(lease) =
                 self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
             {
                 return Ok(lease);
             }
-            if attempt == LOOKS_BEFORE_SLOW {
+            // Under a rate limit, looks for a short lease would take a third of the allowance, and
+            // many would come too late to give one.
+            let has_flag = self.had_slow_flag(self.top().id(), self.now());
+            if attempt == LOOKS_BEFORE_SLOW || is_short && !has_flag && self.is_look_slow() {
                 self.raise_slow_flag().await?;
             }
             self.look_for_grants().await?;
         }
         Err(Error::Waiting("the home stores answer too slowly to confirm the current keys"))
+    }
+
+    /// Whether the latest look took over a quarter of the lease that it gave.
+    fn is_look_slow(&self) -> bool {
+        self.lookout.latest().took > self.epoch_lease_length() / 4
     }
 
     /// Looks for grants with requests sent from now on.
@@ -371,7 +380,7 @@ impl Space {
         let own = walk.uncommitted.iter().filter(|(issuer, ..)| *issuer == self.me);
         let mut look = self.lookout.latest.lock();
         look.number_granted = own.fold(look.number_granted, |most, it| it.1.max(most));
-        look.sent = Some(sent);
+        (look.sent, look.took) = (Some(sent), self.now() - sent);
         if !std::mem::replace(&mut look.own_rotation_unfinished, unfinished) && unfinished {
             self.reach.wake_duties();
         }

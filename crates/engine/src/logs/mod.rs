@@ -26,3 +26,4 @@ pub(crate) use self::{
     pull::Log,
     twins::Seat,
 };
+pub(crate) use slow::SLOW_EPOCH_LEASE;

@@ -117,6 +117,8 @@ pub(crate) struct Lookout {
 pub(crate) struct Look {
     /// When the latest that succeeded was sent.
     pub sent: Option<Duration>,
+    /// How long it took.
+    pub took: Duration,
     /// Whether it found a rotation that this device must finish or follow: its own with no commit,
     /// or a clone's that hides a committed one.
     pub own_rotation_unfinished: bool,

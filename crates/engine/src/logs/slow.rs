@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Like any epoch lease, it is twice the read lease.
-pub(super) const SLOW_EPOCH_LEASE: Duration = SLOW_LEASE.saturating_mul(2);
+pub(crate) const SLOW_EPOCH_LEASE: Duration = SLOW_LEASE.saturating_mul(2);
 
 const FLAGS_AT_ONCE: usize = 8;
 

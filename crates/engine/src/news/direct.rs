@@ -63,10 +63,6 @@ impl Space {
             lease.and(scanned)?;
         }
         self.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;
-        if listener.is_thrifty() && self.news.with(|tidings| tidings.loud_at) >= Some(began) {
-            // Whoever wrote will ring again, and the bell is one request more.
-            listener.watch(self.now(), self.staleness());
-        }
         self.swept(listener, began)
     }
 }

@@ -37,7 +37,7 @@ use self::{
 };
 use crate::{
     Result, Space,
-    logs::Log,
+    logs::{Log, SLOW_EPOCH_LEASE},
     reach::Need,
     state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
     upkeep::Next,
@@ -180,7 +180,7 @@ impl Space {
         self.look_for_spares(listener).await?;
         let (began, rang) = (self.now(), self.news.with(|tidings| tidings.rang_myself));
         let relayed = self.uses_relays();
-        if listener.watch_until.is_none() || !relayed && !self.can_skip_bell(listener) {
+        if listener.watch_until.is_none() || !relayed {
             self.listen(listener).await?;
         }
         let pause = match listener.watch_until {
@@ -225,12 +225,6 @@ impl Space {
         let pause = pause.max(short.map_or(Duration::ZERO, pace::overloaded_pause));
         // Devices that were refused together must not come back together.
         pause - self.clock().jitter(pause / 16)
-    }
-
-    /// Whether requests are scarce, and the watch will outlast the next poll whatever the bell says.
-    fn can_skip_bell(&self, listener: &Listener) -> bool {
-        let next = self.now() + listener.thrifty_pause;
-        listener.is_thrifty() && listener.watch_until.is_some_and(|until| next < until)
     }
 
     fn route(&self) -> Route {
@@ -350,7 +344,9 @@ impl Space {
     /// Records a sweep of every log that began at `began`, and returns whether it ends the watch.
     fn swept(&self, listener: &mut Listener, began: Duration) -> Result<bool> {
         listener.swept_at = Some(began);
-        let drain_time = self.with(State::drain_time);
+        // Under a rate limit the writers may hold the long epoch lease.
+        let longer = if listener.is_thrifty() { SLOW_EPOCH_LEASE } else { Duration::ZERO };
+        let drain_time = self.with(State::drain_time) + longer;
         let drained = listener.learned.extract_if(.., |_, at| began >= *at + drain_time);
         listener.drained = drained.map(|(epoch, _)| epoch).max().or(listener.drained);
         self.mark_covered(began.saturating_sub(self.staleness()))?;

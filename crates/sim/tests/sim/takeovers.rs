@@ -1,7 +1,7 @@
 //! Few devices become relays at a time, and a relay outlasts an outage.
 
 use cranny_format::enrolment::Role::Writer;
-use cranny_sim::{Cluster, Node, Setup, StoreProfile, simulate};
+use cranny_sim::{Cluster, Exchange, Node, Setup, StoreProfile, simulate};
 use futures::future::join_all;
 
 use crate::script::*;
@@ -72,11 +72,10 @@ fn on_staler_stores_devices_follow_the_relays_and_sweep_only_when_those_die() {
         let follower = nodes[1..].iter().find(|node| !node.space().status().relaying).unwrap();
         let from = follower.machine().id();
         let is_log = named(log_of(&nodes[0]));
-        let reads = cluster
-            .world()
-            .rule(cranny_sim::Action::Watch, move |it| it.from == from && is_log(it));
+        let since = cluster.world().with_log(<[_]>::len);
         keep_busy(cluster, &nodes[0], 40).await;
-        assert_eq!(reads.caught(), []);
+        let reads = |it: &Exchange| it.request.from == from && is_log(&it.request);
+        assert!(!cluster.world().with_log(|log| log[since..].iter().any(reads)));
 
         let dead = relays(&cluster.nodes());
         nodes.sort_by_key(|node| dead.iter().any(|dead| dead.id() == node.id()));
