@@ -52,6 +52,8 @@ devices costs about 14 requests and a save about 30 over all devices, which is 9
 pace that keeps the promise. That leaves nothing for a start or a rotation. On virtual time it holds with
 a save every 30 s. It needs a cheaper poll, and so a bell that says who wrote.
 
+The replay `rationed-store`, with a save every 5 s, has 75 late sightings and `cut off` after 30 s.
+
 What did not help: random rests before each renewal, and after a look for grants that came too late.
 What did: the long epoch lease as soon as looks are slow, since they took a third of the allowance and
 often outlasted the lease that they were to give. For a while I tuned the path for refusals with no
@@ -62,5 +64,6 @@ and slowed the polls after the outage.
 
 Abandoned requests now keep at most eight connections to a store, and the search for missed devices
 makes one pass over the roster for each epoch, not each pair. That is not enough. `storm-twenty` with 500
-running devices in a roster of 2,000, unoptimised on 8 cores, had not drained 200 s after its last save,
-and held up to 60 connections for each device.
+running devices in a roster of 2,000, unoptimised on 8 cores, saturated them. 200 s after its last save
+three devices were still busy, an admin among them, and no revocation was done. It held up to 60
+connections for each device.
