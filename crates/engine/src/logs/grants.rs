@@ -184,6 +184,12 @@ pub(crate) async fn read_commit(
 }
 
 impl State {
+    /// Whether a look for grants has found a commit that this device cannot follow. That commit's issuer
+    /// may be emptying this device's epoch, so a lease then serves only for reading.
+    pub(super) fn is_contested(&self) -> bool {
+        self.authority.is_forked && !self.authority.notes.contested.is_empty()
+    }
+
     /// The [leads](Self::leads) on the home stores of the other open epochs, where a rival would have
     /// put its grants.
     fn former_leads(&self) -> BTreeSet<Lead> {
@@ -220,18 +226,27 @@ impl Space {
     /// Returns a valid lease, looking for grants if it has less than `margin` left.
     pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<EpochLease> {
         for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
-            let margin = if attempt == 0 { margin } else { Duration::ZERO };
+            let is_short = self.reach.are_homes_short();
+            let margin = if attempt == 0 && !is_short { margin } else { Duration::ZERO };
             if let Some(lease) =
                 self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
             {
                 return Ok(lease);
             }
-            if attempt == LOOKS_BEFORE_SLOW {
+            // Under a rate limit, looks for a short lease would take a third of the allowance, and
+            // many would come too late to give one.
+            let has_flag = self.had_slow_flag(self.top().id(), self.now());
+            if attempt == LOOKS_BEFORE_SLOW || is_short && !has_flag && self.is_look_slow() {
                 self.raise_slow_flag().await?;
             }
             self.look_for_grants().await?;
         }
         Err(Error::Waiting("the home stores answer too slowly to confirm the current keys"))
+    }
+
+    /// Whether the latest look took over a quarter of the lease that it gave.
+    fn is_look_slow(&self) -> bool {
+        self.lookout.latest().took > self.epoch_lease_length() / 4
     }
 
     /// Looks for grants with requests sent from now on.
@@ -331,6 +346,7 @@ impl Space {
         })?;
         self.judge_life(&top, has_sign).await?;
         *self.lookout.looked_at.lock() = Some(sent);
+*self.lookout.look_took.lock() = self.now() - sent;
         Ok(())
     }
 

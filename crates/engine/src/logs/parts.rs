@@ -103,6 +103,8 @@ pub(crate) struct Lookout {
     pub(super) flight: SingleFlight,
     /// When the latest look that succeeded was sent.
     pub(super) looked_at: Mutex<Option<Duration>>,
+    /// How long it took.
+    pub(super) look_took: Mutex<Duration>,
     /// When the stores last showed something of the epoch to write in.
     pub(super) seen_alive: Mutex<Option<Duration>>,
     /// Since when this run's slow flag has been up in each epoch.
