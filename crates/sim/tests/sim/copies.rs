@@ -177,8 +177,10 @@ fn a_queued_write_that_a_twin_has_overtaken_is_not_called_saved_until_it_is_carr
         sees(cluster, &one, "two").await;
         cluster.world().sleep(secs(20)).await;
         assert!(one.space().status().saved < queued);
+        // It stops as soon as it has carried its side.
+        let space = one.space();
         mute.release();
-        until(cluster, "it is saved", || one.space().status().saved >= queued).await;
+        until(cluster, "it is saved", || space.status().saved >= queued).await;
         all_see(cluster, &[admin], &["queued".into()]).await;
     });
 }
