@@ -15,7 +15,7 @@ use cranny_format::{
 use super::mail::Peer;
 use crate::{
     Error, Result, Space, Traffic, logs::read_commit, reach::Need, state::State, tables::Table,
-    tasks::try_concurrently,
+    tasks::try_concurrently, waits::Wait,
 };
 
 const REPORTS_AT_ONCE: usize = 256;
@@ -23,6 +23,8 @@ const REPORTS_AT_ONCE: usize = 256;
 const UNKNOWN_KEYS: Error = Error::Waiting(
     "a device saves under keys that this admin was never given; bring it online, or revoke it too",
 );
+
+const ROTATING_AGAIN: Error = Error::Waiting("the keys are being changed again");
 
 impl State {
     /// The admins of the open epochs, less those that were removed and have been read for the last time.
@@ -47,6 +49,9 @@ impl State {
 impl Space {
     /// Puts this admin's decisions on every home store. A drain starts only after that.
     pub(crate) async fn spread_decisions(&self) -> Result<()> {
+        if self.with(|state| state.local.rotate_from == Some(state.standing.top.id())) {
+            return Err(ROTATING_AGAIN);
+        }
         let _alone = self.admin.outboxes.lock().await;
         self.spread_mail(&self.with(State::open_peers)).await
     }
@@ -61,7 +66,20 @@ impl Space {
                 false => Ok(()),
             }
         };
-        tokio::try_join!(biased; self.read_last_words(need), reports).map(drop)
+        tokio::try_join!(biased; self.read_last_words(need), reports, self.look_for_twins_grants())
+            .map(drop)
+    }
+
+    /// Has this admin rotate again if its grants are overwritten, since then nothing has drained.
+    async fn look_for_twins_grants(&self) -> Result<()> {
+        if self.with(State::is_kit) || !self.were_grants_replaced().await? {
+            return Ok(());
+        }
+        self.reach.rare("a clone had overwritten an admin's grants");
+        let top = self.top().id();
+        self.edit_local(|local| local.rotate_from = Some(top))?;
+        self.waits.reset_all(Wait::Drain);
+        Err(ROTATING_AGAIN)
     }
 
     async fn read_last_words(&self, need: Need) -> Result<()> {

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use cranny_format::{
     DeviceId, Signed, StoreId,
     chain::Commit,
-    envelope::wrap,
+    envelope::{unwrap, wrap},
     epoch::{Epoch, Grant, Offer},
     keys::WrapKey,
     manifest::Chore,
@@ -15,9 +15,9 @@ use cranny_format::{
 };
 
 use crate::{
-    Error, Result, Space,
+    Error, Result, Space, Traffic,
     content::offload,
-    reach::{Cover, Rest},
+    reach::{Cover, Need, Rest},
     state::{State, authority::Branch, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
@@ -96,6 +96,21 @@ impl Space {
                 "an admin has let in a device whose keys are in no store; revoke that admin if it is lost",
             )),
         }
+    }
+
+    /// Whether a copy of this device has put another epoch over this admin's latest grant to itself,
+    /// and so probably over the other devices' too.
+    pub(super) async fn were_grants_replaced(&self) -> Result<bool> {
+        let Some((epoch, number)) = self.with(State::last_own_epoch) else { return Ok(false) };
+        let me = self.keys.identity();
+        let name = self.reach.pair(&self.keys, &me).grant(self.me, self.me, number);
+        let is_other = |bytes: bytes::Bytes| {
+            let signed = unwrap::<Signed<Grant>>(&self.keys, name, &bytes).ok()?;
+            Some(signed.open(self.space, &me).ok()?.offer.key != epoch.stratum.key)
+        };
+        let found =
+            self.reach.find(&epoch.stratum.homes, name, Need::All, Traffic::Control, is_other);
+        Ok(found.await?.values.contains(&true))
     }
 
     /// Puts the commit of a chain's newest epoch, for as long as nothing follows that.

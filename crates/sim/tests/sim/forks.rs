@@ -296,11 +296,14 @@ fn an_admin_rotates_again_if_its_clone_overwrote_its_grants_and_never_committed(
         lose(cluster, &new).await;
         admin.revoke(&laptop).await.unwrap();
         until(cluster, "a rotation", || epoch(&admin) != old).await;
+        // They land after the admin has put its own on every store.
+        cluster.world().sleep(secs(1)).await;
         late.release();
         admin.reach(&laptop, Stage::Done).await;
         admin.write("later", "").await.unwrap();
         writer.start();
         sees(cluster, &writer, "later").await;
+        assert!(took(cluster, "a clone had overwritten an admin's grants"));
     });
 }
 
