@@ -246,7 +246,7 @@ impl Space {
 
     /// Whether the latest look took over a quarter of the lease that it gave.
     fn is_look_slow(&self) -> bool {
-        self.lookout.latest().took > self.epoch_lease_length() / 4
+        *self.lookout.look_took.lock() > self.epoch_lease_length() / 4
     }
 
     /// Looks for grants with requests sent from now on.
@@ -346,7 +346,7 @@ impl Space {
         })?;
         self.judge_life(&top, has_sign).await?;
         *self.lookout.looked_at.lock() = Some(sent);
-*self.lookout.look_took.lock() = self.now() - sent;
+        *self.lookout.look_took.lock() = self.now() - sent;
         Ok(())
     }
 
