@@ -172,6 +172,12 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     }
     let former = upgrade::walk(reach, &keys, (space, keys.identity()), [first].into()).await?;
     let found = walk_from(former.onward).await?;
+    if upgrade::is_disputed(&found.commits, &former.epochs) {
+        return Err(Error::Invalid(
+            "a revoked admin may have tampered with this space's upgrade; put the latest signpost from `cranny signpost` in the same file"
+                .into(),
+        ));
+    }
     match (found.commits.is_empty(), former.epochs.is_empty()) {
         (false, _) => Ok((Reached::Chains(found.commits), found.warden)),
         (true, false) => Ok((Reached::Former(former.epochs), former.warden)),

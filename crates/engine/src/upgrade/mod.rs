@@ -9,11 +9,13 @@
 
 mod former;
 mod home;
+mod rivals;
 mod stop;
 mod walk;
 
 pub(crate) use self::{
     former::Former,
     home::{convert_database, initialise},
+    rivals::is_disputed,
     walk::walk,
 };

@@ -133,6 +133,14 @@ fn home_stores_may_change_on_both_sides_of_the_upgrade() {
     }
 }
 
+/// Takes from the stores all that they have got since `before`, and returns what puts it back.
+fn hold_back(world: &World, before: &BTreeSet<PathBuf>) -> impl FnOnce() {
+    let put = world.objects().into_iter().filter(|it| !before.contains(it));
+    let put = Vec::from_iter(put.map(|it| (fs::read(&it).unwrap(), it)));
+    put.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    move || put.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+}
+
 #[test]
 fn two_old_admins_that_rotated_at_once_both_keep_their_revocations() {
     let world = World::new();
@@ -144,13 +152,11 @@ fn two_old_admins_that_rotated_at_once_both_keep_their_revocations() {
     world.set_only_outage(2);
     let before = BTreeSet::from_iter(world.objects());
     desk.exits(75, "revoke first --since now --timeout 8s");
-    let put = world.objects().into_iter().filter(|it| !before.contains(it));
-    let put = Vec::from_iter(put.map(|it| (fs::read(&it).unwrap(), it)));
-    put.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    let held_back = hold_back(&world, &before);
     deputy.exits(75, "revoke second --since now --timeout 8s");
     deputy.write("news/deputy.txt", "saved");
     deputy.run("sync --timeout 5s");
-    put.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    held_back();
     world.set_outage(false);
 
     let desk = upgraded(desk);
@@ -209,4 +215,25 @@ fn the_kit_upgrades_a_space_whose_founder_was_revoked_and_whose_admin_is_lost() 
     assert_eq!(spare.state_of("news", "desk"), ["revoked"]);
     assert_eq!(spare.json("revoke deputy --since now").last().unwrap()["state"], "done");
     catches_up(laptop, &spare);
+}
+
+#[test]
+fn the_kit_does_not_take_the_upgrade_of_an_admin_that_was_revoked_in_format_1() {
+    let world = World::new();
+    let Some((kit, [desk, stolen])) = old_space(&world, ["desk", "stolen"]) else { return };
+    desk.ok("role news stolen admin");
+    // Its upgrade reaches the stores only after its revocation is done.
+    let before = BTreeSet::from_iter(world.objects());
+    upgraded(stolen).ok("sync");
+    let held_back = hold_back(&world, &before);
+    desk.ok("revoke stolen --since now");
+    let signpost = desk.json("signpost news")[0]["signpost"].as_str().unwrap().to_owned();
+    held_back();
+
+    let spare = world.device("ana/spare");
+    spare.write("kit.txt", &kit);
+    assert!(spare.exits(1, "recover --kit-file kit.txt news").err.contains("signpost"));
+    spare.write("kit.txt", &format!("{kit}\n{signpost}"));
+    spare.ok("recover --kit-file kit.txt news");
+    assert_eq!(spare.state_of("news", "stolen"), ["revoked"]);
 }
