@@ -85,3 +85,42 @@ were given back one by one.
 A third reading tied each remaining excuse to its cause. A lost pickup needs one for each missing
 share, a leftover object needs a blow on its author's own records, and a client that fetches after
 its cut-off must have been served a pickup.
+
+## Tests that changed with the chain
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every change to an
+existing test or checker since the first release, and asked whether the order of events, the promise and
+each limit were the same.
+
+| test | what had changed | verdict |
+|---|---|---|
+| `vandals`: a reader forwards what shows an unclean epoch | The accomplice never got in, and the admin's deletions were held back. | Weaker. The first script is back, with an admin as the thief, and the hold is gone. |
+| `regressions`: an interrupted rotation is not committed | A wait before the check let a commit be put and swept. | Weaker. It now demands that none is put. |
+| `back_doors`: a thief revokes its revoker | A wait of 20 s before the sleeper's write was dropped. | Weaker. The wait is back. |
+| `transfers` | All six ran with S = 0.5 s, for the sake of one. | Weaker. Five have S as before. |
+| The simulator's users | They took the kit at any fork, which would hide a reset that never comes. | Weaker. They do so only in a feud. |
+| Drawn runs | No seed had both a thief and a clone any more. | Weaker. `--against both` has them, but no test runs it. |
+| `regressions`: a commit lands after `done` | `done` used to be withdrawn until it was gone. Now it stays until its issuer is back. | Weaker, and left as a pinned limit. That epoch is already emptied. |
+| `gaps`: a thief hides a demotion | The demoted admin could finish a revocation. Now that takes the kit. | A cost of the chain. |
+| `rotations`: an heir steps in | It takes two epochs, not one. | A cost of the chain. |
+| r29 | A second device's clock bears out the week. | As strict: it still fails without its safeguard. |
+| Six scripts with `blind_setup` | Their devices put without looking first. | As strict: the same entries are overwritten. |
+| `outages`: a gap in the target's log | The target may not mend the gap. | As strict: without that there is no gap. |
+| A file that is open when replaced | It is no longer replaced, and `in_use.rs` tests that. | Stricter. |
+| The command line's harness | It adds `--yes`. | As strict: one test runs nine such commands without. |
+| Replays | `check` gets 3 minutes, not 90 s. A file that `status` calls open may be late, and the library may tell of a file 1 s late. | Each loosens only a check that is newer than the release. The second takes `status` at its word. |
+| The other ported scripts, and the excuses | Merges became waits for one epoch, and four limits became promises. | As strict or stricter. |
+
+## Upgrades that no test had tried
+
+Real programs of both formats, with an admin killed at each step, stores out or replaced, rotations and
+revocations that cross, and invites and pairings from before. Most held. These did not:
+
+| fault | fix |
+|---|---|
+| Stop signs lay on a quorum only. After one outage and one lost disk, an older program called a write saved that nobody would read. A replay found this too. | They are put on every home store before a closing, and again by a repair. |
+| An invite from format 1 was answered before the chain began, and so was spent for nothing. | It waits for the chain. |
+| An admin's `sync` waited for new keys for a joiner, and so never made them. | It changes the keys first. |
+| `check --repair` mended no content after an upgrade, and blamed the stores. | It first closes the older epochs. |
+| The kit took an upgrade by an admin that format 1 had revoked. | It asks for a signpost. |
+| `pair` never ended for a traveller to whom a space had been offered meanwhile. | The earlier offer is withdrawn. |

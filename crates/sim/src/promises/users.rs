@@ -36,8 +36,14 @@ impl Cluster {
         // Admins that have revoked each other ask for the kit, like a space with no admin.
         let is_admin = |node: &&&Node| {
             let Status { role, warnings, .. } = node.space().status();
-            let kits = [Obstacle::Forked, Obstacle::NoAdmin, Obstacle::UpgraderUnknown];
-            role == Role::Admin && !kits.iter().any(|it| warnings.contains(&Warning::Obstacle(*it)))
+            let needs_kit = |warning: &Warning| {
+                matches!(
+                    warning,
+                    Warning::Feud(_)
+                        | Warning::Obstacle(Obstacle::NoAdmin | Obstacle::UpgraderUnknown)
+                )
+            };
+            role == Role::Admin && !warnings.iter().any(needs_kit)
         };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
             all_open?;
