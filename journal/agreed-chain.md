@@ -93,6 +93,7 @@ The model has no terms and no grant numbers, and each of these passed it.
 | signs a reset that overstates an admin's rotations, so that a device never finds that admin's grant | The device looks under the old count too, until it has reported. A count that exceeds the epochs is refused. |
 | has its accomplice taken in by an honest admin's reset, whose signer then answers for it | Until a device's own sponsor is known, it goes with anyone whom the chain names. |
 | begins a late fork with an honest admin's losing ballot | A closing voids a fork in which any signer has been removed, not only the first. |
+| signs a record or a fork every 2 s, so that each ballot to revoke it begins again | An admin hears of nothing more from keys that it has cut off, until its last look. |
 | shows a sleeper a fork that revokes the closer, which nothing then ended | Whoever is trusted and signs after a closing vouches for it. |
 
 ## What became of the first release's limits

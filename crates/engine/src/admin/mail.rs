@@ -287,7 +287,9 @@ impl Space {
                     papers.extend(decided.papers);
                 }
                 if let Some(theirs) = theirs {
-                    state.hear_with_papers(update, theirs.clone(), &papers)?;
+                    if matches!(need, Need::All) || !state.is_a_thiefs(&theirs) {
+                        state.hear_with_papers(update, theirs.clone(), &papers)?;
+                    }
                     let is_rival =
                         state.authority.own.chain.chain().length_at(theirs.head()).is_none();
                     inbox.rival = is_rival.then(|| {

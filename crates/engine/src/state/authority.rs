@@ -152,11 +152,27 @@ impl State {
         if commits.is_empty() && granted.is_empty() && notes.contested.is_empty() {
             return Ok(());
         }
-        self.authority.granted = commits.clone();
+        let is_heard = |it: &&Branch| {
+            granted.iter().any(|known| known.head() == it.head()) || !self.is_a_thiefs(it)
+        };
+        self.authority.granted = commits.iter().filter(is_heard).cloned().collect();
         self.weigh(update)?;
         commits.into_iter().try_for_each(|commit| self.adopt(update, commit))?;
         self.read_other_sides(update);
         Ok(())
+    }
+
+    /// Whether a chain goes on from this admin's only by keys that it has cut off. Each such record
+    /// would begin its ballot again, so it hears of them only at the last look.
+    pub fn is_a_thiefs(&self, branch: &Branch) -> bool {
+        let own = self.authority.own.chain.chain();
+        let new = branch.chain.chain().records().rev();
+        let new = new.take_while(|record| own.length_at(record.hash()).is_none());
+        let signers = Vec::from_iter(new.map(|record| record.signer));
+        let is_cut_off = |id: &DeviceId| self.cut_reaches(*id, |cut| cut.quorum);
+        self.is_acting_admin()
+            && signers.iter().any(is_cut_off)
+            && signers.first().is_some_and(|last| is_cut_off(last) || !own.roster().may_sign(*last))
     }
 
     /// Opens the epochs in which the other sides of a fork have saved. Its reset will take them in,
@@ -292,6 +308,9 @@ impl State {
             let Ok(chain) = base.extend(&signed, &signers) else { continue };
             let epoch = self.terms_of(chain.roster().epoch());
             let branch = Branch { chain: chain.into(), epoch };
+            if self.is_a_thiefs(&branch) {
+                continue;
+            }
             if after == own.head() {
                 let length = branch.chain.len();
                 self.follow(update, branch)?;

@@ -43,7 +43,10 @@ impl Epochs {
 
     /// Adds a committed epoch and its ancestors, and returns whether it is new.
     pub fn adopt(&mut self, tx: &mut Tx, epoch: Epoch) -> bool {
-        if self.strata.contains_key(&epoch.id()) {
+        // One that was given up has lost its record, and needs it again if it is taken up after all.
+        let id = epoch.id();
+        let is_followed = || self.strata.values().any(|later| later.parents.contains(&id));
+        if self.records.contains_key(&id) || is_followed() {
             return false;
         }
         for stratum in epoch.strata() {
@@ -89,9 +92,10 @@ impl Epochs {
         earlier.depth < later.depth && (is_alone || self.ancestors(later).contains(&earlier))
     }
 
-    /// Drops the records of the epochs that are closed or given up.
+    /// Drops the records of the epochs that are closed or given up, but never the last.
     pub fn forget_records(&mut self, tx: &mut Tx, standing: &Standing) {
-        for (id, _) in self.records.extract_if(.., |id, _| !standing.open.contains(id)) {
+        let is_kept = |id: &EpochId| standing.open.contains(id) || *id == standing.top.id();
+        for (id, _) in self.records.extract_if(.., |id, _| !is_kept(id)) {
             tx.remove(Table::Epoch.key(id));
         }
     }

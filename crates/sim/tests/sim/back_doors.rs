@@ -283,6 +283,7 @@ impl Scene {
         self.world.sleep(self.cluster.setup().profile.staleness).await;
         sleeper.start();
         sleeper.opened().await.unwrap();
+        self.world.sleep(A_WHILE / 2).await;
         sleeper
     }
 }
@@ -291,7 +292,6 @@ impl Scene {
 fn after_done_a_thief_cannot_write_to_a_device_that_slept_through_it() {
     theft(async |scene| {
         let sleeper = scene.ambush_sleeper(|_| Plot::plain()).await;
-        scene.world.sleep(A_WHILE / 2).await;
         sleeper.write("awake.txt", "a new source").await.unwrap();
         scene.admin.sync().await.unwrap();
         assert_eq!(sleeper.entries(), scene.admin.entries());
@@ -313,8 +313,8 @@ fn after_done_a_thief_cannot_stop_a_sleeper_with_an_honest_admins_losing_ballot(
     });
 }
 
-/// This pins a limit. The sleeper cannot tell which of the two admins is the thief, so it neither
-/// saves nor sees anything new until the kit has signed.
+/// This pins a limit. The sleeper cannot tell which of the two admins is the thief, so it saves
+/// nothing until the kit has signed.
 #[test]
 fn a_thief_that_revokes_its_revoker_stops_a_sleeper_and_learns_nothing() {
     theft(async |scene| {
@@ -325,14 +325,11 @@ fn a_thief_that_revokes_its_revoker_stops_a_sleeper_and_learns_nothing() {
         };
         let sleeper = scene.ambush_sleeper(revoke_admin).await;
         let refusal = sleeper.write("awake.txt", "a new source").await.unwrap_err();
-        assert!(refusal.to_string().contains("two have revoked each other"), "{refusal}");
+        assert!(refusal.to_string().contains("have revoked each other"), "{refusal}");
         let loot = scene.stolen.steal_keys().unwrap();
         assert!(loot.epoch_keys().all(|key| *key != scene.top().epoch.stratum.key));
 
-        sleeper.crash();
         scene.cluster.recover().opened().await.unwrap();
-        sleeper.start();
-        sleeper.opened().await.unwrap();
         sleeper.write("awake.txt", "a new source").await.unwrap();
         scene.admin.sync().await.unwrap();
         assert_eq!(sleeper.entries(), scene.admin.entries());

@@ -97,6 +97,11 @@ impl<'a> Forger<'a> {
 
     /// Adds an entry to the log, and waits until it shows.
     async fn append(&mut self, facts: Vec<Fact>, carried: Vec<Signed<Manifest>>) {
+        self.put(facts, carried);
+        self.cluster.world().sleep(STALENESS + secs(1)).await;
+    }
+
+    fn put(&mut self, facts: Vec<Fact>, carried: Vec<Signed<Manifest>>) {
         let hashes = carried.iter().map(Signed::hash).collect();
         let manifest = self.sign(|it| (it.facts, it.carried) = (facts, hashes));
         let place = self.chain.epoch.stratum.key.log(self.keys.id(), self.next.position);
@@ -104,7 +109,6 @@ impl<'a> Forger<'a> {
         self.next.position += 1;
         let world = self.cluster.world();
         world.stores().iter().for_each(|store| store.poke(place.name, Some(entry.clone())));
-        world.sleep(STALENESS + secs(1)).await;
     }
 
     /// Enrols the [`spare_keys`] under another pairing key, for the owner of `like`.

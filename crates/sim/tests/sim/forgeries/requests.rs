@@ -1,10 +1,10 @@
 //! Whom a revocation puts out, and that they stay out.
 
 use cranny_engine::Stage;
-use cranny_format::{enrolment::Role, manifest::Fact};
+use cranny_format::{chain::Change, enrolment::Role, manifest::Fact};
 
 use super::{Forger, Plot, Rogue, is_revoked, keys, readable, revoke_stolen, theft};
-use crate::script::{epoch, revoke, secs, team, until};
+use crate::script::{epoch, revoke, secs, sees, team, until};
 
 #[test]
 fn a_stolen_admin_cannot_undo_a_revocation() {
@@ -28,6 +28,26 @@ fn a_stolen_admin_cannot_undo_a_revocation() {
             assert_eq!(readable(cluster, &loot).await, []);
         });
     }
+}
+
+#[test]
+fn a_stolen_admin_that_keeps_lengthening_the_chain_does_not_hold_done_back() {
+    theft(async |cluster| {
+        let (admin, [stolen, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let (before, asked) = (epoch(&admin), cluster.world().now());
+        admin.revoke(&stolen).await.unwrap();
+        // What it added after the closing would only be its own litter.
+        while epoch(&admin) == before && cluster.world().now() < asked + secs(80) {
+            let record = forger.chain.sign(&forger.keys, Change::Admit(Vec::new()));
+            forger.put(vec![Fact::Decided(vec![record])], Vec::new());
+            cluster.world().sleep(secs(2)).await;
+        }
+        admin.reach(&stolen, Stage::Done).await;
+        assert!(cluster.world().now() < asked + secs(80));
+        writer.write("after", "a new source").await.unwrap();
+        sees(cluster, &admin, "after").await;
+    });
 }
 
 #[test]
