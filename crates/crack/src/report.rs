@@ -50,12 +50,14 @@ pub struct Served {
 pub enum Kind {
     /// A share of a pickup, the device's own or another's.
     Share,
-    /// A revocation notice, or a pickup's slow flag. Neither has any content.
+    /// A revocation notice, a pickup's slow flag, or a report that names no epoch. None has content.
     Notice,
     /// A request to join, or its answer.
     Entry,
     /// An epoch key, wrapped to the device.
     Grant,
+    /// Another device's word to an admin on which epoch it saves in, with that epoch's key.
+    Report,
     /// An epoch's record.
     Commit,
     /// An entry in a device's log.

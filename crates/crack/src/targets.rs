@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, StoreId,
     document::BlobId,
     envelope::Place,
     epoch::StoreSpec,
+    epoch::{EpochId, Report},
     layout::Layout,
     news::{DIGEST_SLOTS, LANES},
 };
@@ -75,15 +77,22 @@ impl Target {
         }
     }
 
+    /// The kind of the object that a store gave for it.
+    pub(crate) fn kind_of(&self, bytes: &Bytes) -> Kind {
+        let blank = Report { epoch: EpochId::default(), offer: None };
+        match self {
+            Self::Report(place) if place.open(bytes.clone()) == Ok(blank) => Kind::Notice,
+            _ => self.kind(),
+        }
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Self::Share(_) | Self::ParityKey(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
             Self::Request(_) | Self::Answer(_) => Kind::Entry,
-            Self::Grant { .. } | Self::FormerGrant { .. } | Self::Letter(..) | Self::Report(_) => {
-                Kind::Grant
-            }
-
+            Self::Grant { .. } | Self::FormerGrant { .. } | Self::Letter(..) => Kind::Grant,
+            Self::Report(_) => Kind::Report,
             Self::Commit(_) => Kind::Commit,
             Self::Log(_) => Kind::Log,
             Self::Bell(_) | Self::Board(_) | Self::Digest(_) => Kind::News,

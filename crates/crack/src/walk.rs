@@ -131,6 +131,7 @@ impl Walk {
             let (name, kind) = (target.name(), target.kind());
             self.report.unanswered.extend(reply.is_none().then_some((name, kind)));
             let Some(Some(bytes)) = reply else { continue };
+            let kind = target.kind_of(&bytes);
             let opened = self.open(loot, target, bytes.clone()).is_ok();
             let object = (name, bytes);
             let fresh = !self.had.contains(&object);

@@ -273,11 +273,15 @@ impl Case {
     }
 
     /// A stated limit: only its issuer can name a grant, so one stays if it was issued before `done`
-    /// by the kit, or by an admin that has been revoked since. What its key leads to is still judged.
+    /// by the kit, or by an admin that has been revoked since. So does a device's report to an admin,
+    /// if it was put before `done`. What the key in either leads to is still judged.
     fn is_orphan(&self, taken: &Taken, copies: &Copies, timeline: &Timeline) -> bool {
-        let Some(done) = self.done.filter(|_| taken.kind == Kind::Grant) else { return false };
+        let (Some(done), Kind::Grant | Kind::Report) = (self.done, taken.kind) else {
+            return false;
+        };
         let is_gone = |put: &Put, by| {
-            timeline.is_revoked(by, done)
+            taken.kind == Kind::Report
+                || timeline.is_revoked(by, done)
                 || timeline.as_kit.get(&by).is_some_and(|spans| spans.overlap(put.at, put.at))
         };
         let mut puts = copies.held(taken.name).peekable();

@@ -568,3 +568,19 @@ fn only_the_library_may_tell_of_a_file_just_after_its_user_replaced_it() {
     honest().add(22, placed(1, OLD)).shows(&[Breach::WentBack]);
     with_the_program().add(20, placed(1, OLD)).shows(&[Breach::WentBack]);
 }
+
+#[test]
+fn report_with_a_key_may_stay_only_if_it_was_put_before_done() {
+    const REPORT: Id = 205;
+    for outcome in [Outcome::New, Outcome::Known] {
+        let with_report_at = |second| {
+            let (mut story, who) = (honest(), Who::Keys(3));
+            let haul = haul(who, 42, &[Taken { name: REPORT, kind: Kind::Report, outcome }]);
+            story.add(second, Fact::Stored { store: 0, by: Some(1), name: REPORT, content: false });
+            story.add(43, served(who, REPORT)).add(44, Fact::Cracked(Box::new(haul)));
+            story
+        };
+        with_report_at(7).shows(&[]);
+        with_report_at(41).shows(&[Breach::FalseDone]);
+    }
+}

@@ -129,9 +129,10 @@ pub(super) fn check_keys_open_nothing(
     // An object counts even if this thief has a copy already, as a slower one would not.
     loot.discard_objects();
     let report = crack_at_once(node.world(), &mut loot, None, Reach::Everything);
-    // Only its issuer can name a grant or an answer to an invite, and the issuer may be gone. These
+    // Only its issuer can name a grant, a report or an answer to an invite, and it may be gone. These
     // hold nothing but keys, so they are judged by what the keys lead to.
-    let holds_only_keys = |served: &&Served| matches!(served.kind, Kind::Grant | Kind::Entry);
+    let holds_only_keys =
+        |served: &&Served| matches!(served.kind, Kind::Grant | Kind::Entry | Kind::Report);
     let gains: Vec<_> = report.gains().filter(|served| !holds_only_keys(served)).collect();
     for served in &gains {
         judge!(
