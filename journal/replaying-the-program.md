@@ -52,3 +52,23 @@ past its patience, so it gave up. Then the first 503 went to a get or to a ring 
 paused the store before the upload. The user's own `get` of an unfollowed name delayed the write past
 the throttling. And a put that came again after 14 s was removed by the move's read-back. The trace now
 throttles only the upload, for 23 to 28 s.
+
+## What it found afterwards
+
+Once `status` was mended, no replay had a false `SAFE` again. In a space where every other device ran the
+old program, the only ones were on those devices. That is the control for the check itself.
+
+| trace | finding |
+|---|---|
+| `compact-faults --seed 76757` | `cranny check` called a file damaged. Its blob was 1.3 s old, and all three copies answered with a stale 404. |
+| `faults --seed 76757` | No device held a lease while one home was back empty and another was out. |
+| `full-stores` | Relays could not put their boards. With that mended, a colleague's version still waits behind the reader's own unsaved edit. |
+| `rationed-store` | Six of the ten requests served each second were gets that found nothing, and puts got 0.4. |
+| `lost-disks` | One failed put in a hundred fails a whole `check --repair`. |
+
+The checker was wrong twice:
+
+| flag | cause | change |
+|---|---|---|
+| none, over a revocation that was never reported `done` | Its revoker was dead, which excused it. `status` on another admin does not list it. | After `cut off`, any admin must finish it. Admins also run `devices`. |
+| `went_back`, with the library | It reports a placed file some milliseconds late, and the user had edited it in between. | That one report is skipped, for a second, and only with the library. |
