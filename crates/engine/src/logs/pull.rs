@@ -105,8 +105,11 @@ impl Space {
 
     /// Reads every open log to its end.
     pub(crate) async fn catch_up(&self) -> Result<()> {
-        // It is no more urgent than a poll, whoever waits for it. Devices tend to start together.
-        Urgency::News.over(self.read_open_logs()).await
+        // Devices tend to start together, so a run's first is no more urgent than a poll. A later
+        // one may be what a revocation waits for.
+        let urgency =
+            if self.is_caught_up() { Urgency::of(Traffic::Control) } else { Urgency::News };
+        urgency.over(self.read_open_logs()).await
     }
 
     async fn read_open_logs(&self) -> Result<()> {
