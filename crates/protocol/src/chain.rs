@@ -174,7 +174,9 @@ impl Chain {
                 };
                 let roles = change.rotation().into_iter().flat_map(|rotation| &rotation.roles);
                 let appointed = roles.filter(|(_, role)| **role == Role::Admin).map(|(id, _)| *id);
-                trusted.extend(appointed.filter(is_new));
+                let admissions = change.rotation().into_iter().flat_map(|rotation| &rotation.admit);
+                let admitted = admissions.filter(|it| it.role == Role::Admin).map(|it| it.device);
+                trusted.extend(appointed.chain(admitted).filter(is_new));
             }
         }
         false

@@ -92,7 +92,8 @@ impl Space {
             )
         });
         self.read_mail(&peers, need).await?;
-        for peer in &peers {
+        // One that is cut off can no longer publish what it may have decided.
+        for peer in peers.iter().filter(|peer| !silent.contains(&peer.identity.id())) {
             let mut inbox = self.inbox(peer)?;
             self.update(|state, update| {
                 // A ballot on the chain's end may be under way, and is no rival.

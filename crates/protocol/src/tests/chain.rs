@@ -92,3 +92,12 @@ fn an_admin_that_a_thief_appoints_is_trusted_no_more_than_the_thief() {
     let thiefs = after(&after(&founded(), appointed), [(WRITER, close(&[0, 2]))]);
     assert!(!thiefs.covers(&honest));
 }
+
+#[test]
+fn an_admin_that_the_kit_lets_in_can_close_for_both_sides() {
+    let rival = after(&founded(), [(BEN, rotate(2, &[ANA, CY]))]);
+    let entry = Rotation { admit: vec![admission(JOINER, Role::Admin, &[])], ..rotation(3, &[]) };
+    let records =
+        [(ANA, rotate(1, &[BEN])), (KIT, Change::Rotate(entry)), (JOINER, close(&[0, 1]))];
+    assert!(after(&founded(), records).covers(&rival));
+}

@@ -414,3 +414,20 @@ fn an_admin_that_joins_late_deletes_what_lies_beyond_an_erased_entry() {
         assert!(!is_stored(cluster, log[2]));
     });
 }
+
+#[test]
+fn a_revoked_admins_unfinished_ballot_to_demote_its_revoker_needs_no_kit() {
+    play(setup(), async |cluster| {
+        let (admin, [other]) = team(cluster, [Admin]).await;
+        cluster.settle().await;
+        let vote = on(cluster, Action::Watch, (&admin, Verb::Put), named(letters(cluster, &admin)));
+        let id = other.id();
+        admin.call(async move |space| space.set_role(id, Writer)).await.unwrap();
+        caught(cluster, &vote, 3).await;
+        cluster.world().sleep(STALENESS / 2).await;
+        admin.crash();
+        other.revoke(&admin).await.unwrap();
+        other.reach(&admin, Stage::Done).await;
+        assert!(!took(cluster, "the chain of admins forked"));
+    });
+}
