@@ -98,7 +98,7 @@ each limit were the same.
 | `regressions`: an interrupted rotation is not committed | A wait before the check let a commit be put and swept. | Weaker. It now demands that none is put. |
 | `back_doors`: a thief revokes its revoker | A wait of 20 s before the sleeper's write was dropped. | Weaker. The wait is back. |
 | `transfers` | All six ran with S = 0.5 s, for the sake of one. | Weaker. Five have S as before. |
-| The simulator's users | They took the kit at any fork, which would hide a reset that never comes. | Weaker. They do so only in a feud. |
+| The simulator's users | They took the kit at any fork, which would hide a reset that never comes. | Weaker. They do so only when told to. That showed two faults in one short sweep: a fork that one admin alone knew of was never reset, and one that only the kit can end did not say so. |
 | Drawn runs | No seed had both a thief and a clone any more. | Weaker. `--against both` has them, but no test runs it. |
 | `regressions`: a commit lands after `done` | `done` used to be withdrawn until it was gone. Now it stays until its issuer is back. | Weaker, and left as a pinned limit. That epoch is already emptied. |
 | `gaps`: a thief hides a demotion | The demoted admin could finish a revocation. Now that takes the kit. | A cost of the chain. |
@@ -109,6 +109,7 @@ each limit were the same.
 | A file that is open when replaced | It is no longer replaced, and `in_use.rs` tests that. | Stricter. |
 | The command line's harness | It adds `--yes`. | As strict: one test runs nine such commands without. |
 | Replays | `check` gets 3 minutes, not 90 s. A file that `status` calls open may be late, and the library may tell of a file 1 s late. | Each loosens only a check that is newer than the release. The second takes `status` at its word. |
+| A device's report to a revoked admin | It may outlast `done`, as a grant may. | A new excuse, and as narrow: what its key leads to is still judged. |
 | The other ported scripts, and the excuses | Merges became waits for one epoch, and four limits became promises. | As strict or stricter. |
 
 ## Upgrades that no test had tried

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
 
 use crate::{
-    DeviceInfo, MoveProgress, Revocation, Space, Status, StoreStatus, Warning,
+    DeviceInfo, MoveProgress, Obstacle, Revocation, Space, Status, StoreStatus, Warning,
     state::{
         State,
         archive::GivenUp,
@@ -111,7 +111,11 @@ impl Space {
                 None => format!("{id:.8}"),
             };
             let names = Vec::from_iter(state.feud().into_iter().map(name));
-            warnings.extend((!names.is_empty()).then_some(Warning::Feud(names)));
+            if !names.is_empty() {
+                warnings.push(Warning::Feud(names));
+            } else if state.only_kit_can_reset() {
+                warnings.push(Warning::Obstacle(Obstacle::NoAdmin));
+            }
         }
         if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
             warnings.push(Warning::LateNews);

@@ -1,6 +1,6 @@
 //! Revocations that cross. Whoever any of them has put out must stay out.
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable, Warning};
+use cranny_engine::{Obstacle, Stage, StoreErrorKind::Unreachable, Warning};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, NOW, Node, Rule, Setup, Threat, Verb};
 
@@ -179,5 +179,19 @@ fn an_admin_that_hears_of_its_revocation_as_it_rotates_leaves_no_commit() {
         cluster.world().sleep(STALENESS).await;
         waits.iter().for_each(Rule::release);
         ana.reach(&ben, Stage::Done).await;
+    });
+}
+
+#[test]
+fn the_kit_is_asked_for_when_a_revoked_admin_may_have_demoted_the_only_other() {
+    play(setup(), async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let to_ben = unwritten(cluster, mailbox(cluster, &keys(&ana), &keys(&ben)));
+        ana.space().set_role(ben.id(), ReadOnly).unwrap();
+        until(cluster, "Ana votes", || is_stored(cluster, to_ben[0])).await;
+        ana.go_away();
+        ben.revoke(&ana).await.unwrap();
+        let advice = Warning::Obstacle(Obstacle::NoAdmin);
+        until(cluster, "the advice", || ben.space().status().warnings.contains(&advice)).await;
     });
 }
