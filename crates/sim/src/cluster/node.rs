@@ -51,6 +51,8 @@ pub(crate) struct State {
     restored_at: Duration,
     /// When it entered the space.
     pub entered_at: Duration,
+    /// When its latest process started.
+    pub started_at: Duration,
     /// The latest status that was narrated.
     told: String,
     /// Its own writes that it has not yet reported as saved.
@@ -241,6 +243,7 @@ impl Node {
             let mut state = self.state();
             (state.process, state.space, state.fate) = (Some(process.clone()), None, None);
             (state.tended, state.locked_out, state.is_fate_judged) = (tended, None, false);
+            state.started_at = self.0.world.now();
         }
         let mut env = process.env();
         if self.0.setup.notices_copies {

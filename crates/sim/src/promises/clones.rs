@@ -73,17 +73,20 @@ fn hides_a_loss(cluster: &Cluster, node: &Node) -> Option<String> {
 }
 
 fn saves_beside_a_twin(cluster: &Cluster, node: &Node) -> Option<String> {
-    let has_saved = |copy: &Node| {
-        let (device, entered_at, history) = (copy.id(), copy.state().entered_at, copy.history());
-        let since = entered_at.max(history.cloned_at[&device]);
+    // What a copy finds in its log as it starts, it cannot tell from a backup's forgotten writes. So
+    // a save counts if its process still runs, and the two had parted.
+    let has_saved = |copy: &Node, twin: &Node| {
+        let started_at = copy.state().started_at;
+        let since = started_at.max(twin.state().entered_at);
+        let history = copy.history();
         let mut writes = history.writes.values().filter(|it| it.machine == copy.machine().id());
         writes.any(|write| write.saved_at.is_some() && write.written_at > since)
     };
-    let is_busy = |copy: &Node| is_running_copy(copy) && has_saved(copy);
     let is_twin =
         |it: &Node| it.device() == node.device() && it.machine().id() != node.machine().id();
+    let is_busy = |it: &Node| is_running_copy(it) && has_saved(it, node) && has_saved(node, it);
     let twin = cluster.nodes().into_iter().find(|it| is_twin(it) && is_busy(it));
-    twin.filter(|_| is_busy(node)).map(|twin| {
+    twin.filter(|_| is_running_copy(node)).map(|twin| {
         let warnings = [node, &twin].map(|copy| copy.space().status().warnings);
         format!("{node} and its copy {twin} have both saved, and neither stops: {warnings:?}")
     })
