@@ -196,6 +196,10 @@ impl Space {
                 papers.extend(State::papers(&*self.db, admission.device, admission.papers)?);
             }
         }
+        // If a thief has erased this admin's enrolment, the kit has no other way to grant it keys.
+        if let Some(me) = own.roster().devices().get(&self.me).filter(|_| known.is_none()) {
+            papers.extend(State::papers(&*self.db, self.me, me.papers)?);
+        }
         let epoch = own.epoch.as_deref().filter(|_| rotates).cloned();
         let (records, signers) = (history.records[length..].to_vec(), history.signers.clone());
         Ok(Records { after, records, signers, epoch, papers })

@@ -260,3 +260,24 @@ fn an_admin_admits_no_device_whose_papers_only_its_own_disk_has() {
         sees(cluster, &admin, "plan").await;
     });
 }
+
+#[test]
+fn the_kit_knows_an_admin_whose_enrolment_is_erased() {
+    play(setup(), async |cluster| {
+        let (founder, [writer]) = team(cluster, [Writer]).await;
+        let (log, end) = (log_of(&founder), log_end(cluster, &founder));
+        let fail = |node| on(cluster, Action::Fail(Unreachable), (node, Verb::Put), is_content);
+        let _no_archive = fail(&founder);
+        let deputy = cluster.join(&founder, Admin).await;
+        let (no_archive, before) = (fail(&deputy), epoch(&deputy));
+        founder.go_away();
+        deputy.space().set_role(writer.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&deputy) != before).await;
+        [&deputy, &writer].into_iter().for_each(Node::crash);
+        lose(cluster, &log[end..]).await;
+        let recovered = cluster.recover();
+        let devices = recovered.opened().await.unwrap().devices();
+        assert!(devices.iter().any(|device| device.id == deputy.id()));
+        no_archive.release();
+    });
+}
