@@ -38,7 +38,7 @@ async fn running_clone(cluster: &Cluster, admin: &Node) -> Node {
 
 #[test]
 fn a_sleepers_side_of_a_fork_survives_a_rewritten_archive() {
-    play(setup(), async |cluster| {
+    play(blind_setup(), async |cluster| {
         let (admin, [writer, sleeper]) = team(cluster, [Writer, ReadOnly]).await;
         admin.write("draft", "1").await.unwrap();
         admin.write("draft", "2").await.unwrap();
