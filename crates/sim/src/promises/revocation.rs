@@ -85,9 +85,12 @@ pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, moment: Mo
     let anchors = node.history().anchors.get(&device).cloned().unwrap_or_default();
     for anchor in anchors {
         let needed = read_quorum(anchor.homes.len());
-        let mut shares =
-            crack_at_once(node.world(), &mut Loot::new(anchor), None, Reach::Keys).served;
-        shares.retain(|served| served.kind == Kind::Share && served.opened);
+        // A parity counts, under its share's name. Its key is no further piece.
+        let parity_key = anchor.ticket.parity_key().name;
+        let report = crack_at_once(node.world(), &mut Loot::new(anchor), None, Reach::Keys);
+        let mut shares = report.served;
+        shares.retain(|it| it.kind == Kind::Share && it.opened && it.name != parity_key);
+        assert!(!report.pickup_opened || shares.len() >= needed, "a piece was not counted");
         let excused = || {
             let excuses = shares.iter().filter_map(|it| excuse_for(node, device, it, moment));
             let mut excuses: Vec<_> = excuses.collect();
