@@ -184,7 +184,12 @@ impl Space {
                 self.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
                 let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
-                pace::idle_pause(began - listener.active_at.min(began), self.news_delay(), is_large)
+                let quiet = began - listener.active_at.min(began);
+                let pause = pace::idle_pause(quiet, self.news_delay(), is_large);
+                match is_large && quiet < pace::SCATTER_FOR {
+                    true => pause - self.clock().jitter(pause / 3),
+                    false => pause,
+                }
             }
         };
         // Someone who has just saved is likely to get an answer soon.

@@ -44,6 +44,10 @@ pub(super) const SPARE_PAUSE: Duration = millis(8_000);
 pub(super) const SAMPLE_PAUSE: Duration = Duration::from_secs(3600);
 pub(super) const SAMPLE_LOGS: usize = 24;
 
+/// For this long after a large space falls quiet, its devices cut their pauses short at random. They
+/// would otherwise poll in step, and all claim a lane at the moment of the next ring.
+pub(super) const SCATTER_FOR: Duration = Duration::from_secs(300);
+
 /// Left, after the bell is noticed, to find a relay or become one and read the logs.
 const WAKING_TIME: Duration = millis(8_500);
 /// Left for a device that has waited in vain for a relay to read every log itself.
