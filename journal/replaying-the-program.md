@@ -66,6 +66,17 @@ old program, the only ones were on those devices. That is the control for the ch
 | `rationed-store` | Six of the ten requests served each second were gets that found nothing, and puts got 0.4. |
 | `lost-disks` | One failed put in a hundred fails a whole `check --repair`. |
 
+On the agreed chain, it found four more:
+
+| trace | finding |
+|---|---|
+| `upgrade --seed 1` | An older program's stop sign was on two homes. One lost its disk, and the program said `saved` in an emptied epoch. Signs now go on every home and are put back, and that seed holds. |
+| `storm-twenty --devices 64 --seconds 150 --seed 41` | With a revocation every 6 s, nobody could save for up to 41 s. Mended. |
+| the same | An admin withdrew a revoked device's grants, and 1.4 s later published an earlier rotation with a grant for it. The thief opened that after `done`, and it led to nothing. |
+| `storm-forty --devices 84 --seed 76757` | Forty `cranny revoke` commands beside one `run` starved that device, which read no more news. The library's replay held. |
+
+The cracker had lost format 1 with the chain, so a device stolen before an upgrade had no check until `upgrade`.
+
 The checker was wrong twice:
 
 | flag | cause | change |
