@@ -211,9 +211,8 @@ The [agreed chain](agreed-chain.md) closed the holes that came from admins not a
 These remain, and none follows from the stores.
 
 - **A device whose papers a thief erased,** and that no remaining admin has read, stays in the chain. It can
-  be given no grant, so nothing is closed, and it is in no list, so nobody can revoke it. Revocations stay
-  at `cut off` until it or another holder of its papers is back. The
-  way out is to let `revoke` name it.
+  be given no grant, and is in no list, so nobody can revoke it. The last admin goes on without it after five
+  minutes, and several wait for each other. The way out is to let `revoke` name it. This has no script yet.
 - **A stolen admin's closing** can leave out manifests that no other admin has read, while its heads claim
   them. Their authors then forget them, and no move knows their uploads. Its logs are measured and
   deleted, and not read again.

@@ -25,6 +25,8 @@ pub(crate) enum Wait {
     Rotation,
     StartJob,
     TakeOver,
+    /// For the papers of a device that the chain has admitted.
+    Papers,
     Volunteer,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId, Signed, StoreId,
@@ -21,9 +21,12 @@ use crate::{
     state::{State, authority::Branch, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
+    waits::Wait,
 };
 
 const GRANTS_AT_ONCE: usize = 256;
+/// How long the last admin waits for papers that a thief may have erased.
+const PAPERS_PATIENCE: Duration = Duration::from_secs(300);
 
 const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
 
@@ -88,7 +91,7 @@ impl Space {
         if granted >= number && !again {
             return Ok(());
         }
-        let is_whole = self.with(State::knows_everyone);
+        let is_whole = self.with(State::knows_everyone) || self.gives_up_on_papers(&epoch);
         self.put_grants(&epoch, (granted + 1).min(number)..=number, true).await?;
         match is_whole {
             true => self.note_granted(number),
@@ -111,6 +114,15 @@ impl Space {
         let found =
             self.reach.find(&epoch.stratum.homes, name, Need::All, Traffic::Control, is_other);
         Ok(found.await?.values.contains(&true))
+    }
+
+    /// Whether papers have long been missing, and no admin is left that could bring them back. Waiting
+    /// would leave their thief in for good. Their device stops saving once its epoch is empty.
+    fn gives_up_on_papers(&self, epoch: &Epoch) -> bool {
+        let has_help = |state: &State| {
+            state.acting_admins().any(|id| id != self.me && state.roster.devices.contains_key(&id))
+        };
+        self.waited(Wait::Papers, epoch.id()) > PAPERS_PATIENCE && !self.with(has_help)
     }
 
     /// Puts the commit of a chain's newest epoch, for as long as nothing follows that.
