@@ -183,14 +183,26 @@ fn an_admin_that_hears_of_its_revocation_as_it_rotates_leaves_no_commit() {
 }
 
 #[test]
-fn the_kit_is_asked_for_when_a_revoked_admin_may_have_demoted_the_only_other() {
+fn the_kit_is_asked_for_when_a_revoked_admin_had_demoted_the_only_other() {
     play(setup(), async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
-        let to_ben = unwritten(cluster, mailbox(cluster, &keys(&ana), &keys(&ben)));
+        let to_ben = [mailbox(cluster, &keys(&ana), &keys(&ben)), grants(&ana, &ben)].concat();
+        let (first, to_ben) = (epoch(&ana), unwritten(cluster, to_ben));
+        ben.crash();
         ana.space().set_role(ben.id(), ReadOnly).unwrap();
-        until(cluster, "Ana votes", || is_stored(cluster, to_ben[0])).await;
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        cluster.world().sleep(secs(1)).await;
         ana.go_away();
+        // Ben hears of it only once he has revoked her.
+        let held = Vec::from_iter(to_ben.iter().map(|name| (*name, cluster.store(0).peek(*name))));
+        lose(cluster, &to_ben).await;
+        ben.start();
+        ben.opened().await.unwrap();
         ben.revoke(&ana).await.unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        for (name, bytes) in held {
+            cluster.world().stores().iter().for_each(|store| store.poke(name, bytes.clone()));
+        }
         let advice = Warning::Obstacle(Obstacle::NoAdmin);
         until(cluster, "the advice", || ben.space().status().warnings.contains(&advice)).await;
     });
