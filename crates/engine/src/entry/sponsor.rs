@@ -366,9 +366,11 @@ impl Space {
         let welcome = self.with(|state| {
             let admitted =
                 state.roster.devices.contains_key(&to) && !state.standing.revoked.contains(&to);
+            // The chain proves no terms of a side that a reset has ended. The reset describes those.
+            let proven = state.open_records().filter(|it| state.authority.own.chain.began(it));
             admitted.then(|| Welcome {
                 to,
-                epochs: state.open_records().map(|epoch| (**epoch).clone()).collect(),
+                epochs: proven.map(|epoch| (**epoch).clone()).collect(),
                 history: state.authority.own.chain.history().clone(),
                 member_key: offered.owner.clone(),
                 warden: state.local.warden.clone().filter(|_| state.role(to) == Role::Admin),

@@ -435,3 +435,26 @@ fn only_the_wait_after_a_ballot_keeps_two_admins_on_one_chain() {
         });
     }
 }
+
+#[test]
+fn a_device_joins_while_both_sides_of_a_reset_are_open() {
+    let adapt = Arc::new(|env: &mut cranny_engine::Env| env.sabotage = Some(Safeguard::BallotWait));
+    play(Setup { adapt, ..setup() }, async |cluster| {
+        let (ana, [ben, one, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        let unclosed =
+            [&ana, &ben].map(|admin| on(cluster, Action::Hold, (admin, Verb::Put), is_content));
+        let stale = all_stale(cluster);
+        ana.space().set_role(one.id(), ReadOnly).unwrap();
+        ben.space().set_role(other.id(), ReadOnly).unwrap();
+        let are_demoted = || [&one, &other].iter().all(|it| it.space().status().role == ReadOnly);
+        until(cluster, "both changes hold", are_demoted).await;
+        stale.release();
+        assert!(took(cluster, "the chain of admins forked"));
+        for sponsor in [&ana, &ben] {
+            cluster.join(sponsor, Writer).await;
+        }
+        for rule in unclosed {
+            rule.release();
+        }
+    });
+}
