@@ -54,6 +54,25 @@ Each line is the first run of new seeds. The simulator changed between lines, as
 | `998d954` | 3,000 | 1 | 16 | 4 | |
 | with `0e3b177` | 3,700 | 10 | 32 | 12 | a regression: `done` left relays' boards |
 | `41743b4` | 1,700 | 8 | 9 | 7 | the same, which `eefa313` mends |
+| `eefa313` | 2,700 | 1 | 7 | 3 | the last with no agreed chain |
+| `460abf0`, and the kit's fix | about 2,400 | 0 | 5 | 8 | one of the last never ended |
+| `14b4fb8` | about 2,400 | 2 | 7 | 9 | cut short; 6 counted a copy's saves wrongly. Against `both`, 2 of about 400 |
+| `1767bf1` | about 2,000 | 4 | 9 | 6 | 6 seem to have counted a parity's key as a share |
+| about `c37549d` | 1,600 | 0 | 3 | 6 | |
+
+The first two sweeps of the chain are missing, since some seeds never ended: 3 of 600 honest ones.
+
+## What sweeps found in the chain
+
+- The kit, on hearing of an admission that was not published, looped without ever waiting. No check runs
+  then, so a sweep now names a seed that takes a minute.
+- An admin admitted a device from its own unsaved manifest, and a restore then lost the papers.
+- The kit could not grant to an admin whose enrolment a thief had erased. Letters now carry their sender's.
+- After a reset, a sponsor sent the other side's epochs too, and the joiner refused them all.
+
+Still open: copies of the only admin that fork the chain neither reset it nor stop. A copy can forward
+manifests without end. An admin can stay forked over a letter that no other admin has had. A
+compaction on a full store can leave a kept version that does not open.
 
 ## What the thief found
 
