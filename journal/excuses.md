@@ -55,7 +55,7 @@ Each line is the first run of new seeds. The simulator changed between lines, as
 | with `0e3b177` | 3,700 | 10 | 32 | 12 | a regression: `done` left relays' boards |
 | `41743b4` | 1,700 | 8 | 9 | 7 | the same, which `eefa313` mends |
 | `eefa313` | 2,700 | 1 | 7 | 3 | the last with no agreed chain |
-| `460abf0`, and the kit's fix | about 2,400 | 0 | 5 | 8 | one of the last never ended |
+| `460abf0`, and the kit's fix | about 2,400 | 0 | 6 | 8 | one of the last never ended |
 | `14b4fb8` | about 2,400 | 2 | 7 | 9 | cut short; 6 counted a copy's saves wrongly. Against `both`, 2 of about 400 |
 | `1767bf1` | about 2,000 | 4 | 9 | 6 | 6 seem to have counted a parity's key as a share |
 | about `c37549d` | 1,600 | 0 | 3 | 6 | |
