@@ -213,6 +213,10 @@ impl Space {
         everywhere: bool,
     ) -> Result<Vec<Rest>> {
         let to = grant.to;
+        // Its grants are withdrawn once only, and the next rotation leaves it out.
+        if self.with(|state| state.cut_reaches(to, |cut| cut.quorum)) {
+            return Ok(Vec::new());
+        }
         let (identity, warden) = self.with(|state| {
             (
                 state.identity(to),

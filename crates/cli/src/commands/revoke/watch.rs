@@ -22,6 +22,11 @@ use crate::{
 /// Looking touches no store, and every moment of delay is added to the time to `cut off`.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
+/// A look holds the space's lock, and dozens of commands may be looking. Each pauses this many times as
+/// long as its look took, up to a limit.
+const PAUSE_PER_LOOK: u32 = 100;
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_secs(2);
+
 /// With no `--timeout`, how long to stay while a store is out and nothing advances.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -82,7 +87,9 @@ async fn narrate(
     let (mut last, mut changed_at) = (Vec::new(), Instant::now());
     let (mut announced, mut told) = (Stage::Pending, BTreeSet::new());
     loop {
+        let began = Instant::now();
         let now = standings(jobs);
+        let took = began.elapsed();
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
             return Err(Failure::nobody_called(who).hint(NOTHING_REVOKED).into());
         };
@@ -134,7 +141,7 @@ async fn narrate(
             }
             last = now;
         }
-        sleep(LOOK_EVERY).await;
+        sleep(LOOK_EVERY.max(PAUSE_PER_LOOK * took).min(LOOK_AT_LEAST_EVERY)).await;
     }
 }
 

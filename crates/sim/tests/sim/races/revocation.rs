@@ -431,3 +431,19 @@ fn a_revoked_admins_unfinished_ballot_to_demote_its_revoker_needs_no_kit() {
         assert!(!took(cluster, "the chain of admins forked"));
     });
 }
+
+#[test]
+fn a_rotation_that_is_tried_again_puts_back_no_grant_that_a_cut_off_withdrew() {
+    play(setup(), async |cluster| {
+        let (admin, [first, second, other]) = team(cluster, [Writer, Writer, Writer]).await;
+        let fails = Action::Fail(Unreachable);
+        let stuck = on(cluster, fails, (&admin, Verb::Put), named(grants(&admin, &other)));
+        admin.revoke(&first).await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        admin.revoke(&second).await.unwrap();
+        cluster.world().sleep(secs(30)).await;
+        stuck.release();
+        admin.reach(&second, Stage::Done).await;
+        assert!(!grants(&admin, &second).into_iter().any(|name| is_stored(cluster, name)));
+    });
+}
