@@ -19,7 +19,6 @@ use crate::{
         doubts::Evidence,
         jobs::{HELPERS_MAX, JobState},
     },
-    tasks::try_concurrently,
     upkeep::Next,
     waits::Wait,
 };
@@ -35,7 +34,6 @@ const LONG_JOB: Duration = Duration::from_secs(120);
 const DRAINS_WATCHED: u32 = 3;
 /// For how long a job goes on while the keys are due to change.
 const ROTATION_PATIENCE: Duration = Duration::from_secs(15);
-const STORES_AT_ONCE: usize = 64;
 
 impl Space {
     /// Offers to help with the move that the newest epoch will bring. About [`HELPERS_MAX`] offer.
@@ -60,7 +58,7 @@ impl Space {
         }
         let Some(starters) = self.awaited_starters() else { return Ok(Next::Idle) };
         // The job reaches a volunteer seconds sooner this way than through a relay.
-        self.clock().sleep(REPORT_PAUSE / 2).await;
+        self.clock().sleep(self.reach.patience()).await;
         let logs = starters.into_iter().map(|admin| (self.top().id(), admin));
         self.scan(logs.collect(), Need::Peek(self.reach.turn())).await?;
         Ok(Next::Again)
@@ -114,15 +112,8 @@ impl Space {
             if job.helpers.contains(&self.me) {
                 self.report(&job, &Mutex::default(), self.is_heartbeat_due(&job)).await?;
             }
-            // The helpers' reports reach everyone, but sooner this way.
             if is_admin && is_mine {
-                self.clock().sleep(REPORT_PAUSE / 2).await;
-                self.scan(
-                    self.with(|state| state.logs_of(job.helpers.clone())),
-                    Need::Peek(self.reach.turn()),
-                )
-                .await?;
-                return Ok(Next::Again);
+                return self.hear_helpers(&job).await.map(|()| Next::Again);
             }
             return Ok(Next::After(REPORT_PAUSE));
         }
@@ -131,6 +122,7 @@ impl Space {
             biased;
             result = self.clear_pieces(&job, &pieces, &finished) => result,
             result = self.keep_reporting(&job, &finished) => result,
+            result = self.keep_hearing_helpers(&job), if is_admin && is_mine => result,
         };
         self.report(&job, &finished, false).await?;
         result.map(|()| Next::Again)
@@ -273,34 +265,36 @@ impl Space {
                 return Ok(Next::Idle);
             }
             self.with(|state| state.check_can_cut(state.leavers(job)))?;
-            self.mend_archive().await?;
-            let mut markers = Vec::new();
-            for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-                // A device that had not heard of the closing may have rung the old bell again.
-                let homes = self.reach.existing(&stratum.homes).into_iter();
-                markers.extend(homes.map(|store| (store, stratum.key.bell().name)));
-                let name = stratum.key.marker().name;
-                markers.extend(
-                    self.reach.existing(&stratum.stores).into_iter().map(|store| (store, name)),
-                );
-            }
-            let deletions =
-                markers.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
-            try_concurrently(STORES_AT_ONCE, deletions).await?;
-            tokio::join!(biased; self.wait_out_staleness(job), self.check_hearsay(job)).1?;
+            let markers = self.markers(job);
+            let unseen = async {
+                let deleted_at = self.delete_markers(job).await?;
+                // Whatever fails from here on, they are deleted anew.
+                self.waits.reset(Wait::Markers, job.below);
+                self.wait_out_staleness_since(job, deleted_at).await;
+                Ok(())
+            };
+            tokio::try_join!(biased; unseen, self.mend_archive(), self.check_hearsay(job))?;
             if owes_a_cut() {
                 return Ok(Next::Idle);
             }
             // A closing that has just come out lets the next job do more in one pass. This job
             // does not depend on it.
-            if self.with(|state| state.standing.open.len() > 1) {
-                let _ = self.look_for_closings().await;
-            }
+            let closings = async {
+                if self.with(|state| state.standing.open.len() > 1) {
+                    let _ = self.look_for_closings().await;
+                }
+                Ok(())
+            };
             let stores = markers.iter().map(|(store, _)| *store).filter(|_| !excluded.is_empty());
             let powers = [Power::List, Power::ListOpenly, Power::Undelete];
             let for_good = self.confirm_powers(stores.collect(), &powers, Traffic::Move);
-            tokio::try_join!(biased; self.confirm_gone(markers, Traffic::Move), for_good)?;
-            self.sweep_if_restored_during(job).await?;
+            let (gone, restored) =
+                (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
+            // A marker that came back, and is deleted again, may be from a restore since that look.
+            if tokio::try_join!(biased; gone, for_good, restored, closings)?.0 {
+                self.wait_out_staleness(job).await;
+                self.sweep_if_restored_during(job).await?;
+            }
         }
         // Any other admin would first have to hear that this job is over, and might then race this one.
         let draft = |state: &State| {
@@ -320,10 +314,14 @@ impl Space {
 
     /// Waits until nothing that was just deleted from a job's epochs can be served.
     pub(super) async fn wait_out_staleness(&self, job: &Job) {
+        self.wait_out_staleness_since(job, self.now()).await;
+    }
+
+    async fn wait_out_staleness_since(&self, job: &Job, deleted_at: Duration) {
         let bound = self.with(|state| state.staleness_of(job.from.iter().copied()));
         let staleness = bound.max(self.staleness());
         if self.keeps(Safeguard::StalenessWait) {
-            self.clock().sleep_until(self.now() + staleness).await;
+            self.clock().sleep_until(deleted_at + staleness).await;
         }
     }
 }

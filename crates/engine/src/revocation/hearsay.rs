@@ -132,7 +132,7 @@ impl Space {
         let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
             let names = self.names_on(stratum, store)?.into_iter();
             let looks = names.map(|name| self.reach.holds(store, name, Traffic::Move));
-            let served = try_concurrently(LOOKS_AT_ONCE / 4, looks).await?;
+            let served = try_concurrently(LOOKS_AT_ONCE, looks).await?;
             Ok(served.contains(&true).then_some(store))
         });
         for store in try_concurrently(STORES_AT_ONCE, looks).await?.into_iter().flatten() {

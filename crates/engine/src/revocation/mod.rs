@@ -6,6 +6,7 @@ mod drain;
 mod evidence;
 mod hearsay;
 mod leeway;
+mod markers;
 mod pieces;
 mod powers;
 mod read_back;

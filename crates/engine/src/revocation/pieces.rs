@@ -94,7 +94,7 @@ impl Space {
         let (space, job) = (self.clone(), job.clone());
         let round = &Arc::new(Round { space, job, recipes, window, leeway, rebuilt });
 
-        let slots = &Semaphore::new(OBJECTS_AT_ONCE);
+        let (slots, count) = (&Semaphore::new(OBJECTS_AT_ONCE), queue.len());
         let cleared = stream::iter(queue).map(|(piece, tasks)| async move {
             let work = stream::iter(tasks).map(|task| async move {
                 let _slot = slots.acquire().await;
@@ -105,10 +105,16 @@ impl Space {
             (piece, results.into_iter().collect::<Result<Vec<Deleted>>>())
         });
         let at_once = (2 * OBJECTS_AT_ONCE / per_piece.max(1)).max(2);
-        let confirmed =
-            cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| async move {
-                round.confirm(piece, deleted).await.map(|()| finished.lock().push(piece))
-            });
+        let mut swept = Vec::new();
+        let confirmed = cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| {
+            swept.extend(deleted.is_ok().then_some(piece));
+            let all = (swept.len() == count).then(|| std::mem::take(&mut swept));
+            async move {
+                let told = self.report_swept(&round.job, all);
+                let confirmed = tokio::join!(biased; round.confirm(piece, deleted), told).0;
+                confirmed.map(|()| finished.lock().push(piece))
+            }
+        });
         let results: Vec<_> = confirmed.buffer_unordered(JOB_PIECES.into()).boxed().collect().await;
         results.into_iter().collect()
     }
@@ -234,7 +240,9 @@ impl Round {
         };
         let mut deleted = Deleted::new();
         for (name, stores) in sites {
-            space.reach.delete_all(&stores, name, Traffic::Move).await?;
+            let deletions =
+                stores.iter().map(|store| space.reach.erase(*store, name, Traffic::Move));
+            futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
             deleted.extend(stores.into_iter().map(|store| (store, name)));
         }
         Ok(deleted)

@@ -48,6 +48,9 @@ pub(crate) struct JobState {
     /// When this run first heard of the plan, with the pieces finished by then.
     #[serde(skip)]
     pub noticed: (Duration, usize),
+    /// The pieces that this run has heard to be deleted, whether or not that is read back.
+    #[serde(skip)]
+    pub swept: BTreeSet<u16>,
 }
 
 impl Jobs {
