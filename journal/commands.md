@@ -2,7 +2,7 @@
 
 With 750,000 files, `share` took 4 s for one file, and `travel` took 46 s and over 400 MB. The figures
 here are single runs of `crates/lab/scripts/commands` on a busy 32-core machine, with both builds
-running side by side. [Performance](../docs/performance.md#commands) has the current table.
+running side by side. [The figures](figures-of-format-1.md#commands) have the table.
 
 ## Looking at one path
 

@@ -111,7 +111,7 @@ the program uses four.
 | `restore` of a deleted file; `exposure` | 0.32 s; 0.07 s | 2.9 s; 0.47 s |
 
 At that load, up and down miss their targets of 1.2 s and 1.5 s. The comparison with other tools is in
-`docs/performance.md`. From a write on one device to the file on another, through the real watcher,
+[the figures](figures-of-format-1.md). From a write on one device to the file on another, through the real watcher,
 took a median of 0.34 s and at worst 0.56 s over 40 saves, with no added latency.
 
 ## What a lost device held

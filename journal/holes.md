@@ -231,6 +231,15 @@ These remain, and none follows from the stores.
   first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
   that has them is out as well, it writes over them. That takes two failed homes at once.
+- **A compaction of a full store** deletes garbage before it can say so. If a change of keys then holds the
+  next compaction up, those superseded versions stay listed and cannot be read (`faults`, seed 9100108 at ee34286).
+- **A writer's false word that a link has ended** is believed until that writer is revoked.
+- **Needless forks.** The last look takes an outbid admin's unanswered vote for a rival, and a reset follows.
+- **Untraced,** at ee34286: a log entry that a thief's keys open after `done` (`thief`, 9200639), and a fork that is
+  never reset (9200910). On earlier builds, a false `cut off` when a cloned device travels, and cloned admins that
+  fork and never stop.
+
+An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 
 ## Left as limits
 

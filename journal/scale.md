@@ -72,7 +72,7 @@ cooperative read no store's log at all.
 
 ## What 18 machines showed that one did not
 
-[The figures](../docs/performance.md#many-machines) are two runs of the same trace and faults.
+[The figures](figures-of-format-1.md#many-machines) are two runs of the same trace and faults.
 
 **A sweep took as long as its longest log.** The first run had late writes half a minute after the
 last fault, so the faults were a wrong guess. The stores' logs showed a relay sending a burst, and then 20 to

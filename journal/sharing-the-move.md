@@ -34,4 +34,4 @@ Fetching tells a mover that a blob has moved already, since the old name is gone
 not. With one store out, every retry of the deletions would have uploaded the whole space again. So a
 piece that failed after using local files is noted on disk, and later tries read the stores.
 
-The measurements are in [Performance](../docs/performance.md#the-move).
+The measurements are in [Performance](figures-of-format-1.md#the-move).

@@ -1,8 +1,11 @@
-# Performance
+# The figures of format 1
+
+These were measured before [the agreed chain](agreed-chain.md), at the commits that they name, and have not
+been rerun. [Performance](../docs/performance.md) has today's.
 
 Unless a section says otherwise, stores are stand-in processes with real sockets and disks, 40 ms of
 latency at the median and 300 ms at p99, and answers up to S = 3 s stale. Every replay also checks
-every promise; [Promises](promises.md) defines the measures. Each figure is one run, on AMD EPYC
+every promise; [Promises](../docs/promises.md) defines the measures. Each figure is one run, on AMD EPYC
 virtual machines. "The busy machine" has 32 cores and was compiling throughout, at a load of 50 to
 180. Build with `cargo build --release --workspace`.
 
@@ -37,8 +40,8 @@ while other work used a few cores. It takes nine minutes, two of them to enrol.
 
 The dark lines are the revocations. **The p99 and `done` miss their targets,** both in the last 100 s, when
 the machine was 94 to 99% busy. The devices use 20 cores, and each revocation adds crackers and a move, which
-[gives way](protocol.md#move) to everything else. The five moves put 32 GB, counting copies. Four of the 20
-cracker runs were stopped with names left to try. [The journal](../journal/news.md#the-storm-on-one-machine) has
+[gives way](../docs/protocol.md#move) to everything else. The five moves put 32 GB, counting copies. Four of the 20
+cracker runs were stopped with names left to try. [The journal](news.md#the-storm-on-one-machine) has
 the other runs of this size, one of which had a p99 of 15.1 s and `done` in 58 s.
 
 Most of an idle device's memory is the program's own file. The `cranny run` program was measured on the disk
@@ -78,7 +81,7 @@ second, waits for its revoker. In `storm-twenty` a revocation can wait for one m
 
 `cranny-lab trace NAME --seed 31 | cranny-lab replay - --program cranny`, once each, with a development
 build of commit 41743b4. The ten traces ran side by side on one 8-core machine, with their disks in
-memory. [Promises](promises.md) says what is checked.
+memory. [Promises](../docs/promises.md) says what is checked.
 
 | trace | devices | saves | breaches | save to file: median, p99 | `cut off`, worst | `done`, worst |
 |---|---|---|---|---|---|---|
@@ -120,7 +123,7 @@ are changing.
 | 2,000 | 4.5 | 16.8 s | 68 s | |
 
 The storm is `trace storm --devices N`, whose writers and documents shrink with it; the two small
-ones had `--stores 20`, and are from an earlier build. Polling is [the baseline](../journal/baseline.md), under the somewhat busier
+ones had `--stores 20`, and are from an earlier build. Polling is [the baseline](baseline.md), under the somewhat busier
 `revoke-under-load`.
 
 ![Requests by size of space](figures/growth-devices.svg)
@@ -153,7 +156,7 @@ took 14 cores on average and most of the machine at the end. This trace folds th
 folders, where 86% of one device's files ended as conflict copies.
 
 **The 30 s promise failed in five runs of earlier builds,** all on a machine that was short of CPU. The two
-that had today's turns between admins were late by up to 42 and 16 s. [The journal](../journal/scale.md) has
+that had today's turns between admins were late by up to 42 and 16 s. [The journal](scale.md) has
 them all.
 
 ### Documents
@@ -337,7 +340,7 @@ spaces were late.
 
 In the flagged space the revoked device had been frozen while it copied a log entry that its thief already
 had. The copy landed 3 s before `done`, and the device deleted it 1.5 s after. That is a
-[stated limit](security.md#limits-of-cut-off-and-done), and the checker has no excuse for it.
+[stated limit](../docs/security.md#limits-of-cut-off-and-done), and the checker has no excuse for it.
 
 The bill is **extrapolated** from these rates and those above. It leaves out storage, egress, content and moves.
 
@@ -403,7 +406,7 @@ two of restic, beside a few cores of other work, and their ratio sets Cranny's w
 | large files, up, and the move | The server sets the pace, and raw itself ranged from 1.3 to 1.9 s. Raw keeps 64 puts in flight, where the memory limit allows about 30 to 45. An upload also starts 0.4 s late, and a move ends with read-backs. |
 | a rename | The file is read again, since its stamp no longer shows that it is unchanged. |
 
-[The journal](../journal/bulk-tuning.md) has the timelines behind these.
+[The journal](bulk-tuning.md) has the timelines behind these.
 
 The other cases are one run each, at a 40 ms round trip unless they name other stores. Cells are seconds,
 then peak MB. Those of 62b2026 shared the machine with a few cores of other work.
@@ -462,7 +465,7 @@ held more pieces than the last move had put there.
 
 In a space with eight stores or more, large files are kept as 4+2 shards instead of three copies.
 That halves the bytes stored and moved, for as many puts. Moving 1 GiB at 100 MB/s takes 24 s to
-`done` against 40 s. [The journal](../journal/erasure-coding.md) has the whole comparison.
+`done` against 40 s. [The journal](erasure-coding.md) has the whole comparison.
 
 **Extrapolated to 5 TB** of large files, sharded, assuming 80% of linear and stores that keep up:
 
@@ -526,9 +529,9 @@ cranny-lab envelope --seeds 1 --devices 30 --latency-ms 60,500,1500 --stale 3,12
 | 10,000 | 60 ms | 5 s | | | 24.7 | 21.7 |
 
 On a store with a rate limit, the promise needs about 2.5 requests a second for each running device,
-and more during a revocation. Eight devices on 10 a second take minutes ([figures](../journal/silent-and-scarce-stores.md#rate-limits)).
+and more during a revocation. Eight devices on 10 a second take minutes ([figures](silent-and-scarce-stores.md#rate-limits)).
 
 Up to 150 devices, one whose S or link is too slow for relays [reads the logs
-itself](protocol.md#finding-news), for up to 20 gets a second while the space is active. At a 1.5 s
+itself](../docs/protocol.md#finding-news), for up to 20 gets a second while the space is active. At a 1.5 s
 round trip, revocations in quick succession make news up to a minute late even in a small space.
 Past the bounds every write still arrived, and `status` warns that news is late.
