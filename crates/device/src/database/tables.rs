@@ -73,6 +73,9 @@ impl Tables {
             std::fs::create_dir_all(dir).map_err(failed)?;
             files::private_file().open(path).map_err(failed)?;
         }
+        // SQLite lets other threads in before SQLCipher has started, and their keys are then refused.
+        static STARTED: std::sync::Once = std::sync::Once::new();
+        STARTED.call_once(|| drop(Connection::open_in_memory()));
         let connection = Connection::open(path).map_err(explain)?;
         // A raw key skips the 130 ms that SQLCipher would spend stretching a passphrase.
         let hex = Zeroizing::new(HEXLOWER.encode(key.expose()));
