@@ -26,18 +26,19 @@ One revocation by the last signer, from time stamps in the engine, with the firs
 
 ## What each change gained
 
-Each row adds to the one above. Only the last has more than one run, so differences under 4 s may be noise.
+Each row adds to the one above. Most have one run, so differences under 4 s may be noise.
 
 | change | 40 ms links | 150 ms links |
 |---|---:|---:|
-| 2dfd085 | 34.8, 38.3, 35.5 | 138, 127 |
+| 2dfd085 | 34.8, 38.3, 35.5, 36.7 | 138, 127, 102 |
 | the chain, first build | 47.2 | 226 |
 | repeat slow deletions and read-backs; poll helpers sooner; read the logs wider | 44.2 | 134 |
 | markers go once every piece is deleted; a job goes on during a rotation | 40.6 | |
 | a move does not wait for a clean epoch; slow grants are repeated | 36.8 | 138 |
-| a save waits only for the revocations known when it was asked for | 36.2, 43.5, 36.5 | 118 |
+| a save waits only for the revocations known when it was asked for | 36.2, 43.5, 36.5 | 118, 123 |
+| **main:** the first build, with only the changes that end starvation | 45.4, 44.3, 46.4, 41.7 | 201 |
 
-With S = 0 the last row took 20.0, 19.6 and 19.9 s, and 2dfd085 19.9, 19.7 and 21.9. With 100 devices on 350 ms
+So all the changes together only win back what the ballots cost. With S = 0 they took 20.0, 19.6 and 19.9 s, and 2dfd085 19.9, 19.7 and 21.9. With 100 devices on 350 ms
 links and S = 7 s it took 341 s, against 335.
 
 **Main has only the changes that end starvation:** those to a job, a move and a save. The rest is speed work,
