@@ -59,6 +59,7 @@ Each line is the first run of new seeds. The simulator changed between lines, as
 | `14b4fb8` | about 2,400 | 2 | 7 | 9 | cut short; 6 counted a copy's saves wrongly. Against `both`, 2 of about 400 |
 | `1767bf1` | about 2,000 | 4 | 9 | 6 | 6 seem to have counted a parity's key as a share |
 | about `c37549d` | 1,600 | 0 | 3 | 6 | |
+| `ee34286` | 5,000 | 5 | 11 | 2 | 8,000 against faults |
 
 The first two sweeps of the chain are missing, since some seeds never ended: 3 of 600 honest ones.
 

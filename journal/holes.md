@@ -235,6 +235,8 @@ These remain, and none follows from the stores.
   next compaction up, those superseded versions stay listed and cannot be read (`faults`, seed 9100108 at ee34286).
 - **With honest faults,** at ee34286 and untraced: a sleeper that has just woken finds a blob missing (9101924), a
   fork holds news up (9102144), and a device is revoked that nobody named (9102600).
+- **A file that is renamed on a restored disk,** which has forgotten that it saved the file, gets its old name back,
+  and `status` says `SAFE` (`lost-disks --seed 90417` with the real program, four runs of four).
 - **A writer's false word that a link has ended** is believed until that writer is revoked.
 - **Needless forks.** The last look takes an outbid admin's unanswered vote for a rival, and a reset follows.
 - **Untraced,** at ee34286: a log entry that a thief's keys open after `done` (`thief`, 9200639), and a fork that is

@@ -36,10 +36,10 @@ Each row adds to the one above. Most have one run, so differences under 4 s may 
 | markers go once every piece is deleted; a job goes on during a rotation | 40.6 | |
 | a move does not wait for a clean epoch; slow grants are repeated | 36.8 | 138 |
 | a save waits only for the revocations known when it was asked for | 36.2, 43.5, 36.5 | 118, 123 |
-| **main:** the first build, with only the changes that end starvation | 45.4, 44.3, 46.4, 41.7 | 201 |
+| **main:** the first build, with only the changes that end starvation | 45.4, 44.3, 46.4, 41.7, 45.9 | 201 |
 
 So all the changes together only win back what the ballots cost. With S = 0 they took 20.0, 19.6 and 19.9 s, and 2dfd085 19.9, 19.7 and 21.9. With 100 devices on 350 ms
-links and S = 7 s it took 341 s, against 335.
+links and S = 7 s it took 341 s, against 335. `storm-twenty` at 200 devices took 61 s, against 76 for 2dfd085 and 81 for main.
 
 **Main has only the changes that end starvation:** those to a job, a move and a save. The rest is speed work,
 which waits until no [wrong answer is open](holes.md#open). It is commit 13d5175, merged without its changes.
