@@ -35,9 +35,9 @@ const TRIES: u32 = 5;
 /// The largest blob, with room for its envelope.
 const LARGE_BYTES: usize = (1 << BLOB_SHIFT_MAX) + (64 << 10);
 
-/// How long a large put goes on, beyond a few round trips. Servers refuse one by its announced
-/// length, so a slow link need not carry it all.
-const LARGE_PUT_TIME: Duration = Duration::from_secs(1);
+/// How long a large put goes on, beyond a few round trips. Most servers refuse one by its announced
+/// length, so a slow link need not carry it all. A busy one may read it first.
+const LARGE_PUT_TIME: Duration = Duration::from_secs(8);
 
 const FIRST: Bytes = Bytes::from_static(b"\x01first");
 const SECOND: Bytes = Bytes::from_static(b"\x01second");
