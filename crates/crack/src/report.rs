@@ -1,9 +1,9 @@
 //! What one run of the thief got.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_engine::VersionRef;
-use cranny_format::{DocPath, Name, StoreId, epoch::EpochId};
+use cranny_format::{DocPath, Name, epoch::EpochId};
 use serde::{Deserialize, Serialize};
 
 /// What one run of [`crate::crack`] got.
@@ -30,10 +30,10 @@ pub struct Report {
 }
 
 /// One copy of one object that a store served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Served {
-    /// The store.
-    pub store: StoreId,
+    /// The store's URL. A stolen admin can give any store any id.
+    pub store: Arc<str>,
     /// The object.
     pub name: Name,
     /// What belongs under that name.

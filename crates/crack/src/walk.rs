@@ -115,9 +115,9 @@ impl Walk {
         let mut requests = Vec::new();
         for (index, target) in targets.iter().enumerate() {
             let name = target.name();
-            for (at, store) in loot.stores_for(target) {
+            for (at, _) in loot.stores_for(target) {
                 if self.asked.insert((at, name)) {
-                    requests.push(get(self.clients[at].clone(), name, (index, store.id)));
+                    requests.push(get(self.clients[at].clone(), name, (index, at)));
                 }
             }
         }
@@ -125,7 +125,7 @@ impl Walk {
         let total = self.report.requests + count;
         let permitted = stream::iter(requests).take_while(|_| future::ready(go_on()));
         let mut replies = permitted.buffer_unordered(CONCURRENCY).boxed();
-        while let Some(((index, store), reply)) = replies.next().await {
+        while let Some(((index, at), reply)) = replies.next().await {
             self.report.requests += 1;
             let target: &Target = &targets[index];
             let (name, kind) = (target.name(), target.kind());
@@ -135,6 +135,7 @@ impl Walk {
             let opened = self.open(loot, target, bytes.clone()).is_ok();
             let object = (name, bytes);
             let fresh = !self.had.contains(&object);
+            let store = loot.stores[at].url.as_str().into();
             self.report.served.push(Served { store, name, kind, opened, fresh });
             if opened && !matches!(kind, Kind::Blob | Kind::Link) {
                 loot.captured.insert(object);

@@ -17,7 +17,7 @@ use cranny_format::{
 
 use super::Excuse::{self, *};
 use crate::{
-    Ledger, Mark, Verb, World,
+    Ledger, MachineId, Mark, Verb, World,
     cluster::history::History,
     records::{Archive, Claim, Entry, Records, Rotation, Statement},
 };
@@ -29,6 +29,8 @@ pub(super) const NEVER: Duration = Duration::MAX;
 #[derive(Default)]
 pub(crate) struct Harm {
     records: Records,
+    /// The device that each machine runs.
+    devices: BTreeMap<MachineId, DeviceId>,
     /// When an honest machine first put each name.
     first_puts: BTreeMap<Name, Duration>,
     /// The names that a thief then deleted or overwrote, before its `done`.
@@ -77,8 +79,12 @@ impl Harm {
     fn assess(ledger: &Ledger, history: &History) -> Self {
         let sources = history.sources();
         let (records, is_honest) = (Records::read(ledger, &sources), |it| sources.is_honest(it));
-        let mut harm =
-            Self { records, impersonated: history.impersonated.clone(), ..Self::default() };
+        let mut harm = Self {
+            records,
+            devices: history.devices.clone(),
+            impersonated: history.impersonated.clone(),
+            ..Self::default()
+        };
         let thieves: BTreeSet<_> = history.harmful_strikes().map(|strike| strike.from).collect();
         for (name, marks) in ledger.all() {
             let is_put = |it: &Mark| it.request.verb == Verb::Put && is_honest(it.request.from);
@@ -121,6 +127,21 @@ impl Harm {
     pub(super) fn claim(&self, fits: impl Fn(DeviceId, &Claim) -> bool) -> Option<Hidden> {
         let hidden = self.hidden().filter(|(it, _)| it.claims.iter().any(|c| fits(it.author, c)));
         hidden.map(|(_, hidden)| hidden).max_by_key(|hidden| hidden.until)
+    }
+
+    /// What hid the record of the pickup that one of a device's machines began to make with this put.
+    pub(super) fn pickup(&self, device: DeviceId, share: &Mark) -> Option<Hidden> {
+        let enrols = |it: &Statement| it.claims.contains(&Claim::Enrol(device));
+        let is_later = |entry: &Entry| entry.at > share.at;
+        let announces = |entry: &Entry, it: &Statement| {
+            (entry.from, it.author) == (share.request.from, device)
+                && it.claims.contains(&Claim::Pickup)
+        };
+        let mut seen = BTreeSet::new();
+        let mut firsts = self.records.statements().filter(|(_, it)| seen.insert(it.hash));
+        let (_, record) =
+            firsts.find(|(entry, it)| is_later(entry) && (enrols(it) || announces(entry, it)))?;
+        self.manifests.get(&record.hash).copied()
     }
 
     /// What hid the manifest of a version.
@@ -208,7 +229,8 @@ impl Harm {
         });
         // A copy gives up its twin's reservations, and its view lets go of chunks that the twin reuses.
         let twins = self.records.entries.iter();
-        let twins = twins.filter(|it| it.own.author == statement.author && it.from != entry.from);
+        let twins =
+            twins.filter(|it| it.own.author == statement.author && self.are_twins(it, entry));
         let mut twins_claims = twins.flat_map(|it| &it.own.claims);
         let is_freed = |it: &Claim| matches!(it, Claim::Drop(version) if version.doc == wanted.doc);
         let is_released = twins_claims.clone().next().is_some()
@@ -247,9 +269,8 @@ impl Harm {
         for (author, chain) in chains {
             let mut gap: Option<Hidden> = enrolments.get(&author).copied();
             for rivals in chain.values() {
-                let own = |it: &Statement| {
-                    hidden(it, &holders[&it.hash], &closings, self.impersonated.contains(&author))
-                };
+                let has_rival = rivals.len() > 1 || self.impersonated.contains(&author);
+                let own = |it: &Statement| hidden(it, &holders[&it.hash], &closings, has_rival);
                 for statement in rivals.values() {
                     let Some(hidden) = longer(gap, own(statement)) else { continue };
                     manifests.insert(statement.hash, hidden);
@@ -273,11 +294,17 @@ impl Harm {
         let rotation = self.records.rotations.iter().find(|it| it.id == entry.epoch)?;
         let is_own =
             |excuse: &Excuse| *excuse == ErasedRecord || rotation.issuer == entry.own.author;
-        let is_twin = |it: &Entry| it.name == entry.name && it.from != entry.from;
+        let is_twin = |it: &Entry| it.name == entry.name && self.are_twins(it, entry);
         (self.is_past_a_gap(entry, &self.touched).then_some(ErasedRecord))
             .or_else(|| self.is_past_a_gap(entry, &self.cut_by_twins).then_some(TwinOverwrote))
             .or_else(|| self.records.entries.iter().any(is_twin).then_some(TwinOverwrote))
             .or_else(|| self.lost_epoch(rotation, closings).filter(is_own))
+    }
+
+    /// Whether two machines that run one device put these. A reader can put a thief's entry too.
+    fn are_twins(&self, one: &Entry, other: &Entry) -> bool {
+        let is_own = |it: &Entry| self.devices.get(&it.from) == Some(&it.own.author);
+        one.from != other.from && is_own(one) && is_own(other)
     }
 
     /// Readers stop at the first entry of a log that is gone.
@@ -385,7 +412,7 @@ fn hidden(
     statement: &Statement,
     holders: &[(&Entry, Option<Excuse>)],
     closings: &[Closing],
-    is_impersonated: bool,
+    has_rival: bool,
 ) -> Option<Hidden> {
     let archives = || closings.iter().filter(|it| it.archive.covers(statement));
     let archived_after = |time| archives().find(|it| it.is_intact && it.at > time).map(|it| it.at);
@@ -393,8 +420,7 @@ fn hidden(
         let excuse = (*excuse)?;
         let carried = holders.iter().find(|(it, excuse)| excuse.is_none() && it.at > entry.at);
         // A closing's heads do not say which side of a fork it holds.
-        let archived =
-            archived_after(entry.at).filter(|_| excuse != TwinOverwrote && !is_impersonated);
+        let archived = archived_after(entry.at).filter(|_| excuse != TwinOverwrote && !has_rival);
         let until = carried.map(|(it, _)| it.at).into_iter().chain(archived).min();
         Some(Hidden { excuse, until: until.unwrap_or(NEVER), with_archive: false })
     });

@@ -8,7 +8,7 @@ use cranny_format::{DeviceId, Name};
 use super::{
     Excuse::{self, *},
     harm::NEVER,
-    revocation::{may_have_pickup_back, may_hide_a_pickup},
+    revocation::may_have_pickup_back,
 };
 use crate::{Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim};
 
@@ -34,7 +34,7 @@ pub(super) fn excuse_for(
     moment: Moment,
 ) -> Option<Excuse> {
     let world = node.world();
-    let store = world.store(u32::from_be_bytes(served.store.0) as usize);
+    let store = world.store(world.resolve(&served.store)?);
     let marks = world.with_ledger(|ledger| ledger.of(served.name).to_vec());
     let on_store = |mark: &&Mark| mark.request.store == store.index();
     let put = marks.iter().filter(on_store).rfind(|mark| mark.request.verb == Verb::Put)?;
@@ -58,7 +58,6 @@ pub(super) fn excuse_for(
         None
     } else {
         (copy.is_unrecorded(node, &history))
-            .or_else(|| copy.is_of_a_blind_recovery(node, &history))
             .or_else(|| copy.is_by_a_device_let_back_in(&history))
             .or_else(|| copy.is_by_the_revoked(&history))
     }
@@ -132,8 +131,7 @@ impl Leftover<'_> {
                 let is_twins = self.moment == Moment::Leaving
                     && from != node.machine().id()
                     && history.cloned_at.get(&self.target).is_some_and(|at| *at < self.put.at);
-                may_hide_a_pickup(self.world, history, self.target)
-                    .or(is_twins.then_some(TwinUnaware))
+                self.is_of_a_hidden_pickup(history).or(is_twins.then_some(TwinUnaware))
             }
             Kind::Link => {
                 let id = history.link_names.get(&name);
@@ -146,23 +144,15 @@ impl Leftover<'_> {
                 (self.moment != Moment::End || stays).then_some(hidden.excuse)
             }),
         };
-        hidden
-            .or_else(|| harm.in_lost_epoch(name))
-            .or(harm.is_touched(name).then_some(ThiefTouched))
+        hidden.or_else(|| harm.in_lost_epoch(name))
     }
 
-    /// The kit can give no grant to an admin whose enrolment is erased, so that admin cannot name the
-    /// commit and hints of the kit's epoch.
-    fn is_of_a_blind_recovery(&self, node: &Node, history: &History) -> Option<Excuse> {
-        let first = self.marks.first()?;
-        let kit = first.request.from;
-        let is_the_kits = self.is_fixture()
-            && self.marks.iter().all(|mark| mark.request.from == kit)
-            && !history.devices.contains_key(&kit)
-            && !history.sponsors.contains_key(&kit);
-        let hidden =
-            history.harm(self.world).enrolment(*history.devices.get(&node.machine().id())?);
-        hidden.filter(|it| is_the_kits && it.until > first.at).map(|it| it.excuse)
+    /// What hid the one record that names this share's pickup: its announcement, or the enrolment.
+    fn is_of_a_hidden_pickup(&self, history: &History) -> Option<Excuse> {
+        let case = history.cases.get(&self.target);
+        let since = case.and_then(|case| case.asked_at).unwrap_or(self.world.now());
+        let hidden = history.harm(self.world).pickup(self.target, self.marks.first()?);
+        hidden.filter(|it| it.until > since).map(|it| it.excuse)
     }
 
     /// A device that is cut off runs again if its shares come back, and writes where nobody reads.
@@ -181,9 +171,5 @@ impl Leftover<'_> {
                 .is_some_and(|id| history.is_disowned(*id, put.at))
         };
         puts.any(is_disowned).then_some(PutByTheRevoked)
-    }
-
-    fn is_fixture(&self) -> bool {
-        matches!(self.served.kind, Kind::Commit | Kind::News | Kind::Marker)
     }
 }

@@ -30,7 +30,7 @@ pub(crate) fn check_reports(node: &Node, space: &Space) {
         {
             for name in link.key.places().map(|place| place.name) {
                 let served = Served {
-                    store: store.spec().id,
+                    store: store.spec().url.into(),
                     name,
                     kind: Kind::Link,
                     opened: true,

@@ -231,11 +231,7 @@ pub(super) fn may_have_pickup_back(
 }
 
 /// What hid the announcement of one of a device's pickups from those who destroy them.
-pub(super) fn may_hide_a_pickup(
-    world: &World,
-    history: &History,
-    device: DeviceId,
-) -> Option<Excuse> {
+fn may_hide_a_pickup(world: &World, history: &History, device: DeviceId) -> Option<Excuse> {
     let since = history.cases.get(&device).and_then(|case| case.asked_at).unwrap_or(world.now());
     let hidden = history.harm(world).claim(|author, it| author == device && *it == Claim::Pickup);
     hidden.filter(|it| it.until > since).map(|it| it.excuse)

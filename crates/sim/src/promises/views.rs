@@ -1,6 +1,6 @@
 //! Views converge, and none moves back.
 
-use cranny_engine::Space;
+use cranny_engine::{Entry, Space};
 
 use super::{
     demand, judge,
@@ -39,7 +39,12 @@ pub(super) fn check_converged(nodes: &[Node]) {
     let (space, entries) = (first.space(), first.entries());
     for node in nodes {
         check_shows(first, &space, node);
-        demand!(Views, node.entries() == entries, "{first} and {node} show different entries");
+        let theirs = node.entries();
+        let differs = |it: &&Entry| !entries.contains(it) || !theirs.contains(it);
+        let odd = Vec::from_iter(
+            entries.iter().chain(&theirs).filter(differs).map(|it| (&it.path, it.version)),
+        );
+        demand!(Views, theirs == entries, "{first} and {node} show different entries: {odd:?}");
     }
     let history = first.history();
     for version in entries.iter().flat_map(|entry| entry.twins.iter().chain([&entry.version])) {

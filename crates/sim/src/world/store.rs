@@ -161,7 +161,7 @@ impl World {
     }
 
     /// The number of the store that a URL names.
-    pub(super) fn resolve(&self, url: &str) -> Option<usize> {
+    pub(crate) fn resolve(&self, url: &str) -> Option<usize> {
         let index = url.strip_prefix("sim://")?.parse().ok()?;
         (index < self.0.stores.lock().len()).then_some(index)
     }
