@@ -58,6 +58,17 @@ impl Space {
         self.generations(Table::Version.key(())).map(|row| row.map(|(_, revision)| revision))
     }
 
+    /// If this disk was restored from a backup, the last of its sequence numbers that it remembered.
+    /// What [`Self::save`] committed beside any later manifest is gone.
+    pub fn forgotten_after(&self) -> Result<Option<u64>> {
+        tables::get(&*self.db, &Table::Forgotten.key(()))
+    }
+
+    /// Notes that the caller has made up for [`Self::forgotten_after`].
+    pub fn clear_forgotten(&self) -> Result<()> {
+        Ok(self.db.write([(Table::Forgotten.key(()).0, None)].into(), true)?)
+    }
+
     /// The rows of the version table that start with `prefix`.
     pub(crate) fn version_rows(
         &self,

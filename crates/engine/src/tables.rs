@@ -136,6 +136,8 @@ pub enum Table {
     Sent,
     /// No key: what format 1 said of authority, until the chain is found.
     Former,
+    /// No key: this device's sequence when its disk was backed up, until its folder has made up for that.
+    Forgotten,
 }
 
 /// A database key.

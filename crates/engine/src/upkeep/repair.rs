@@ -31,6 +31,8 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(30);
 const BLOBS_AT_ONCE: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
 
+type KeptBlob = (Arc<uploads::UploadRow>, BlobId);
+
 impl Space {
     /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
     pub async fn check(&self, repair: bool) -> Result<Check> {
@@ -55,7 +57,16 @@ impl Space {
                 self.mend_archive().await?;
             }
         }
-        let mut check = self.check_on(None, repair).await?;
+        let mut check = loop {
+            let epoch = self.top().id();
+            let check = self.check_on(None, repair).await?;
+            // An epoch that has been followed meanwhile loses its objects on purpose.
+            if check.bad_copies == check.repaired || self.recheck_epoch().await?.epoch.id() == epoch
+            {
+                break check;
+            }
+            self.refresh().await?;
+        };
         if repair
             && check.unchecked == 0
             && self.with(|it| it.is_acting_admin() && it.standing.is_settled())
@@ -157,13 +168,7 @@ impl Space {
         let mut check = Check::default();
         let top = self.top();
         let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
-        let mut blobs = Vec::new();
-        for row in uploads::stored(&self.db) {
-            let row = Arc::new(row?);
-            let kept =
-                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
-            blobs.extend(kept.map(|blob| (row.clone(), blob)));
-        }
+        let blobs = self.kept_blobs(|_| true)?;
         // Some of these may have been put a moment ago, and would look lost.
         self.clock().sleep(self.staleness()).await;
         if store.is_none_or(|store| top.stratum.homes.contains(&store)) {
@@ -178,23 +183,51 @@ impl Space {
                 check.add(one?);
             }
         }
-        let checks =
-            stream::iter(blobs).map(|(row, blob)| self.check_blob(row, blob, store, repair));
-        let (mut checks, mut lost) =
-            (checks.buffer_unordered(BLOBS_AT_ONCE).boxed(), BTreeSet::new());
-        while let Some(one) = checks.next().await {
-            let (one, missing) = one?;
-            check.add(one);
-            lost.extend(missing);
-        }
+        let mut lost = self.check_blobs(blobs, store, repair, &mut check).await?;
         if !lost.is_empty() {
-            // Another device may have freed them meanwhile. It drops their versions first.
+            // Other devices may have freed or moved them meanwhile, which only their logs tell.
             self.refresh().await?;
+            let doubted = self.kept_blobs(|blob| lost.contains(blob))?;
+            lost = self.check_blobs(doubted, store, repair, &mut check).await?;
+            check.objects += lost.len() as u64;
+            check.bad_copies += lost.len() as u64;
         }
         if repair {
             check.repaired += self.restore_blobs(&mut lost).await?;
         }
         Ok(Check { damaged: self.note_damage(&lost)?, ..check })
+    }
+
+    fn kept_blobs(&self, is_asked_for: impl Fn(&BlobId) -> bool) -> Result<Vec<KeptBlob>> {
+        let mut blobs = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = Arc::new(row?);
+            let kept =
+                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
+            blobs.extend(kept.filter(&is_asked_for).map(|blob| (row.clone(), blob)));
+        }
+        Ok(blobs)
+    }
+
+    /// Returns the blobs that are nowhere to be found, and adds the others to `check`.
+    async fn check_blobs(
+        &self,
+        blobs: Vec<KeptBlob>,
+        store: Option<StoreId>,
+        repair: bool,
+        check: &mut Check,
+    ) -> Result<BTreeSet<BlobId>> {
+        let checks =
+            stream::iter(blobs).map(|(row, blob)| self.check_blob(row, blob, store, repair));
+        let (mut checks, mut lost) =
+            (checks.buffer_unordered(BLOBS_AT_ONCE).boxed(), BTreeSet::new());
+        while let Some(one) = checks.next().await {
+            match one? {
+                (_, Some(missing)) => drop(lost.insert(missing)),
+                (one, None) => check.add(one),
+            }
+        }
+        Ok(lost)
     }
 
     /// Keeps the uploads of lost blobs from being reused, and returns the versions that need those.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use cranny_engine::{LocalFiles, Source};
+use cranny_engine::{Check, LocalFiles, Source};
 use cranny_format::{DocPath, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Verb, simulate};
 
@@ -112,5 +112,69 @@ fn a_check_does_not_miss_what_was_saved_while_it_began() {
         let check = admin.call(async |space| space.check(false).await);
         let check = tokio::join!(biased; check, save).0.unwrap();
         assert_eq!((check.bad_copies, check.damaged), (0, Vec::new()));
+    });
+}
+
+/// Has `node` check the space, and be suspended for `meanwhile` once it knows what to look for.
+async fn check_around(
+    cluster: &Cluster,
+    node: &Node,
+    meanwhile: impl Future<Output = ()>,
+) -> Check {
+    let (machine, mut is_first) = (node.machine().clone(), true);
+    let look = on(cluster, Action::Watch, (node, Verb::Get), move |request| {
+        (is_move(request) && std::mem::take(&mut is_first)).then(|| machine.pause()).is_some()
+    });
+    let interrupt = async {
+        caught(cluster, &look, 1).await;
+        meanwhile.await;
+        cluster.world().sleep(STALENESS).await;
+        node.machine().resume();
+    };
+    let check = node.insist(async |space| space.check(false).await);
+    tokio::join!(biased; check, interrupt).0.unwrap()
+}
+
+#[test]
+fn a_check_finds_no_damage_in_what_a_revocation_moves_meanwhile() {
+    play(setup(), async |cluster| {
+        let (admin, [checker, stolen]) = team(cluster, [Writer, Writer]).await;
+        admin.write("plan", "a source").await.unwrap();
+        checker.start_idle();
+        checker.opened().await.unwrap();
+        let check = check_around(cluster, &checker, revoke(&admin, &stolen)).await;
+        assert_eq!((check.damaged, check.bad_copies), (Vec::new(), 0));
+        checker.start();
+    });
+}
+
+#[test]
+fn a_check_finds_no_damage_in_what_is_freed_meanwhile() {
+    play(setup(), async |cluster| {
+        let (admin, [checker]) = team(cluster, [ReadOnly]).await;
+        admin.write("plan", "a source").await.unwrap();
+        admin.write("plan", "another").await.unwrap();
+        let free = async {
+            let freed = admin.insist(async |space| space.compact().await).await.unwrap();
+            assert_ne!(freed, Default::default());
+        };
+        let check = check_around(cluster, &checker, free).await;
+        assert_eq!((check.damaged, check.bad_copies), (Vec::new(), 0));
+    });
+}
+
+#[test]
+fn a_check_finds_no_damage_in_what_was_saved_a_moment_ago() {
+    play(setup(), async |cluster| {
+        let (admin, []) = team(cluster, []).await;
+        let stale = all_stale(cluster);
+        let save = async {
+            cluster.world().sleep(STALENESS - secs(1)).await;
+            admin.write("plan", "a source").await.unwrap();
+        };
+        let check = admin.insist(async |space| space.check(false).await);
+        let check = tokio::join!(biased; check, save).0.unwrap();
+        assert_eq!((check.damaged, check.bad_copies), (Vec::new(), 0));
+        stale.release();
     });
 }

@@ -213,6 +213,9 @@ impl State {
         }
         if sequence > self.chains.get(self.me).head.sequence {
             update.rare.push("a restored disk read its own later manifests");
+            if let Ok(None) = update.tx.get::<u64>(&Table::Forgotten.key(())) {
+                update.tx.put(Table::Forgotten.key(()), &self.chains.get(self.me).head.sequence);
+            }
             if self.chains.saved < self.chains.get(self.me).head.sequence {
                 self.chains.strand(&mut update.tx);
                 update.standing_changed = true;
