@@ -10,7 +10,7 @@ use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, Versio
 use cranny_format::{DeviceId, DocPath, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Item, Result, Selection, SkipReason, disk::Stamp};
+use crate::{Item, Result, Selection, SkipReason, backup::Sighted, disk::Stamp};
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
 const RECORDS: u8 = 0x80;
@@ -21,6 +21,7 @@ pub const HORIZONS: u8 = 0x84;
 const FAILURES: u8 = 0x85;
 const ADOPTING: u8 = 0x86;
 const FOLLOWED_AT: u8 = 0x87;
+const SIGHTED: u8 = 0x88;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -231,6 +232,15 @@ impl Index {
         Ok(false)
     }
 
+    pub fn sighted(&self) -> Result<Sighted> {
+        Ok(self.get(&[SIGHTED])?.unwrap_or_default())
+    }
+
+    pub fn set_sighted(&self, sighted: &Sighted) -> Result<()> {
+        let row = (!sighted.is_empty()).then(|| encode(sighted));
+        Ok(self.0.write([(vec![SIGHTED], row)].into(), !sighted.is_empty())?)
+    }
+
     pub fn selection(&self) -> Result<Option<Selection>> {
         self.get(&[SELECTION])
     }
@@ -242,7 +252,7 @@ impl Index {
     /// Forgets everything, so that the files are adopted afresh.
     pub fn clear(&self) -> Result<()> {
         let mut batch = Batch::new();
-        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES, FOLLOWED_AT] {
+        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES, FOLLOWED_AT, SIGHTED] {
             self.scan(&[table], |(key, _)| {
                 batch.insert(key, None);
                 Ok(())

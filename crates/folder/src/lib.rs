@@ -13,6 +13,7 @@
 
 mod adoption;
 mod api;
+mod backup;
 mod carry;
 mod choose;
 mod content;

@@ -55,5 +55,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The largest file that is merged line by line. Comparing lines is quadratic at worst.
 pub const MERGE_BYTES_MAX: u64 = 1 << 20;
 
+/// The most unsaved files that the index notes. A larger change is an import, and would pay for it.
+pub const SIGHTED_PATHS_MAX: usize = 1_000;
+
 /// The most queued paths that a status names.
 pub const LISTED_PATHS_MAX: usize = 100;

@@ -13,6 +13,7 @@ use cranny_format::DocPath;
 use crate::{
     Error, Event, Item, Result, SkipReason,
     adoption::Adoption,
+    backup,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
@@ -54,6 +55,12 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     }
     if resumed || !loaded || scopes.contains(&None) {
         survey_all(shared, &tree, acting)?;
+        if !shared.state.lock().is_mended && shared.space.is_caught_up() {
+            if backup::mend(shared, &tree)? {
+                survey_all(shared, &tree, acting)?;
+            }
+            shared.state.lock().is_mended = true;
+        }
     } else if looks_again {
         survey_disk(shared, &tree)?;
         survey_some(shared, &tree, scopes)?;
@@ -129,10 +136,10 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
                 shared.index.set_revived(&path, None)?;
             }
         }
-        let failures = shared.index.failures()?;
+        let (failures, sighted) = (shared.index.failures()?, shared.read_sighted()?);
         let (is_adopting, former) = (shared.index.is_adopting()?, tally::former(&shared.root));
         let mut state = shared.state.lock();
-        (state.failures, state.former) = (failures, former);
+        (state.failures, state.former, state.sighted) = (failures, former, sighted);
         state.adoption = if is_adopting { Adoption::Going(Arc::default()) } else { Adoption::Over };
         drop(state);
         let status = shared.space.status();

@@ -114,6 +114,8 @@ impl Round<'_> {
             all.append(&mut cases);
         }
         self.examiner.brake_overwrites(&mut all)?;
+        // It is only a hint, and a full disk must not keep the changes from being counted.
+        let _ = self.shared.note_sighted(&all);
         Ok(all)
     }
 

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     adoption::Adoption,
+    backup::Sighted,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
     disputes::Merges,
     examine::Case,
@@ -63,6 +64,9 @@ pub struct State {
     pub shuffles: Shuffles,
     pub overwrites: Overwrites,
     pub adoption: Adoption,
+    /// Whether this run has made the index fit a disk that may be a backup.
+    pub is_mended: bool,
+    pub sighted: Sighted,
     /// The tally that an earlier enrolment left in the folder.
     pub former: HashSet<Fingerprint>,
     pub wishes: HashMap<DocPath, Wish>,
@@ -142,6 +146,8 @@ impl State {
             shuffles: Shuffles::default(),
             overwrites: Overwrites::default(),
             adoption: Adoption::default(),
+            is_mended: false,
+            sighted: Sighted::new(),
             former: HashSet::new(),
             wishes: HashMap::new(),
             accepted: HashSet::new(),

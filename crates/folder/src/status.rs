@@ -83,6 +83,7 @@ impl State {
                 || self.touches.deadline.is_some()
                 || self.has_unlisted
                 || self.has_doubts()
+                || self.may_have_forgotten()
                 || self.drivers > 0 && self.only_looked.is_some())
     }
 }

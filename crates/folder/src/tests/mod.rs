@@ -1,5 +1,6 @@
 //! Real directories and the real engine, on simulated stores and time.
 
+mod backups;
 mod basics;
 mod choices;
 mod in_use;

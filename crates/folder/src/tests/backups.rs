@@ -1,0 +1,176 @@
+//! Changes on a disk that was restored from a backup, made before its device has caught up.
+
+use std::process::Command;
+
+use cranny_sim::DiskImage;
+
+use super::*;
+
+/// A device's disk and its folder.
+struct Backup(DiskImage, TempDir);
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+impl Desk {
+    fn back_up(&self) -> Backup {
+        let place = scratch();
+        copy(&self.at(""), &place.path().join("folder"));
+        Backup(self.machine.snapshot(), place)
+    }
+
+    /// Leaves the device switched off. Every file gets a new inode.
+    fn restore(&self, Backup(image, place): Backup) {
+        self.machine.restore(image);
+        self.remove("");
+        copy(&place.path().join("folder"), &self.place.path().join("folder"));
+    }
+
+    fn shows(&self, files: &[(&str, &str)]) {
+        let files = files.iter().map(|(name, text)| (name.to_string(), text.to_string()));
+        assert_eq!(self.tree(), files.collect());
+    }
+}
+
+async fn start_and_expect(a: &mut Desk, b: &Desk, files: &[(&str, &str)]) {
+    a.restart().await;
+    sync_all(&[a, b]).await;
+    a.shows(files);
+    b.shows(files);
+}
+
+#[test]
+fn a_file_whose_first_save_is_forgotten_keeps_its_new_name() {
+    with_two(async |a, b| {
+        a.write("draft", "story");
+        let backup = a.back_up();
+        a.write("later", "notes");
+        sync_all(&[a, b]).await;
+        let doc = b.doc("draft");
+
+        a.restore(backup);
+        a.rename("draft", "final");
+        start_and_expect(a, b, &[("final", "story"), ("later", "notes")]).await;
+        assert_eq!(b.doc("final"), doc);
+    });
+}
+
+#[test]
+fn a_rename_follows_a_forgotten_edit_or_rename() {
+    with_two(async |a, b| {
+        a.write("edited", "1");
+        a.write("moved", "2");
+        sync_all(&[a, b]).await;
+        let docs = [b.doc("edited"), b.doc("moved")];
+        a.write("edited", "11");
+        a.rename("moved", "moved-once");
+        let backup = a.back_up();
+        sync_all(&[a, b]).await;
+
+        a.restore(backup);
+        a.rename("edited", "renamed");
+        a.rename("moved-once", "moved-twice");
+        start_and_expect(a, b, &[("renamed", "11"), ("moved-twice", "2")]).await;
+        assert_eq!([b.doc("renamed"), b.doc("moved-twice")], docs);
+    });
+}
+
+#[test]
+fn a_rename_with_a_new_inode_keeps_its_document_and_a_colleagues_edit() {
+    with_two(async |a, b| {
+        a.write("draft", "1");
+        sync_all(&[a, b]).await;
+        let backup = a.back_up();
+        b.write("draft", "22");
+        b.sync().await;
+
+        a.restore(backup);
+        a.rename("draft", "final");
+        start_and_expect(a, b, &[("final", "22")]).await;
+    });
+}
+
+#[test]
+fn files_that_the_backup_had_seen_can_be_deleted_and_edited() {
+    with_two(async |a, b| {
+        a.write("old", "1");
+        sync_all(&[a, b]).await;
+        for (name, text) in [("old", "11"), ("deleted", "2"), ("edited", "3")] {
+            a.write(name, text);
+        }
+        a.scan().await.unwrap();
+        let backup = a.back_up();
+        sync_all(&[a, b]).await;
+
+        a.restore(backup);
+        a.remove("old");
+        a.remove("deleted");
+        a.write("edited", "33");
+        start_and_expect(a, b, &[("edited", "33")]).await;
+    });
+}
+
+#[test]
+fn a_deletion_of_a_forgotten_file_is_not_called_saved() {
+    with_two(async |a, b| {
+        a.write("deleted", "1");
+        a.scan().await.unwrap();
+        let backup = a.back_up();
+        sync_all(&[a, b]).await;
+
+        a.restore(backup);
+        a.remove("deleted");
+        a.restart().await;
+        let status = a.scan().await.unwrap();
+        assert!(status.scanning || status.queued == 1, "{status:?}");
+        a.space().refresh().await.unwrap();
+        assert_eq!(a.scan().await.unwrap().queued, 1);
+        start_and_expect(a, b, &[]).await;
+    });
+}
+
+#[test]
+fn an_untouched_file_of_a_forgotten_save_is_not_new_work() {
+    with_two(async |a, b| {
+        for (name, text) in [("edited", "1"), ("deleted", "2"), ("moved", "3")] {
+            a.write(name, text);
+        }
+        let backup = a.back_up();
+        sync_all(&[a, b]).await;
+        b.write("edited", "11");
+        b.remove("deleted");
+        a.rename("moved", "elsewhere");
+        sync_all(&[a, b]).await;
+
+        a.restore(backup);
+        start_and_expect(a, b, &[("edited", "11"), ("elsewhere", "3")]).await;
+    });
+}
+
+#[test]
+fn what_was_done_after_the_backup_stays_done() {
+    with_two(async |a, b| {
+        a.write("moved", "1");
+        a.write("copied", "2");
+        sync_all(&[a, b]).await;
+        a.write("unsaved", "3");
+        a.scan().await.unwrap();
+        let backup = a.back_up();
+        a.rename("moved", "elsewhere");
+        copy(&a.at("copied"), &a.at("copy"));
+        a.rename("unsaved", "saved");
+        sync_all(&[a, b]).await;
+
+        a.restore(backup);
+        a.rename("copied", "original");
+        let files = [
+            ("elsewhere", "1"),
+            ("original", "2"),
+            ("copy", "2"),
+            ("unsaved", "3"),
+            ("saved", "3"),
+        ];
+        start_and_expect(a, b, &files).await;
+    });
+}
