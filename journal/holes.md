@@ -118,6 +118,9 @@ requests makes a seed draw another run.
 | A write missed one store, and another was put back from a backup. So was its writer, which read those two and wrote over the last copy (seeds 770044403 and 770077887). | delivery | A disk that knows it is a backup reads its log on every home. Any other asks those that answer. |
 | A joiner had no share on a home that was out, and never believed that home's "not found". When another went, it could find no grants (seed 770087327). When one lost its disk, it was locked out. | delivery | Its pickup names only the two homes that were up. |
 | A forwarder was lost after it had carried an upload, and before it deleted the old copies. | revocation | An admin that reads the carried manifest deletes them too. |
+| A full store's compaction deleted garbage and could not say so. A change of keys then held the drop up, and the versions stayed listed. | retention | The drop is queued first, and only a store that refused loses its copies before it is saved. |
+| A reader was paused between its last look for a new epoch and its last look for a blob, which had moved by then. | retention | It asks the epochs in order, S apart, and looks for a new one afterwards. So does a rescuer. |
+| A sleeper took a manifest that was waiting beyond a closing for one that the closing lacked, and noted a fork. It then kept a closing that the others had replaced, and inherited pages that they had freed. | delivery | Only applied manifests are witnesses. A closer writes the archive anew if any page of it is freed. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record.
 
@@ -201,6 +204,10 @@ queued record from being saved later.
 that becomes an admin later has none. Restating the database needs only the signed manifests that
 bear on membership. Trimming now takes the same path, so ordinary runs exercise it.
 
+**Making room.** Saving the drop before any deletion would be exact, and needs room: a ballast object to delete
+first. That fails where a store is over its quota by more than the ballast, and the space would then be stuck
+for good, since adding a store takes a put too. So garbage still goes first, from as few stores as will do.
+
 **A wrong guess.** A joiner that never caught up looked like one that always asked the same two
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
 ranked the third store last on purpose, for lacking its share.
@@ -231,9 +238,9 @@ These remain, and none follows from the stores.
   first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
   that has them is out as well, it writes over them. That takes two failed homes at once.
-- **A compaction of a full store** deletes garbage before it can say so. If a change of keys then holds the
-  next compaction up, those superseded versions stay listed and cannot be read (`faults`, seed 9100108 at ee34286).
-- **With honest faults,** at ee34286 and untraced: a sleeper that has just woken finds a blob missing (9101924), a
+- **Garbage that lay only on full stores** stays listed on other devices if the admin that deleted it is lost or
+  restored before those take a put. The next compaction by any admin drops it.
+- **With honest faults,** at ee34286 and untraced: a
   fork holds news up (9102144), and a device is revoked that nobody named (9102600).
 - **A file that is renamed on a restored disk,** which has forgotten that it saved the file, gets its old name back,
   and `status` says `SAFE` (`lost-disks --seed 90417` with the real program, four runs of four).

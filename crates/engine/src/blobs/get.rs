@@ -58,30 +58,52 @@ impl Space {
         if let Some(plain) = search.finish().await? {
             return Ok(plain);
         }
-        // Reads that overlap could pass a blob as it moves, so these go one after another.
-        let found = self.find_blob(row, blob, true, Traffic::Content).await?;
+        let found = self.trace_blob(row, blob, Traffic::Content).await?;
         found.map(|(_, plain)| plain).ok_or_else(|| {
             self.claims.note_damaged([blob.upload]);
             Error::Missing
         })
     }
 
-    /// Looks once in each epoch that should hold a blob, and with `everywhere` in all others too.
+    /// Looks once in each epoch that could hold a blob. It can pass one that is on the move.
     pub(crate) async fn find_blob(
         &self,
         row: &UploadRow,
         blob: BlobId,
-        everywhere: bool,
         traffic: Traffic,
     ) -> Result<Option<(EpochId, Bytes)>> {
-        let epochs = self.with(|state| {
-            let mut epochs = state.holders(row);
-            if everywhere {
-                epochs.extend(state.unlikely_holders(row));
-            }
-            epochs
-        });
+        let epochs = self.with(|state| state.epochs_to_search(row, true));
         self.read_first(epochs, row, blob, traffic).await
+    }
+
+    /// Follows a blob that was put at least S ago. `None` proves that it is lost, however this
+    /// device was held up meanwhile.
+    ///
+    /// A blob leaves an epoch only for a later one, where it may take S to show. So the epochs are
+    /// asked from the lowest up, S apart, and again if a new one has begun by the end.
+    pub(crate) async fn trace_blob(
+        &self,
+        row: &UploadRow,
+        blob: BlobId,
+        traffic: Traffic,
+    ) -> Result<Option<(EpochId, Bytes)>> {
+        loop {
+            let (top, legs) = self.with(|state| (state.standing.top.id(), state.trail_of(row)));
+            let mut result = Ok(None);
+            for (passed, leg) in legs.into_iter().enumerate() {
+                if passed > 0 && result.is_ok() {
+                    self.clock().sleep(self.staleness()).await;
+                }
+                match self.read_first(leg, row, blob, traffic).await {
+                    Ok(None) => {}
+                    Err(error) => result = Err(error),
+                    found => return found,
+                }
+            }
+            if self.recheck_epoch().await?.epoch.id() == top {
+                return result;
+            }
+        }
     }
 
     /// Fetches a blob from the first of `epochs` that has it.
@@ -275,6 +297,18 @@ impl State {
         epochs.sort_by_key(|epoch| row.epochs.first().is_some_and(|put_in| epoch < put_in));
         epochs.extend(everywhere.then(|| self.unlikely_holders(row)).into_iter().flatten());
         epochs
+    }
+
+    /// Every epoch in which a blob could lie, lowest first, split before each that it could be
+    /// entering now.
+    fn trail_of(&self, row: &UploadRow) -> Vec<Vec<EpochId>> {
+        let mut epochs = self.epochs_to_search(row, true);
+        epochs.sort();
+        let takes_copies = |id: &EpochId| {
+            self.standing.open.contains(id)
+                || self.epochs.strata[id].receives_moves && !self.standing.emptied.contains(id)
+        };
+        epochs.chunk_by(|_, next| !takes_copies(next)).map(<[_]>::to_vec).collect()
     }
 
     /// The epochs beyond [`Self::holders`] in which a blob could lie, newest first.

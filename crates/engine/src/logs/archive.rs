@@ -28,6 +28,7 @@ use crate::{
         facts::raise,
         forks::Comparison,
         snapshot,
+        uploads::UploadRow,
     },
     tables::{self, Table},
 };
@@ -153,13 +154,14 @@ impl Space {
         if !self.missed_manifests()?.is_empty() {
             return Err(Error::Waiting("some changes are being published again"));
         }
-        let (mut closing, inherited, trim) = self.with(|state| {
+        let (mut closing, inherited, is_trim_due) = self.with(|state| {
             (
                 state.blank_closing(below),
                 state.archive.current.values().cloned().collect::<Vec<_>>(),
                 state.local.trim,
             )
         });
+        let trim = is_trim_due || self.has_freed_pages(&inherited)?;
         self.add_closed_logs(&mut closing)?;
         let mut writer = LayerWriter::new(self);
         let mut kept = BTreeSet::<UploadId>::new();
@@ -205,6 +207,18 @@ impl Space {
             self.put_spare_closing(&entry).await?;
         }
         self.read_closings().await
+    }
+
+    /// Whether a compactor has freed pages of these closings, having found that it did not need them.
+    fn has_freed_pages(&self, closings: &[Arc<Closing>]) -> Result<bool> {
+        let layers = closings.iter().flat_map(|closing| &closing.layers);
+        for upload in layers.flat_map(|layer| &layer.uploads) {
+            let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(upload.id))?;
+            if row.is_some_and(|row| !row.freed.is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A manifest as an archive holds it, unless it lies beyond `heads`.

@@ -89,6 +89,19 @@ impl Space {
         if self.writer.putting.try_lock().is_ok() || self.with(unsaved) > 1 {
             self.flush().await?;
         }
+        self.enqueue(draft, then).await?;
+        let mut handover = Handover(Some(self));
+        self.flush().await?;
+        handover.0 = None;
+        Ok(())
+    }
+
+    /// Commits a manifest to this device's chain and outbox, and puts nothing. The caller has settled.
+    pub(crate) async fn enqueue(
+        &self,
+        draft: impl FnOnce(&State) -> Result<Draft>,
+        then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
+    ) -> Result<()> {
         self.hold_epoch().await?;
         let first = self.update(|state, update| {
             let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
@@ -105,9 +118,6 @@ impl Space {
             then(state, update).map(|()| next)
         })?;
         self.writer.first_sequence.lock().get_or_insert(first);
-        let mut handover = Handover(Some(self));
-        self.flush().await?;
-        handover.0 = None;
         Ok(())
     }
 

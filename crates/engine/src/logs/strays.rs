@@ -173,7 +173,12 @@ impl Space {
                 old_copies.extend(closed_holders(None).into_iter().map(sites));
                 continue;
             }
-            let Some((from, plain)) = self.find_blob(&row, blob, true, Traffic::Move).await? else {
+            let mut found = self.find_blob(&row, blob, Traffic::Move).await?;
+            // Another device may be rescuing it too, and a version that looks lost is undone.
+            if found.is_none() && is_whole && row.complete.is_some() {
+                found = self.trace_blob(&row, blob, Traffic::Move).await?;
+            }
+            let Some((from, plain)) = found else {
                 is_whole &= row.complete.is_none();
                 continue;
             };

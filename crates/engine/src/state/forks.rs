@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -271,7 +272,7 @@ fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, chain: &Chain) -> Result<Opt
     let (first, mut span) = (chain.archived.saturating_add(1), 1_u64);
     loop {
         let start = chain.head.sequence.saturating_sub(span).max(first);
-        let latest = latest_trace_from(db, device, start)?;
+        let latest = latest_trace_in(db, device, start..=chain.head.sequence)?;
         if latest.is_some() || start == first {
             return Ok(latest);
         }
@@ -279,15 +280,19 @@ fn latest_trace(db: &Arc<dyn Db>, device: DeviceId, chain: &Chain) -> Result<Opt
     }
 }
 
-fn latest_trace_from(
+/// Manifests beyond the head are only waiting for their turn, and no closing need hold them.
+fn latest_trace_in(
     db: &Arc<dyn Db>,
     device: DeviceId,
-    first: u64,
+    applied: RangeInclusive<u64>,
 ) -> Result<Option<(u64, Trace)>> {
-    let (start, mut latest) = (Table::Manifest.key((device, first)), None);
+    let (start, mut latest) = (Table::Manifest.key((device, *applied.start())), None);
     for row in tables::rows_from(db, start, &Table::Manifest.key(device)) {
         let signed = tables::parse::<ManifestRow>(&row?.1)?.signed;
         let manifest = signed.unverified()?;
+        if !applied.contains(&manifest.sequence) {
+            break;
+        }
         let trace = manifest.facts.iter().find_map(|fact| match fact {
             Fact::Version(version) => Some(version_trace(version.doc, version.id)),
             other => other.is_membership().then(|| Trace::Proof(signed.hash())),

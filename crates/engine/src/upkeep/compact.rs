@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId,
+    DeviceId, DocId, StoreId,
     document::{BlobId, UploadId},
     enrolment::Role,
     epoch::EpochId,
@@ -65,6 +65,15 @@ struct Survey {
 }
 
 impl Survey {
+    /// The manifests that drop the garbage, each with the number of its versions.
+    fn drops(&self) -> impl Iterator<Item = (Draft, u64)> {
+        self.census.garbage.chunks(VERSIONS_PER_MANIFEST).map(|batch| {
+            let versions = batch.iter().map(|version| (version.doc, version.id)).collect();
+            let drop = Fact::Drop { versions, seen: self.seen.clone() };
+            (Draft::from(vec![drop]), batch.len() as u64)
+        })
+    }
+
     fn unneeded_blobs(&self) -> Vec<(&UploadRow, BlobId)> {
         let blobs = self.uploads.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
         let is_unneeded = |(row, blob): &(&UploadRow, BlobId)| {
@@ -80,14 +89,13 @@ impl Space {
     pub async fn compact(&self) -> Result<Compaction> {
         let _alone = self.duties.compacting.lock().await;
         self.abandon_uploads()?;
-        let mut result = Compaction::default();
-        match self.compact_in_order(&mut result).await {
-            Err(error) if error.is_full() => {
-                self.reach.rare("a full store was compacted");
-                self.make_room(&mut result).await?;
-                self.compact_in_order(&mut result).await?;
-            }
-            outcome => outcome?,
+        let (mut result, mut relieved) = (Compaction::default(), BTreeSet::new());
+        while let Err(error) = self.compact_in_order(&mut result).await {
+            let Some(store) = self.full_store(&error).filter(|it| relieved.insert(*it)) else {
+                return Err(error);
+            };
+            self.reach.rare("a full store was compacted");
+            self.make_room(store, &mut result).await?;
         }
         Ok(Compaction { held: self.held_garbage()?, ..result })
     }
@@ -162,17 +170,15 @@ impl Space {
         }
         self.close_older_epochs().await?;
         let survey = self.survey(self.view_of(self.me)?)?;
-        for batch in survey.census.garbage.chunks(VERSIONS_PER_MANIFEST) {
-            let versions = batch.iter().map(|version| (version.doc, version.id)).collect();
-            let draft = Draft::from(vec![Fact::Drop { versions, seen: survey.seen.clone() }]);
+        for (draft, versions) in survey.drops() {
             let count = |_: &mut _, _: &mut _| {
-                result.versions_dropped += batch.len() as u64;
+                result.versions_dropped += versions;
                 Ok(())
             };
             self.publish_with(|_| Ok(draft), count).await?;
         }
         for batch in survey.unneeded_blobs().chunks(BLOBS_PER_MANIFEST) {
-            self.delete_blobs(batch, result).await?;
+            self.delete_blobs(batch, None, result).await?;
             self.publish_freed(batch, survey.top).await?;
             for size in batch.iter().filter_map(|(row, blob)| row.blob_size(blob.index)) {
                 result.add_blob(size);
@@ -197,10 +203,17 @@ impl Space {
         })
     }
 
-    /// Deletes garbage from stores that have no room to be told of it first. Garbage stays garbage, so
-    /// all that this risks is old versions that are listed and cannot be read, until the
-    /// stores take puts again.
-    async fn make_room(&self, result: &mut Compaction) -> Result<()> {
+    /// The store whose want of room has caused an error.
+    fn full_store(&self, error: &Error) -> Option<StoreId> {
+        let Error::Unavailable { url, .. } = error else { return None };
+        let named = self.stores().into_iter().find(|store| store.url == *url);
+        named.filter(|_| error.is_full()).map(|store| store.id)
+    }
+
+    /// Deletes garbage from one store that has no room to be told of it first. The drop is queued
+    /// before, so it is saved as soon as the stores take a put, whatever has happened by then. Until
+    /// then the other stores keep their copies.
+    async fn make_room(&self, store: StoreId, result: &mut Compaction) -> Result<()> {
         self.settle().await?;
         self.catch_up().await?;
         let mut abandoned = Vec::new();
@@ -210,17 +223,24 @@ impl Space {
         // One may have been finished just as the list was read.
         abandoned.retain(|row| row.complete.is_none());
         let blobs = abandoned.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
-        self.delete_blobs(&Vec::from_iter(blobs), result).await?;
+        self.delete_blobs(&Vec::from_iter(blobs), Some(store), result).await?;
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
         // This device needs no published view to know what it will not build on.
         let view = if self.claims.is_reusing() { self.view_of(self.me)? } else { self.heads() };
         let survey = self.survey(view)?;
-        if !survey.census.garbage.is_empty() {
-            self.edit_local(|local| local.compacted_at = UNFINISHED)?;
+        for (draft, versions) in survey.drops() {
+            let note = |state: &mut State, update: &mut _| {
+                state.edit_local(update, |local| {
+                    (local.compacted_at, local.trim) = (UNFINISHED, true)
+                });
+                Ok(())
+            };
+            self.enqueue(|_| Ok(draft), note).await?;
+            result.versions_dropped += versions;
         }
-        self.delete_blobs(&survey.unneeded_blobs(), result).await
+        self.delete_blobs(&survey.unneeded_blobs(), Some(store), result).await
     }
 
     /// Finds the garbage, given this device's own view.
@@ -278,10 +298,11 @@ impl Space {
     }
 
     /// Deletes blobs, and adds to `result` those of unfinished uploads that were there. No record
-    /// gives their sizes.
+    /// gives their sizes. Those of finished uploads can go from `only` one store.
     async fn delete_blobs(
         &self,
         blobs: &[(&UploadRow, BlobId)],
+        only: Option<StoreId>,
         result: &mut Compaction,
     ) -> Result<()> {
         let holders = |row| self.with(|state| state.holders(row));
@@ -290,14 +311,15 @@ impl Space {
             .flat_map(|(row, blob)| holders(row).into_iter().map(move |it| (*row, *blob, it)));
         let deletions = sites.map(|(row, blob, epoch)| async move {
             let layout = Layout::new(&self.stratum(epoch), blob);
+            let mut stores = layout.stores.clone();
             let found = match row.complete {
                 None => self.stored_size(&layout, row, blob).await,
-                Some(_) => None,
+                Some(_) => {
+                    stores.retain(|store| only.is_none_or(|only| only == *store));
+                    None
+                }
             };
-            self.reach
-                .delete_all(&layout.stores, layout.name(), Traffic::Move)
-                .await
-                .map(|()| found)
+            self.reach.delete_all(&stores, layout.name(), Traffic::Move).await.map(|()| found)
         });
         let found = try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
         found.into_iter().flatten().for_each(|size| result.add_blob(size));

@@ -1,4 +1,4 @@
-//! A thief destroys pages of the archive.
+//! Which pages of the archive are read and kept, and what happens when a thief destroys some.
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
@@ -68,5 +68,30 @@ fn a_joiner_reads_the_whole_one_of_two_concurrent_closings_while_no_admin_is_onl
         cluster.world().sleep(secs(30)).await;
         joiner.start();
         assert_catches_up(cluster, &joiner).await;
+    });
+}
+
+#[test]
+fn a_sleeper_takes_no_later_manifest_for_a_fork() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, author, writer]) = team(cluster, [Admin, Admin, Writer]).await;
+        author.write("read", "").await.unwrap();
+        let close_epoch = async |admin: &Node, role| {
+            admin.space().set_role(writer.id(), role).unwrap();
+            cluster.world().sleep(secs(60)).await;
+        };
+        close_epoch(&ana, ReadOnly).await;
+        ben.sync().await.unwrap();
+        ben.crash();
+        author.write("archived", "").await.unwrap();
+        close_epoch(&ana, Writer).await;
+        author.write("beyond the closing", "").await.unwrap();
+        ben.start();
+        sees(cluster, &ben, "beyond the closing").await;
+        writer.sync().await.unwrap();
+        // A closing that names a fork has everyone read its pages.
+        let pages = on(cluster, Action::Watch, (&writer, Verb::Get), is_content);
+        close_epoch(&ben, ReadOnly).await;
+        assert_eq!(pages.caught(), []);
     });
 }

@@ -261,3 +261,40 @@ fn a_repack_never_undoes_a_deletion_or_conflicts_with_an_edit() {
         });
     }
 }
+
+#[test]
+fn what_a_full_store_gave_up_is_dropped_though_the_keys_change_first() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let old = admin.write("plan", "old").await.unwrap();
+        admin.write("plan", "new").await.unwrap();
+        writer.sync().await.unwrap();
+        cluster.store(0).fail_with(Full);
+        assert!(admin.compact().await.unwrap_err().is_full());
+        assert_eq!(admin.space().revision(old).unwrap(), None);
+        admin.space().set_role(writer.id(), ReadOnly).unwrap();
+        cluster.store(0).start();
+        until(cluster, "it is saved", || {
+            admin.space().status().saved == admin.space().status().written
+        })
+        .await;
+        writer.sync().await.unwrap();
+        assert_eq!(writer.space().revision(old).unwrap(), None);
+    });
+}
+
+#[test]
+fn a_store_with_room_keeps_the_garbage_until_its_drop_is_saved() {
+    play(Setup { stores: 2, ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let old = admin.write("plan", "old").await.unwrap();
+        admin.write("plan", "new").await.unwrap();
+        writer.sync().await.unwrap();
+        let backup = admin.snapshot();
+        cluster.store(0).fail_with(Full);
+        assert!(admin.compact().await.unwrap_err().is_full());
+        cluster.world().sleep(STALENESS).await;
+        admin.restore(backup);
+        assert_eq!(writer.read_version(old).await.unwrap(), b"old");
+    });
+}

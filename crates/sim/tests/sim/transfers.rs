@@ -184,3 +184,26 @@ fn a_move_takes_an_upload_that_is_under_way_from_its_file() {
         assert!(read(&admin, version).await == film());
     });
 }
+
+#[test]
+fn a_read_that_sleeps_through_a_move_finds_its_file() {
+    for pause_at_ms in (2000..3200).step_by(200) {
+        let profile = StoreProfile { stale_chance: 0.0, ..setup().profile };
+        play(Setup { profile, ..setup() }, async |cluster| {
+            let (admin, [reader, laptop]) = team(cluster, [Writer, Writer]).await;
+            reader.start_idle();
+            reader.opened().await.unwrap();
+            on(cluster, Action::Stale, (&reader, Verb::Get), is_content);
+            admin.write("plan", "secret").await.unwrap();
+            reader.call(async |space| space.read_news().await).await.unwrap();
+            let meanwhile = async {
+                cluster.world().sleep(Duration::from_millis(pause_at_ms)).await;
+                reader.machine().pause();
+                revoke(&admin, &laptop).await;
+                reader.machine().resume();
+            };
+            let (read, ()) = tokio::join!(biased; reader.read("plan"), meanwhile);
+            assert_eq!(read.unwrap(), b"secret");
+        });
+    }
+}

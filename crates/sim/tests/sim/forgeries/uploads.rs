@@ -1,15 +1,17 @@
-//! A stolen writer claims an upload that another device has reserved, and is read first.
+//! A stolen device speaks for an upload that is not its own.
 
 use cranny_format::{
     Hash,
     document::{Upload, UploadId},
     enrolment::Role,
-    manifest::Fact,
+    manifest::{Fact, LogEntry},
 };
 use cranny_sim::{Action, Verb};
 
 use super::{Forger, last, revoke_stolen, theft};
-use crate::script::{log_of, named, on, revoke, secs, team};
+use crate::script::{
+    epoch, epoch_key, is_content, log_of, lose, named, on, revoke, secs, sees, team,
+};
 
 /// Lets the thief say something of the reservation that a writer keeps for its next save.
 fn squat(claim: impl Fn(UploadId, Fact) -> Vec<Fact>) {
@@ -51,5 +53,31 @@ fn a_thief_cannot_finish_anothers_upload() {
         let Fact::Reserve { epoch, .. } = reservation else { unreachable!() };
         let blobs = vec![Hash::of(b"a lie")];
         vec![Fact::Upload(Upload { id, epochs: vec![epoch], size: 5, blobs })]
+    });
+}
+
+/// An honest compactor can do the same, if it and the closer disagree about a fork.
+#[test]
+fn a_closing_keeps_no_page_that_another_admin_has_freed() {
+    theft(async |cluster| {
+        let (admin, [other, writer]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        writer.write("plan", "").await.unwrap();
+        let pages = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        admin.space().set_role(writer.id(), Role::ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let key = epoch_key(&admin);
+        let closing = (0..).map(|position| key.log(admin.id(), position)).find_map(|place| {
+            let entry: LogEntry = place.open(cluster.store(0).peek(place.name).unwrap()).unwrap();
+            entry.manifest.unverified().unwrap().closing
+        });
+        let upload = closing.unwrap().layers.last().unwrap().uploads[0].id;
+        let freed = Fact::Freed { upload, blobs: vec![0], epoch: epoch(&admin) };
+        Forger::steal(cluster, &other).await.append(vec![freed], Vec::new()).await;
+        lose(cluster, &Vec::from_iter(pages.caught().iter().map(|put| put.name))).await;
+
+        admin.space().set_role(writer.id(), Role::Writer).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let joiner = cluster.begin_join(&admin, Role::Writer, false).await.unwrap();
+        sees(cluster, &joiner, "plan").await;
     });
 }
