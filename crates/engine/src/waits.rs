@@ -15,6 +15,8 @@ pub(crate) enum Wait {
     Drain,
     FinishJob,
     Forward,
+    /// A removed admin has been cut off.
+    HearOut,
     /// This admin has had no piece of the job to do.
     Idle,
     Job,

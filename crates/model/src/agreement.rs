@@ -23,7 +23,7 @@ const ALL_STORES: u8 = 0b111;
 /// Every admin that decides, decides the same.
 pub const AGREED: &str = "one value is decided";
 /// A fork is found by the look that precedes a closing.
-pub const CONFIRMED: &str = "no value is confirmed beside another that is decided";
+pub const CONFIRMED: &str = "no value is confirmed beside another that is published";
 
 /// Stands for the letter that announces a decision. Whoever reads one gives its own ballot up.
 const DECIDED: u64 = u64::MAX;
@@ -80,6 +80,7 @@ pub struct State {
     is_damaged: bool,
     /// Bit sets of values.
     decided: u8,
+    published: u8,
     confirmed: u8,
 }
 
@@ -92,6 +93,8 @@ pub enum Action {
     Read(usize, Vec<Vec<Letter<Vote<Value>>>>),
     /// It sends its first vote.
     Begin(usize),
+    /// Having decided, it puts its grants and its commit, under a lease that saw no rival's.
+    Publish(usize),
     /// Having decided, it says so, and puts its letters on every store.
     Spread(usize),
     /// It forgets everything.
@@ -108,6 +111,8 @@ struct Position {
     stores: u8,
     /// For each admin that is waiting, those that had when its wait began.
     sure: [u8; 4],
+    /// Whether it announces a decision whose drain is over, and has outlasted every earlier lease.
+    is_drained: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -227,11 +232,15 @@ impl Agreement {
                 }
                 Outcome::Outbid => {}
             },
-            // An admin whose last word accepts another value may have decided it.
+            // An admin whose last word accepts another value may have decided it. Its grants say.
             Admin::Confirming(value) => {
-                let mut last =
-                    view.iter().flat_map(|all| last_words(all)).filter_map(|it| it.value);
-                state.confirmed |= u8::from(last.all(|other| other == value)) << value;
+                let is_rival = |vote: &Vote<Value>| {
+                    let other = vote.value.filter(|other| *other != value);
+                    other.is_some_and(|it| vote.round == DECIDED || state.published & 1 << it != 0)
+                };
+                let has_rival = view.iter().flat_map(|all| last_words(all)).any(is_rival);
+                state.confirmed |= u8::from(!has_rival) << value;
+                state.mailboxes[me].last_mut().expect("it has announced").is_drained = true;
             }
             _ => unreachable!("only these read"),
         }
@@ -257,6 +266,7 @@ impl Model for Agreement {
             crashes,
             is_damaged: false,
             decided: 0,
+            published: 0,
             confirmed: 0,
         }]
     }
@@ -267,7 +277,7 @@ impl Model for Agreement {
                 _ if state.is_reading(me) => actions.extend(self.reads(state, me)),
                 Admin::Idle => actions.push(Action::Begin(me)),
                 Admin::Voting(..) => actions.push(Action::Ack(me)),
-                Admin::Decided(_) => actions.push(Action::Spread(me)),
+                Admin::Decided(_) => actions.extend([Action::Publish(me), Action::Spread(me)]),
                 _ => {}
             }
             if state.crashes > 0 && *admin != Admin::Idle {
@@ -300,10 +310,22 @@ impl Model for Agreement {
                 state.mailboxes.iter_mut().flatten().for_each(|position| position.sure[me] = 0);
                 self.read(&mut state, me, view);
             }
+            Action::Publish(me) => {
+                let Admin::Decided(value) = state.admins[me] else { return None };
+                let mut all = state.mailboxes.iter().flatten();
+                if all.any(|it| it.is_drained && it.stores & READ != 0) {
+                    return None;
+                }
+                state.published |= 1 << value;
+            }
             Action::Spread(me) => {
                 let Admin::Decided(value) = state.admins[me] else { return None };
                 let letters = vec![Some(Vote { round: DECIDED, value: Some(value) })];
-                state.mailboxes[me].push(Position { letters, stores: WRITTEN, sure: [0; 4] });
+                state.mailboxes[me].push(Position {
+                    letters,
+                    stores: WRITTEN,
+                    ..Position::default()
+                });
                 if self.keeps(Safeguard::Spread) {
                     state.mailboxes[me]
                         .iter_mut()
@@ -333,8 +355,7 @@ impl Model for Agreement {
                 state.decided.count_ones() <= 1 || case.damage == Some(Damage::Restored)
             }),
             Property::always(CONFIRMED, |_, state: &State| {
-                state.confirmed == 0
-                    || state.decided == state.confirmed && state.decided.count_ones() == 1
+                state.confirmed == 0 || (state.confirmed | state.published).count_ones() == 1
             }),
             Property::sometimes(
                 "the last admin's value is decided",

@@ -4,7 +4,10 @@
 //! is revoked in the middle of a ballot. Forks are never merged. Whoever sees one stops saving, until
 //! an admin that both sides trust follows one side with a [`Reset`].
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, Hash,
@@ -134,11 +137,26 @@ impl Chain {
     /// Each side's revocations, admissions and epochs are kept. `wish` holds the new epoch, and
     /// whatever else the signer wants changed.
     pub fn reset(&self, signer: DeviceId, rivals: &[&Self], wish: Rotation) -> Option<Self> {
+        self.reset_sparing(signer, rivals, wish, &BTreeMap::new())
+    }
+
+    /// The same, by a signer that has read these devices' sponsors' own word. None of them goes with
+    /// an admin that only signed it in, on a side that its revoker had not seen.
+    pub fn reset_sparing(
+        &self,
+        signer: DeviceId,
+        rivals: &[&Self],
+        wish: Rotation,
+        vouchers: &BTreeMap<DeviceId, DeviceId>,
+    ) -> Option<Self> {
         let (mut reset, mut rotation) = (Reset::default(), wish);
         for rival in rivals.iter().filter(|rival| !self.covers(rival)) {
             let base = self.first(self.shared_with(rival));
             self.keep_records(rival, &base, &mut reset);
             self.keep_rights(rival, base.roster(), &mut rotation);
+        }
+        for (device, sponsor) in vouchers {
+            spare(&mut rotation, (*device, *sponsor), rivals.iter().copied().chain([self]));
         }
         let ended = self.with(signer, Change::Reset(reset, rotation)).ok()?;
         rivals.iter().all(|rival| ended.covers(rival)).then_some(ended)
@@ -240,6 +258,24 @@ impl Chain {
 
     fn after(&self, count: usize) -> impl DoubleEndedIterator<Item = &Record> {
         self.records[count..].iter().map(|(_, record)| &**record)
+    }
+}
+
+/// Has a device answer to its sponsor alone in a reset, unless some side has revoked it.
+fn spare<'a>(
+    rotation: &mut Rotation,
+    (device, sponsor): (DeviceId, DeviceId),
+    sides: impl Iterator<Item = &'a Chain>,
+) {
+    let entries = Vec::from_iter(sides.filter_map(|side| side.roster.devices().get(&device)));
+    if entries.iter().any(|it| it.revoked.is_some() || !it.sponsors.contains(&sponsor)) {
+        return;
+    }
+    for signer in entries.iter().flat_map(|it| &it.sponsors).filter(|id| **id != sponsor) {
+        rotation.revoke.entry(*signer).and_modify(|spared| spared.extend([device]));
+    }
+    for admission in rotation.admit.iter_mut().filter(|it| it.device == device) {
+        admission.sponsors.retain(|id| *id == sponsor);
     }
 }
 

@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::mail::Peer;
 use crate::{
-    Error, Result, Space, Traffic, logs::read_commit, reach::Need, state::State, tables::Table,
+    Error, Result, Space, Traffic, logs::read_commit, reach::Need, state::State,
     tasks::try_concurrently, waits::Wait,
 };
 
@@ -28,7 +28,7 @@ const ROTATING_AGAIN: Error = Error::Waiting("the keys are being changed again")
 
 impl State {
     /// The admins of the open epochs, less those that were removed and have been read for the last time.
-    fn open_peers(&self) -> BTreeSet<Peer> {
+    pub(super) fn open_peers(&self) -> BTreeSet<Peer> {
         let mut peers = self.peers();
         for epoch in self.open_records() {
             let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]);
@@ -56,8 +56,8 @@ impl Space {
         self.spread_mail(&self.with(State::open_peers)).await
     }
 
-    /// Hears of every chain that an admin may have decided, or that a device has saved under.
-    pub(crate) async fn look_for_rivals(&self) -> Result<()> {
+    /// Hears of every chain beside `epoch` that an admin has published, or a device has saved under.
+    pub(crate) async fn look_for_rivals(&self, epoch: EpochId) -> Result<()> {
         let is_kit = self.with(State::is_kit);
         let need = if is_kit { Need::Wary } else { Need::All };
         let reports = async {
@@ -66,8 +66,8 @@ impl Space {
                 false => Ok(()),
             }
         };
-        tokio::try_join!(biased; self.read_last_words(need), reports, self.look_for_twins_grants())
-            .map(drop)
+        let last_words = self.read_last_words(epoch, need);
+        tokio::try_join!(biased; last_words, reports, self.look_for_twins_grants()).map(drop)
     }
 
     /// Has this admin rotate again if its grants are overwritten, since then nothing has drained.
@@ -82,36 +82,16 @@ impl Space {
         Err(ROTATING_AGAIN)
     }
 
-    async fn read_last_words(&self, need: Need) -> Result<()> {
+    async fn read_last_words(&self, epoch: EpochId, need: Need) -> Result<()> {
         let _alone = self.admin.outboxes.lock().await;
-        let (peers, silent) = self.with(|state| {
-            let is_cut_off = |id: &DeviceId| state.cut_reaches(*id, |cut| cut.quorum);
-            (
-                state.open_peers(),
-                BTreeSet::from_iter(state.authority.roster().revoked().filter(is_cut_off)),
-            )
-        });
-        self.read_mail(&peers, need).await?;
-        // One that is cut off can no longer publish what it may have decided.
-        for peer in peers.iter().filter(|peer| !silent.contains(&peer.identity.id())) {
-            let mut inbox = self.inbox(peer)?;
-            self.update(|state, update| {
-                // A ballot on the chain's end may be under way, and is no rival.
-                let head = state.authority.own.head();
-                for records in inbox.votes.doubtful().filter(|it| it.after != head) {
-                    if let Some(branch) = state.branch_with(records, None) {
-                        state.hear_with_papers(update, branch, &records.papers)?;
-                    }
-                }
-                if !state.authority.is_forked && inbox.votes.doubtful().next().is_some() {
-                    inbox.votes.forget(|records| records.after != head);
-                    update.tx.put(self.row(Table::Inbox, peer), &inbox);
-                }
-                Ok(())
-            })?;
+        let peers = self.with(State::open_peers);
+        let mut gone = Vec::from_iter(peers.iter().map(|peer| peer.identity.id()));
+        gone.retain(|id| self.with(|state| state.is_silenced(*id)));
+        self.read_all_mail(&peers, need).await?;
+        for peer in &peers {
+            self.follow_up_votes(peer, epoch, need).await?;
         }
         // A thief could fork again after each reset. What it shows to devices, they report.
-        let gone = peers.iter().map(|peer| peer.identity.id()).filter(|id| silent.contains(id));
         self.update(|state, update| {
             state.authority.note(update, |notes| notes.last_read.extend(gone));
             Ok(())

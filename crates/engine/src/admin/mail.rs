@@ -269,6 +269,20 @@ impl Space {
 
     /// Reads the peers' mailboxes to their ends, and takes in the chains that they tell of.
     pub(super) async fn read_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
+        self.read_mail_but(peers, need, State::is_a_thiefs).await
+    }
+
+    /// The same, and also takes in the chains that go on by keys that are cut off.
+    pub(super) async fn read_all_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
+        self.read_mail_but(peers, need, |_, _| false).await
+    }
+
+    async fn read_mail_but(
+        &self,
+        peers: &BTreeSet<Peer>,
+        need: Need,
+        is_ignored: fn(&State, &Branch) -> bool,
+    ) -> Result<()> {
         let reads = peers.iter().map(|peer| async move {
             let mut inbox = self.inbox(peer)?;
             let letters = self.letters((peer, false), inbox.length, need).await?;
@@ -291,7 +305,7 @@ impl Space {
                     papers.extend(decided.papers);
                 }
                 if let Some(theirs) = theirs {
-                    if matches!(need, Need::All) || !state.is_a_thiefs(&theirs) {
+                    if !is_ignored(state, &theirs) {
                         state.hear_with_papers(update, theirs.clone(), &papers)?;
                     }
                     let is_rival =

@@ -4,11 +4,13 @@ mod ballots;
 mod last_look;
 mod mail;
 mod publish;
+mod sponsors;
+mod votes;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    Hash,
+    DeviceId, Hash,
     chain::Change,
     enrolment::Enrolment,
     manifest::{Chore, Fact},
@@ -37,6 +39,8 @@ pub(crate) struct Admin {
     is_rotating: Mutex<bool>,
     /// Whether it has read what earlier runs decided.
     has_recalled: Mutex<bool>,
+    /// The admins that it has listened to once since their cut-off.
+    heard_out: Mutex<BTreeSet<DeviceId>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
 }
@@ -85,12 +89,13 @@ impl State {
 impl Space {
     /// Takes the chain one step on, if it needs that and it is this admin's turn.
     pub(crate) async fn govern(&self) -> Result<Next> {
+        self.hear_sponsors().await?;
         if !self.owes_decision() {
             if self.recall_decisions().await? {
                 return Ok(Next::Again);
             }
             self.waits.reset_all(Wait::Decide);
-            return Ok(Next::Idle);
+            return self.hear_out_silenced().await;
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
         let step = 3 * self.staleness() + TAKEOVER_STEP;
@@ -153,6 +158,7 @@ impl Space {
             if self.with(|state| state.needs_rotation() && !state.knows_everyone()) {
                 self.catch_up().await?;
             }
+            self.hear_sponsors().await?;
             self.stop_older_programs().await?;
             let decision = self.decide(&mut outboxes, entrant);
             match self.with(State::rotation_due) {

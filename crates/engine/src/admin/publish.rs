@@ -9,8 +9,9 @@ use cranny_format::{
     chain::Commit,
     envelope::{unwrap, wrap},
     epoch::{Epoch, Grant, Offer},
-    keys::WrapKey,
+    keys::{Identity, WrapKey},
     manifest::Chore,
+    names::EpochKey,
     pickup::write_quorum,
 };
 
@@ -105,15 +106,38 @@ impl Space {
     /// and so probably over the other devices' too.
     pub(super) async fn were_grants_replaced(&self) -> Result<bool> {
         let Some((epoch, number)) = self.with(State::last_own_epoch) else { return Ok(false) };
-        let me = self.keys.identity();
-        let name = self.reach.pair(&self.keys, &me).grant(self.me, self.me, number);
-        let is_other = |bytes: bytes::Bytes| {
+        let keys = self.granted_keys(self.keys.identity(), number, &epoch.stratum.homes, Need::All);
+        Ok(keys.await?.iter().any(|key| *key != epoch.stratum.key))
+    }
+
+    /// Whether the signer of a chain's newest epoch has granted it to this admin.
+    pub(super) async fn is_granted(
+        &self,
+        branch: &Branch,
+        homes: &[StoreId],
+        need: Need,
+    ) -> Result<bool> {
+        let Some(epoch) = &branch.epoch else { return Ok(false) };
+        let issuer = branch.chain.history().signers.iter().find(|it| it.id() == epoch.issuer);
+        let Some(issuer) = issuer else { return Ok(false) };
+        let number = branch.roster().rotations()[&epoch.issuer];
+        Ok(self.granted_keys(*issuer, number, homes, need).await?.contains(&epoch.stratum.key))
+    }
+
+    /// The keys in one of an issuer's grants to this admin. The stores may hold more than one.
+    async fn granted_keys(
+        &self,
+        issuer: Identity,
+        number: u32,
+        homes: &[StoreId],
+        need: Need,
+    ) -> Result<Vec<EpochKey>> {
+        let name = self.reach.pair(&self.keys, &issuer).grant(issuer.id(), self.me, number);
+        let open = |bytes: bytes::Bytes| {
             let signed = unwrap::<Signed<Grant>>(&self.keys, name, &bytes).ok()?;
-            Some(signed.open(self.space, &me).ok()?.offer.key != epoch.stratum.key)
+            Some(signed.open(self.space, &issuer).ok()?.offer.key)
         };
-        let found =
-            self.reach.find(&epoch.stratum.homes, name, Need::All, Traffic::Control, is_other);
-        Ok(found.await?.values.contains(&true))
+        Ok(self.reach.find(homes, name, need, Traffic::Control, open).await?.values)
     }
 
     /// Whether papers have long been missing, and no admin is left that could bring them back. Waiting
@@ -125,11 +149,14 @@ impl Space {
         self.waited(Wait::Papers, epoch.id()) > PAPERS_PATIENCE && !self.with(has_help)
     }
 
-    /// Puts the commit of a chain's newest epoch, for as long as nothing follows that.
+    /// Puts the commit of a chain's newest epoch, for as long as nothing follows that or rivals it.
     pub(crate) async fn put_commit(&self, own: &Branch, everywhere: bool) -> Result<()> {
         let Some(epoch) = own.epoch.as_deref().cloned() else { return Ok(()) };
         let (id, stratum) = (epoch.id(), epoch.stratum.clone());
-        let cover = self.cover_while(move |state| state.authority.roster().epoch() == id).await?;
+        let stands = move |state: &State| {
+            state.authority.roster().epoch() == id && state.authority.notes.contested.is_empty()
+        };
+        let cover = self.cover_while(stands).await?;
         let place = stratum.key.commit();
         let commit =
             place.seal(&Commit { epoch, history: own.chain.history().clone() }, &mut self.rng());

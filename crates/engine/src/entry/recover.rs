@@ -127,7 +127,7 @@ impl Space {
             let epoch = self.top().id();
             let looked = async {
                 self.recheck_epoch().await?;
-                self.look_for_rivals().await?;
+                self.look_for_rivals(epoch).await?;
                 self.let_in(entrant).await
             };
             // The new device is in, and carries on from here whatever fails.

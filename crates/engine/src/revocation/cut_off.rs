@@ -56,6 +56,13 @@ impl State {
         owed.retain(|device| {
             self.can_cut(*device) && !self.cut_reaches(*device, |cut| cut.everywhere)
         });
+        if !owed.is_empty() && !self.unvouched().is_empty() {
+            owed.retain(|id| {
+                self.local.intents.contains_key(id)
+                    || self.standing.revocations.contains_key(id)
+                    || !self.authority.roster().is_in(*id)
+            });
+        }
         owed
     }
 

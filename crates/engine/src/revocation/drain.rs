@@ -115,7 +115,7 @@ impl Space {
         let old_logs = |state: &State| {
             state.open_logs().into_iter().filter(|(id, _)| below.contains(id)).collect()
         };
-        tokio::try_join!(biased; self.scan_all(old_logs, Need::All), self.look_for_rivals())?;
+        tokio::try_join!(biased; self.scan_all(old_logs, Need::All), self.look_for_rivals(epoch))?;
         // The looks may have shown a fork, or a device with a longer lease.
         if has_drained() && self.with(State::undrained).iter().any(|other| other.id() == epoch) {
             trace::drained(self.me, epoch);

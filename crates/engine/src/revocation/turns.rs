@@ -70,10 +70,8 @@ impl State {
         let mut askers = BTreeSet::from_iter(
             requests.map(|(author, _)| author).chain(sponsors).chain(publisher),
         );
-        // A fork that no commit shows may be known to this admin alone.
-        let knows_alone = self.authority.is_forked && self.authority.notes.contested.is_empty();
         if self.wants_rotation()
-            || knows_alone
+            || self.authority.has_hidden_side()
             || askers.contains(&self.me)
             || self.local.intents.keys().any(is_unmet)
         {

@@ -41,6 +41,8 @@ pub(crate) struct Authority {
     /// Whether no chain stands in for all the others.
     pub is_forked: bool,
     pub notes: Notes,
+    /// The devices whose sponsors' word this run has looked for.
+    pub sought: BTreeSet<DeviceId>,
     /// Set in a space of format 1, for as long as [`Self::own`] has no record.
     pub former: Option<Former>,
 }
@@ -86,7 +88,8 @@ impl Branch {
 
 impl Authority {
     pub fn new(own: Branch, notes: Notes) -> Self {
-        Self { own, granted: Vec::new(), told: Vec::new(), is_forked: false, notes, former: None }
+        let (granted, told, sought) = Default::default();
+        Self { own, granted, told, is_forked: false, notes, sought, former: None }
     }
 
     pub fn load(db: &dyn Db, space: SpaceId) -> Result<Self> {
@@ -123,7 +126,7 @@ impl Authority {
     }
 
     /// This chain and its rivals, less those that another of them covers. Every admin that has heard
-    /// of the same gets the same.
+    /// of the same gets the same. This chain's side comes first.
     pub fn sides(&self) -> Vec<Branch> {
         let mut sides: Vec<Branch> = Vec::new();
         let heard = self.granted.iter().chain(&self.told).filter(|_| self.is_forked);
@@ -136,7 +139,16 @@ impl Authority {
                 sides.push(branch.clone());
             }
         }
+        sides.sort_by_key(|side| side.chain.chain().length_at(self.own.head()).is_none());
         sides
+    }
+
+    /// Whether a fork has a side that no commit shows, so that this admin may be alone in knowing it.
+    pub fn has_hidden_side(&self) -> bool {
+        let is_shown = |it: &Branch| {
+            self.granted.iter().any(|commit| commit.chain.chain().length_at(it.head()).is_some())
+        };
+        self.is_forked && (self.notes.contested.is_empty() || !self.told.iter().all(is_shown))
     }
 
     /// Names the place in the chain that the next ballot is about.

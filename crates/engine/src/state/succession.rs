@@ -103,7 +103,8 @@ impl State {
             papers.push(entrant.clone());
         }
         if rotates {
-            return self.rotation(db, admit, papers, rng).map(Some);
+            let is_ready = self.unvouched().is_empty();
+            return is_ready.then(|| self.rotation(db, admit, papers, rng)).transpose();
         }
         let change = match self.close_due() {
             _ if !admit.is_empty() => Change::Admit(admit),
@@ -181,12 +182,13 @@ impl State {
     /// A side of the fork, with this admin's reset at its end.
     fn side_to_reset(&self, sides: &[Branch], wish: &Rotation) -> Option<Chain> {
         let chains = Vec::from_iter(sides.iter().map(|side| side.chain.chain()));
+        let vouchers = self.vouchers();
         let reset = |on: &&Chain| {
             let mut wish = wish.clone();
             // A draft that only asks whether a reset can be made has no key yet.
             wish.epoch.depth = wish.epoch.depth.max(1);
             wish.admit.retain(|it| !on.roster().devices().contains_key(&it.device));
-            on.reset(self.me, &chains, wish)
+            on.reset_sparing(self.me, &chains, wish, &vouchers)
         };
         chains.iter().find_map(reset)
     }
@@ -285,7 +287,11 @@ impl State {
                     && !unspared.contains(id)
             };
             let children = chain.devices().iter().filter(|(_, it)| it.sponsors.contains(lost));
-            let spared = BTreeSet::from_iter(children.map(|(id, _)| *id).filter(stays));
+            let mut spared = BTreeSet::from_iter(children.map(|(id, _)| *id).filter(stays));
+            // A reset also takes in the devices that only another side of the fork has.
+            let named = standing.revocations.get(lost).filter(|_| self.authority.is_forked);
+            spared
+                .extend(named.into_iter().flatten().filter(|id| !chain.devices().contains_key(id)));
             let sponsor = self.roster.devices.get(lost).and_then(|device| device.sponsor.as_ref());
             let goes_along =
                 sponsor.filter(is_new).is_some() && !standing.revocations.contains_key(lost);

@@ -101,3 +101,18 @@ fn an_admin_that_the_kit_lets_in_can_close_for_both_sides() {
         [(ANA, rotate(1, &[BEN])), (KIT, Change::Rotate(entry)), (JOINER, close(&[0, 1]))];
     assert!(after(&founded(), records).covers(&rival));
 }
+
+#[test]
+fn a_reset_keeps_a_device_whose_signer_the_other_side_revoked_only_on_its_sponsors_word() {
+    let admitted = after(&founded(), [(BEN, admit(JOINER, &[WRITER]))]);
+    let cases = [(BEN, WRITER, true), (BEN, CY, false), (WRITER, WRITER, false)];
+    for (lost, voucher, stays) in cases {
+        let revoking = after(&founded(), [(ANA, rotate(1, &[lost]))]);
+        for (own, rival) in [(&admitted, &revoking), (&revoking, &admitted)] {
+            let vouchers = [(JOINER, voucher)].into();
+            let reset = own.reset_sparing(CY, &[rival], rotation(3, &[]), &vouchers).unwrap();
+            assert_eq!(reset.roster().is_in(JOINER), stays);
+            assert!(!own.reset(CY, &[rival], rotation(3, &[])).unwrap().roster().is_in(JOINER));
+        }
+    }
+}

@@ -3,6 +3,7 @@
 mod absence;
 mod archives;
 mod back_doors;
+mod ballots;
 mod branches;
 mod bulk;
 mod checkers;

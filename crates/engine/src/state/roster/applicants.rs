@@ -91,6 +91,11 @@ impl State {
         BTreeMap::from_iter(saved.filter_map(admissible)).into_values().collect()
     }
 
+    /// Each device that waits for the chain, with the sponsor whose word has been read.
+    pub fn applications(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
+        self.roster.applicants.values().filter_map(|it| Some((it.device, it.sponsor?)))
+    }
+
     /// The papers that the chain, or an admission that is due, names by this hash.
     pub fn papers(db: &dyn Db, device: DeviceId, hash: Hash) -> Result<Option<Enrolment>> {
         let seated = tables::get::<super::Papers>(db, &Table::Enrolment.key(device))?;

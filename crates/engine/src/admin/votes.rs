@@ -1,0 +1,126 @@
+//! Following up the votes of admins that may have decided a record and never said so.
+//!
+//! Most such votes were simply outbid. One matters only once it is published, and nothing is published
+//! by an admin that has seen a rival's commit. So by the end of a drain, a rotation that lost has either
+//! left its grants or can no longer be committed. Any other record shows in its publisher's log.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{DeviceId, enrolment::Role, epoch::EpochId};
+use cranny_protocol::letter::Records;
+
+use super::{TAKEOVER_STEP, mail::Peer};
+use crate::{
+    Result, Space,
+    reach::Need,
+    state::{State, authority::Branch},
+    tables::Table,
+    upkeep::Next,
+    waits::Wait,
+};
+
+/// What a vote means for the closing below an epoch.
+enum Bearing {
+    /// It is for a record that follows the epoch, so a later closing looks at it.
+    Later,
+    /// It can do no harm.
+    None,
+    /// It is for a rival chain, if its signer has put grants.
+    IfGranted(Branch),
+    /// It is for a rival chain that revokes this admin, which then gets no grant to tell by.
+    Unknowable(Branch),
+}
+
+impl State {
+    fn bearing(&self, records: &Records, epoch: EpochId) -> Bearing {
+        let Some(branch) = self.branch_with(records, None) else { return Bearing::None };
+        let last = branch.chain.chain().records().next_back();
+        if self.authority.own.chain.chain().covers(branch.chain.chain()) {
+            Bearing::None
+        } else if branch.roster().epochs().any(|id| id == epoch) {
+            Bearing::Later
+        } else if !branch.roster().is_in(self.me) {
+            Bearing::Unknowable(branch)
+        } else if last.is_some_and(|record| record.change.rotation().is_some()) {
+            Bearing::IfGranted(branch)
+        } else {
+            Bearing::None
+        }
+    }
+
+    /// Whether an admin is revoked, and cut off by this one.
+    pub(super) fn is_silenced(&self, admin: DeviceId) -> bool {
+        !self.authority.roster().is_in(admin) && self.cut_reaches(admin, |cut| cut.quorum)
+    }
+}
+
+impl Space {
+    /// Hears of the chains that a peer's unanswered votes have begun beside `epoch`.
+    pub(super) async fn follow_up_votes(
+        &self,
+        peer: &Peer,
+        epoch: EpochId,
+        need: Need,
+    ) -> Result<()> {
+        let (mut inbox, mut settled) = (self.inbox(peer)?, Vec::new());
+        for records in inbox.votes.doubtful() {
+            let rival = match self.with(|state| state.bearing(records, epoch)) {
+                Bearing::Later => continue,
+                Bearing::None => None,
+                Bearing::IfGranted(branch) => {
+                    self.is_granted(&branch, &peer.homes, need).await?.then_some(branch)
+                }
+                // One that is cut off publishes nothing more, and reports show the rest.
+                Bearing::Unknowable(branch) => {
+                    Some(branch).filter(|_| !self.with(|it| it.is_silenced(peer.identity.id())))
+                }
+            };
+            match rival {
+                Some(rival) => self.update(|state, update| {
+                    state.hear_with_papers(update, rival, &records.papers)
+                })?,
+                None => settled.push(records.clone()),
+            }
+        }
+        if settled.is_empty() || need != Need::All {
+            return Ok(());
+        }
+        self.reach.rare("a vote had come to nothing");
+        inbox.votes.forget(|records| settled.contains(records));
+        self.update(|_, update| {
+            update.tx.put(self.row(Table::Inbox, peer), &inbox);
+            Ok(())
+        })
+    }
+
+    /// Listens once to each admin that has been cut off, whose last ballot nobody counted. If it won
+    /// that, the devices that followed it save nothing until a reset. They must not wait for the last
+    /// look, which needs every home store.
+    pub(super) async fn hear_out_silenced(&self) -> Result<Next> {
+        let heard = self.admin.heard_out.lock().clone();
+        let is_due = |state: &State, id: DeviceId| {
+            state.is_silenced(id) && state.ever_was(id, Role::Admin) && !heard.contains(&id)
+        };
+        let (peers, turn) = self.with(|state| {
+            let listens = state.standing.open.len() > 1 && state.is_acting_admin();
+            let mut peers = if listens { state.open_peers() } else { BTreeSet::new() };
+            peers.retain(|peer| is_due(state, peer.identity.id()));
+            (peers, state.admin_rank())
+        });
+        if peers.is_empty() {
+            return Ok(Next::Idle);
+        }
+        let (epoch, staleness) = (self.top().id(), self.staleness());
+        let wait = staleness + (3 * staleness + TAKEOVER_STEP) * turn;
+        if let Some(left) = self.wait_left(wait, Wait::HearOut, epoch) {
+            return Ok(Next::After(left));
+        }
+        let _alone = self.admin.outboxes.lock().await;
+        self.read_all_mail(&peers, Need::Quorum).await?;
+        for peer in &peers {
+            self.follow_up_votes(peer, epoch, Need::Quorum).await?;
+        }
+        self.admin.heard_out.lock().extend(peers.iter().map(|peer| peer.identity.id()));
+        Ok(Next::Again)
+    }
+}

@@ -1,0 +1,158 @@
+//! Ballots that lose, go unseen or outrun the logs. None may stop a space or put a bystander out.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_format::{Name, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Verb};
+
+use crate::script::*;
+
+/// Takes objects out of every store, and returns them for [`put_back`].
+async fn hide(cluster: &Cluster, names: &[Name]) -> Vec<(Name, Bytes)> {
+    let held = names.iter().filter_map(|name| Some((*name, cluster.store(0).peek(*name)?)));
+    let held = held.collect();
+    lose(cluster, names).await;
+    held
+}
+
+fn put_back(cluster: &Cluster, hidden: Vec<(Name, Bytes)>) {
+    for (name, bytes) in hidden {
+        cluster.world().stores().iter().for_each(|store| store.poke(name, Some(bytes.clone())));
+    }
+}
+
+fn unsent(cluster: &Cluster, from: &Node, to: &Node) -> Vec<Name> {
+    unwritten(cluster, mailbox(cluster, &keys(from), &keys(to)))
+}
+
+#[test]
+fn an_outbid_vote_to_demote_the_closer_forks_nothing() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        // Ben's vote for a record is his first letter after a wait.
+        let (is_letter, world) = (named(unsent(cluster, &ben, &ana)), cluster.world().clone());
+        let mut first_at = None::<Duration>;
+        let vote = on(cluster, Action::Hold, (&ben, Verb::Put), move |request| {
+            is_letter(request) && world.now() >= *first_at.get_or_insert(world.now()) + STALENESS
+        });
+        ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        caught(cluster, &vote, 3).await;
+        ben.crash();
+        let first = epoch(&ana);
+        ana.revoke(&laptop).await.unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        vote.release();
+
+        until(cluster, "done", || ana.stage(&laptop) == Some(Stage::Done)).await;
+        ana.write("plan", "").await.unwrap();
+        assert!(took(cluster, "a vote had come to nothing"));
+        assert!(!took(cluster, "the chain of admins forked"));
+    });
+}
+
+#[test]
+fn a_vote_that_won_unseen_is_found_by_its_grant() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, laptop]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (first, letters) = (epoch(&ana), unsent(cluster, &ben, &ana));
+        let grant = unwritten(cluster, grants(&ben, &ana));
+        ana.crash();
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        ben.crash();
+        writer.write("plan", "").await.unwrap();
+        writer.crash();
+        let mut hidden = hide(cluster, &[grant, letters].concat()).await;
+        // The letter that says that it has passed stays lost.
+        hidden.pop();
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.revoke(&laptop).await.unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        put_back(cluster, hidden);
+
+        ana.reach(&laptop, Stage::Done).await;
+        assert!(ana.entry("plan").is_some());
+    });
+}
+
+#[test]
+fn a_revoked_admins_last_rotation_is_reset_while_a_home_is_out() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (first, letters) = (epoch(&ana), unsent(cluster, &ben, &ana));
+        let (grant, to_writer) = (unwritten(cluster, grants(&ben, &ana)), grants(&ana, &writer));
+        ana.crash();
+        ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        ben.go_away();
+        writer.write("plan", "").await.unwrap();
+        lose(cluster, &grant).await;
+        let hidden = hide(cluster, &letters).await;
+        cluster.store(2).stop();
+        ana.start();
+        ana.opened().await.unwrap();
+        let rotation = on(cluster, Action::Watch, (&ana, Verb::Put), named(to_writer));
+        ana.revoke(&ben).await.unwrap();
+        caught(cluster, &rotation, 1).await;
+        put_back(cluster, hidden);
+
+        sees(cluster, &ana, "plan").await;
+        agree(cluster, &ana, &writer).await;
+        writer.write("more", "").await.unwrap();
+    });
+}
+
+#[test]
+fn a_device_does_not_go_with_its_signer_before_its_sponsors_log_is_read() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        let blind =
+            on(cluster, Action::Fail(Unreachable), (&ana, Verb::Get), named(log_of(&writer)));
+        let unpublished =
+            on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), named(log_of(&ben)));
+        let joiner = apply(cluster, &writer).await;
+        caught(cluster, &unpublished, 1).await;
+        cluster.world().sleep(secs(1)).await;
+        ben.go_away();
+
+        ana.revoke(&ben).await.unwrap();
+        cluster.world().sleep(secs(40)).await;
+        blind.release();
+        ana.reach(&ben, Stage::Done).await;
+        joiner.opened().await.unwrap();
+        joiner.write("hello", "").await.unwrap();
+    });
+}
+
+#[test]
+fn a_reset_keeps_a_device_that_a_revoked_admin_signed_in_unseen() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, cleo, writer]) = team(cluster, [Admin, Admin, Writer]).await;
+        let first = epoch(&ana);
+        let news = [log_of(&ben), log_of(&writer), unsent(cluster, &ben, &ana)].concat();
+        let news = unwritten(cluster, news);
+        [&ana, &cleo].into_iter().for_each(Node::crash);
+        let joiner = cluster.join_mine(&writer, Writer).await;
+        ben.go_away();
+        cleo.start();
+        cleo.opened().await.unwrap();
+        cleo.sync().await.unwrap();
+        [&cleo, &writer, &joiner].into_iter().for_each(Node::crash);
+        let hidden = hide(cluster, &news).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.revoke(&ben).await.unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        ana.crash();
+        put_back(cluster, hidden);
+
+        [&cleo, &writer, &joiner].into_iter().for_each(Node::start);
+        cleo.opened().await.unwrap();
+        cleo.reach(&ben, Stage::Done).await;
+        assert!(took(cluster, "the chain of admins forked"));
+        joiner.write("hello", "").await.unwrap();
+    });
+}
