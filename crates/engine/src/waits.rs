@@ -15,8 +15,6 @@ pub(crate) enum Wait {
     Drain,
     FinishJob,
     Forward,
-    /// A removed admin has been cut off.
-    HearOut,
     /// This admin has had no piece of the job to do.
     Idle,
     Job,

@@ -7,7 +7,7 @@ mod publish;
 mod sponsors;
 mod votes;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
     DeviceId, Hash,
@@ -39,8 +39,8 @@ pub(crate) struct Admin {
     is_rotating: Mutex<bool>,
     /// Whether it has read what earlier runs decided.
     has_recalled: Mutex<bool>,
-    /// The admins that it has listened to once since their cut-off.
-    heard_out: Mutex<BTreeSet<DeviceId>>,
+    /// When it is to listen to each admin that it has cut off, unless it has done so.
+    hearings: Mutex<BTreeMap<DeviceId, Option<Duration>>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
 }
@@ -90,12 +90,14 @@ impl Space {
     /// Takes the chain one step on, if it needs that and it is this admin's turn.
     pub(crate) async fn govern(&self) -> Result<Next> {
         self.hear_sponsors().await?;
+        // A home that is gone must not hold up the rotation that says so.
+        let hearing = self.hear_out_silenced().await;
         if !self.owes_decision() {
             if self.recall_decisions().await? {
                 return Ok(Next::Again);
             }
             self.waits.reset_all(Wait::Decide);
-            return self.hear_out_silenced().await;
+            return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
         let step = 3 * self.staleness() + TAKEOVER_STEP;

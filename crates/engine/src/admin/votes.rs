@@ -2,11 +2,12 @@
 //!
 //! Most such votes were simply outbid. One matters only once it is published, and nothing is published
 //! by an admin that has seen a rival's commit. So by the end of a drain, a rotation that lost has either
-//! left its grants or can no longer be committed. Any other record shows in its publisher's log.
+//! left its grants or can no longer be committed. Any other record shows in its publisher's log, unless
+//! that is a revoked admin's.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, enrolment::Role, epoch::EpochId};
+use cranny_format::{DeviceId, epoch::EpochId};
 use cranny_protocol::letter::Records;
 
 use super::{TAKEOVER_STEP, mail::Peer};
@@ -15,8 +16,6 @@ use crate::{
     reach::Need,
     state::{State, authority::Branch},
     tables::Table,
-    upkeep::Next,
-    waits::Wait,
 };
 
 /// What a vote means for the closing below an epoch.
@@ -29,12 +28,16 @@ enum Bearing {
     IfGranted(Branch),
     /// It is for a rival chain that revokes this admin, which then gets no grant to tell by.
     Unknowable(Branch),
+    /// It lets in a device that may hold keys by now, and that only a reset would make known.
+    Rival(Branch),
 }
 
 impl State {
     fn bearing(&self, records: &Records, epoch: EpochId) -> Bearing {
         let Some(branch) = self.branch_with(records, None) else { return Bearing::None };
-        let last = branch.chain.chain().records().next_back();
+        let (last, own) = (branch.chain.chain().records().next_back(), self.authority.roster());
+        let has_strangers =
+            branch.roster().devices().keys().any(|it| !own.devices().contains_key(it));
         if self.authority.own.chain.chain().covers(branch.chain.chain()) {
             Bearing::None
         } else if branch.roster().epochs().any(|id| id == epoch) {
@@ -43,6 +46,8 @@ impl State {
             Bearing::Unknowable(branch)
         } else if last.is_some_and(|record| record.change.rotation().is_some()) {
             Bearing::IfGranted(branch)
+        } else if has_strangers && last.is_some_and(|record| !own.is_in(record.signer)) {
+            Bearing::Rival(branch)
         } else {
             Bearing::None
         }
@@ -67,6 +72,7 @@ impl Space {
             let rival = match self.with(|state| state.bearing(records, epoch)) {
                 Bearing::Later => continue,
                 Bearing::None => None,
+                Bearing::Rival(branch) => Some(branch),
                 Bearing::IfGranted(branch) => {
                     self.is_granted(&branch, &peer.homes, need).await?.then_some(branch)
                 }
@@ -96,31 +102,30 @@ impl Space {
     /// Listens once to each admin that has been cut off, whose last ballot nobody counted. If it won
     /// that, the devices that followed it save nothing until a reset. They must not wait for the last
     /// look, which needs every home store.
-    pub(super) async fn hear_out_silenced(&self) -> Result<Next> {
-        let heard = self.admin.heard_out.lock().clone();
-        let is_due = |state: &State, id: DeviceId| {
-            state.is_silenced(id) && state.ever_was(id, Role::Admin) && !heard.contains(&id)
-        };
-        let (peers, turn) = self.with(|state| {
+    ///
+    /// Returns how long it is until the next of them is due.
+    pub(super) async fn hear_out_silenced(&self) -> Result<Option<Duration>> {
+        let (mut peers, turn) = self.with(|state| {
             let listens = state.standing.open.len() > 1 && state.is_acting_admin();
             let mut peers = if listens { state.open_peers() } else { BTreeSet::new() };
-            peers.retain(|peer| is_due(state, peer.identity.id()));
+            peers.retain(|peer| state.is_silenced(peer.identity.id()));
             (peers, state.admin_rank())
         });
-        if peers.is_empty() {
-            return Ok(Next::Idle);
+        let (now, staleness, mut soonest) = (self.now(), self.staleness(), None);
+        let due_at = now + staleness + (3 * staleness + TAKEOVER_STEP) * turn;
+        peers.retain(|peer| {
+            let at = *self.admin.hearings.lock().entry(peer.identity.id()).or_insert(Some(due_at));
+            soonest = at.filter(|at| *at > now).into_iter().chain(soonest).min();
+            at.is_some_and(|at| at <= now)
+        });
+        if !peers.is_empty() {
+            let _alone = self.admin.outboxes.lock().await;
+            self.read_all_mail(&peers, Need::Quorum).await?;
+            for peer in &peers {
+                self.follow_up_votes(peer, self.top().id(), Need::Quorum).await?;
+            }
+            self.admin.hearings.lock().extend(peers.iter().map(|peer| (peer.identity.id(), None)));
         }
-        let (epoch, staleness) = (self.top().id(), self.staleness());
-        let wait = staleness + (3 * staleness + TAKEOVER_STEP) * turn;
-        if let Some(left) = self.wait_left(wait, Wait::HearOut, epoch) {
-            return Ok(Next::After(left));
-        }
-        let _alone = self.admin.outboxes.lock().await;
-        self.read_all_mail(&peers, Need::Quorum).await?;
-        for peer in &peers {
-            self.follow_up_votes(peer, epoch, Need::Quorum).await?;
-        }
-        self.admin.heard_out.lock().extend(peers.iter().map(|peer| peer.identity.id()));
-        Ok(Next::Again)
+        Ok(soonest.map(|at| at.saturating_sub(self.now())))
     }
 }

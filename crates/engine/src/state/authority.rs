@@ -99,7 +99,20 @@ impl Authority {
         let chain = Proven::new(space, history, None).map_err(|_| damaged())?.into();
         let notes = tables::get(db, &Table::Authority.key(true))?.unwrap_or_default();
         let former = tables::get(db, &Table::Former.key(()))?;
-        Ok(Self { former, ..Self::new(Branch { chain, epoch }, notes) })
+        let mut authority = Self { former, ..Self::new(Branch { chain, epoch }, notes) };
+        let rivals: Option<Vec<(History, _)>> = tables::get(db, &Table::Authority.key(false))?;
+        for (history, epoch) in rivals.into_iter().flatten() {
+            let chain = Proven::new(space, history, Some(&authority.own.chain));
+            authority.told.push(Branch { chain: chain.map_err(|_| damaged())?.into(), epoch });
+        }
+        authority.is_forked = !authority.told.is_empty();
+        Ok(authority)
+    }
+
+    /// Keeps the chains that this admin was told of. What showed them may not be read again.
+    fn store_told(&self, tx: &mut Tx) {
+        let told = Vec::from_iter(self.told.iter().map(|it| (it.chain.history(), &it.epoch)));
+        tx.put(Table::Authority.key(false), &told);
     }
 
     pub fn store(&self, tx: &mut Tx) {
@@ -160,8 +173,8 @@ impl Authority {
 impl State {
     /// Takes in the commits that a look for grants has found.
     pub fn hear_commits(&mut self, update: &mut Update, commits: Vec<Branch>) -> Result<()> {
-        let Authority { granted, notes, .. } = &self.authority;
-        if commits.is_empty() && granted.is_empty() && notes.contested.is_empty() {
+        let Authority { granted, notes, is_forked, .. } = &self.authority;
+        if commits.is_empty() && granted.is_empty() && notes.contested.is_empty() && !is_forked {
             return Ok(());
         }
         let is_heard = |it: &&Branch| {
@@ -212,6 +225,7 @@ impl State {
             return Ok(());
         }
         told.push(branch);
+        self.authority.store_told(&mut update.tx);
         self.weigh(update)
     }
 
@@ -267,8 +281,11 @@ impl State {
         if let Choice::Follow(index) = choice {
             self.follow(update, heard[index].clone())?;
         }
-        let Authority { own, told, is_forked, .. } = &mut self.authority;
-        told.retain(|other| !own.chain.chain().covers(other.chain.chain()));
+        let Authority { own, told, .. } = &mut self.authority;
+        if told.extract_if(.., |it| own.chain.chain().covers(it.chain.chain())).count() > 0 {
+            self.authority.store_told(&mut update.tx);
+        }
+        let is_forked = &mut self.authority.is_forked;
         if std::mem::replace(is_forked, choice == Choice::Fork) != *is_forked {
             update.rare.extend(is_forked.then_some("the chain of admins forked"));
             self.reconsider(update);

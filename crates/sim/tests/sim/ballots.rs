@@ -156,3 +156,58 @@ fn a_reset_keeps_a_device_that_a_revoked_admin_signed_in_unseen() {
         joiner.write("hello", "").await.unwrap();
     });
 }
+
+/// Has Ben let in a device of his own, and go. Ana has seen none of it, and is revoking him.
+/// Returns that device and Ben's letters, which are hidden.
+async fn admit_unseen(cluster: &Cluster, ana: &Node, ben: &Node) -> (Node, Vec<(Name, Bytes)>) {
+    let (first, letters) = (epoch(ana), unsent(cluster, ben, ana));
+    let entries = unwritten(cluster, log_of(ben));
+    ana.crash();
+    let joiner = cluster.join_mine(ben, Writer).await;
+    ben.go_away();
+    joiner.crash();
+    lose(cluster, &entries).await;
+    let hidden = hide(cluster, &letters).await;
+    ana.start();
+    ana.opened().await.unwrap();
+    ana.revoke(ben).await.unwrap();
+    until(cluster, "Ana rotates", || epoch(ana) != first).await;
+    (joiner, hidden)
+}
+
+fn lists_as_revoked(admin: &Node, device: &Node) -> bool {
+    let devices = admin.try_space().map(|space| space.devices()).unwrap_or_default();
+    devices.iter().any(|it| it.id == device.id() && it.revoked)
+}
+
+#[test]
+fn a_device_that_a_revoked_admin_let_in_is_found_by_its_vote() {
+    play(setup(), async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let (joiner, mut letters) = admit_unseen(cluster, &ana, &ben).await;
+        letters.pop();
+        put_back(cluster, letters);
+        ana.reach(&ben, Stage::Done).await;
+        assert!(lists_as_revoked(&ana, &joiner));
+    });
+}
+
+#[test]
+fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
+    play(setup(), async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let (joiner, letters) = admit_unseen(cluster, &ana, &ben).await;
+        // Only the last look finds them.
+        cluster.world().sleep(2 * STALENESS).await;
+        let no_reset =
+            on(cluster, Action::Hold, (&ana, Verb::Put), named(unsent(cluster, &ana, &ana)));
+        put_back(cluster, letters);
+        caught(cluster, &no_reset, 1).await;
+        ana.crash();
+        no_reset.release();
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.reach(&ben, Stage::Done).await;
+        assert!(lists_as_revoked(&ana, &joiner));
+    });
+}
