@@ -27,6 +27,11 @@ impl Space {
         tree::entry(&self.db, path)
     }
 
+    /// The name that a version has while another takes its path.
+    pub fn conflict_name(&self, path: &DocPath, version: VersionRef) -> Result<DocPath> {
+        tree::conflict_path(&*self.db, path, version)
+    }
+
     /// Every entry at or below `under`, or in the whole space, read a page at a time.
     pub fn entries(&self, under: Option<&DocPath>) -> impl Iterator<Item = Result<Entry>> + use<> {
         tree::entries_under(&self.db, under)

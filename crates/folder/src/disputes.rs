@@ -1,7 +1,10 @@
 //! Keeping a document's paths as they are while its concurrent versions are merged, so that the
 //! authors never see a conflict that is about to go away.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
 
 use cranny_engine::Revision;
 use cranny_format::{DocId, DocPath, VersionId};
@@ -11,6 +14,7 @@ use crate::{
     examine::Case,
     folder::Shared,
     job::Report,
+    limits::SAVE_PATIENCE,
     merge::{self, Texts},
 };
 
@@ -24,6 +28,10 @@ pub struct Merges {
     running: HashMap<DocId, Running>,
     /// For each document, the live versions that were last tried.
     tried: HashMap<DocId, Vec<VersionId>>,
+    /// When each document stops waiting for a merge that cannot be saved.
+    patience: HashMap<DocId, Duration>,
+    /// The conflict copies that were placed before any merge could be tried.
+    early_copies: HashMap<DocId, HashSet<DocPath>>,
     /// While people work on one document together, each merge builds on the one before.
     texts: Vec<(DocId, Texts)>,
 }
@@ -58,6 +66,25 @@ impl Merges {
     /// Notes that these versions were merged as far as they can be.
     pub fn note_tried(&mut self, doc: DocId, live: &[&Revision]) {
         self.tried.insert(doc, ids(live));
+        self.patience.remove(&doc);
+        self.early_copies.remove(&doc);
+    }
+
+    pub fn note_early_copy(&mut self, doc: DocId, path: &DocPath) {
+        self.early_copies.entry(doc).or_default().insert(path.clone());
+    }
+
+    /// When the next path stops waiting.
+    pub fn deadline(&self) -> Option<Duration> {
+        let awaited = self.running.iter().filter(|(_, running)| !running.paths.is_empty());
+        awaited.filter_map(|(doc, _)| self.patience.get(doc)).min().copied()
+    }
+
+    /// Takes the paths that have waited long enough.
+    pub fn take_overdue(&mut self, now: Duration) -> Vec<DocPath> {
+        let is_overdue = |doc| self.patience.get(doc).is_some_and(|until| *until <= now);
+        let overdue = self.running.iter_mut().filter(|(doc, _)| is_overdue(*doc));
+        overdue.flat_map(|(_, running)| std::mem::take(&mut running.paths)).collect()
     }
 
     pub fn take_texts(&mut self, doc: DocId) -> Texts {
@@ -105,16 +132,17 @@ pub fn hold_back(
     }
 
     let merges = &mut shared.state.lock().merges;
-    let mut started = Vec::new();
+    let (mut started, now) = (Vec::new(), shared.runtime.now());
     for (doc, _) in verdicts.iter().filter(|(_, (verdict, _))| *verdict == Verdict::Merge) {
         started.extend((!merges.running.contains_key(doc)).then_some(*doc));
         merges.running.entry(*doc).and_modify(|running| running.has_news = true).or_default();
+        merges.patience.entry(*doc).or_insert(now + SAVE_PATIENCE);
     }
     let mut free = Vec::new();
     for case in pulls {
         let shown = case.facts.entry.as_ref().map(|entry| entry.version.id);
         match doc_of(&case).and_then(|doc| Some((doc, verdicts.get(&doc)?))) {
-            Some((doc, (Verdict::Merge, _))) => {
+            Some((doc, (Verdict::Merge, _))) if merges.patience[&doc] > now => {
                 merges.running.entry(doc).or_default().paths.push(case.path);
             }
             Some((_, (Verdict::Await, _))) => {
@@ -135,10 +163,14 @@ fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Verdict {
     let live = merge::contenders(history, shared.device, now);
     let mut state = shared.state.lock();
     // Once the user has seen a conflict, it is theirs to settle.
-    let is_shown = |path: &DocPath| !state.holdings.copies_of(path).is_empty();
+    let early = state.merges.early_copies.get(&doc);
+    let is_shown = |path: &DocPath| {
+        state.holdings.copies_of(path).iter().any(|copy| early.is_none_or(|it| !it.contains(copy)))
+    };
     match live.filter(|live| !live.iter().flat_map(|one| &one.path).any(is_shown)) {
         None => {
             state.merges.tried.remove(&doc);
+            state.merges.patience.remove(&doc);
             Verdict::Show
         }
         Some(_) if merge::has_gap(history, now) => Verdict::Await,

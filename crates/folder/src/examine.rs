@@ -79,6 +79,10 @@ impl Examiner<'_> {
     fn examine_one(&self, path: &DocPath, lookup: &Lookup) -> Result<Finding> {
         let space = &self.shared.space;
         let Known { record, entry, copies } = lookup.known(path)?;
+        let entry = match entry {
+            None => self.shared.contested_entry(path, record.as_ref())?,
+            entry => entry,
+        };
         let local = self.tree.look(path);
         let is_folder = match local {
             Local::Absent => record.as_ref().map_or_else(

@@ -1,7 +1,7 @@
 //! Units of work that run side by side, and what they report.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,9 +23,17 @@ use crate::{
     workers::offload,
 };
 
-/// How many light, middling and huge jobs may run at once. Each size has its own places, so a
-/// large transfer never keeps a smaller one waiting.
+/// How many light, middling and huge jobs may run at once in each direction. So a large transfer
+/// never keeps a smaller one waiting, and saves that cannot finish keep no file from arriving.
 const RUNNING_MAX: [usize; 3] = [8, 4, 4];
+
+/// The jobs that share places.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Lane {
+    is_incoming: bool,
+    /// Which of [`RUNNING_MAX`] applies.
+    weight: usize,
+}
 
 /// Work on paths that nothing else touches meanwhile.
 pub struct Job {
@@ -113,13 +121,13 @@ impl Job {
         report
     }
 
-    /// Which of [`RUNNING_MAX`] applies.
-    pub fn weight(&self) -> usize {
-        match self.bytes {
+    pub fn lane(&self) -> Lane {
+        let weight = match self.bytes {
             ..=SMALL_FILE_BYTES_MAX if self.claimed.len() <= URGENT_PATHS_MAX => 0,
             ..=JOB_BYTES_MAX => 1,
             _ => 2,
-        }
+        };
+        Lane { is_incoming: matches!(self.work, Work::Pull(_)), weight }
     }
 
     /// How many files it transfers.
@@ -136,7 +144,7 @@ impl Job {
 #[derive(Default)]
 pub struct Jobs {
     ready: Vec<Job>,
-    running: [usize; 3],
+    running: HashMap<Lane, usize>,
     progress: Progress,
 }
 
@@ -153,20 +161,24 @@ impl Jobs {
 
     /// Takes the oldest job that has a place.
     pub fn start(&mut self) -> Option<Job> {
-        let has_place = |job: &Job| self.running[job.weight()] < RUNNING_MAX[job.weight()];
+        let has_place = |job: &Job| {
+            self.running
+                .get(&job.lane())
+                .is_none_or(|count| *count < RUNNING_MAX[job.lane().weight])
+        };
         let job = self.ready.remove(self.ready.iter().position(has_place)?);
-        self.running[job.weight()] += 1;
+        *self.running.entry(job.lane()).or_default() += 1;
         Some(job)
     }
 
-    /// Frees the place of a job of this weight, with this many files.
-    pub fn end(&mut self, weight: usize, files: u64) {
-        self.running[weight] -= 1;
+    /// Frees the place of a job in this lane, with this many files.
+    pub fn end(&mut self, lane: Lane, files: u64) {
+        self.running.entry(lane).and_modify(|count| *count -= 1);
         self.progress.files_done += files;
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.running == [0; 3]
+        self.ready.is_empty() && self.running.values().all(|count| *count == 0)
     }
 
     pub fn progress(&self, meter: &Meter) -> Progress {

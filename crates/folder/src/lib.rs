@@ -17,6 +17,7 @@ mod backup;
 mod carry;
 mod choose;
 mod content;
+mod contests;
 mod database;
 mod disk;
 mod disputes;

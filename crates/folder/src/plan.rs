@@ -94,6 +94,12 @@ impl Facts {
         self.copy().is_some_and(|copy| copy.trusted && Some(copy.stamp) == self.stamp())
     }
 
+    /// Whether the space shows a version that the record does not have.
+    pub fn has_news(&self) -> bool {
+        let is_recorded = |entry| self.record.as_ref().is_some_and(|it| it.is_shown_by(entry));
+        self.entry.as_ref().is_some_and(|entry| !is_recorded(entry))
+    }
+
     /// Whether the plan depends on the local file's bytes.
     pub fn needs_hash(&self) -> bool {
         let known = [self.copy().map(|copy| copy.info), self.entry.as_ref().and_then(|e| e.file)];
@@ -184,7 +190,6 @@ fn plan_unedited(facts: &Facts, record: &Record, copy: &LocalCopy, stamp: &Stamp
 
 fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
     let shown = facts.entry.as_ref().and_then(|entry| entry.file);
-    let has_news = |entry| facts.record.as_ref().is_none_or(|record| !record.is_shown_by(entry));
     if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) {
         Step::Adopt
     } else if facts.record.is_none() && facts.outdated {
@@ -193,7 +198,7 @@ fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
         Step::Skip(SkipReason::TooLarge)
     } else if facts.writable {
         Step::Save
-    } else if is_wanted(facts) && facts.entry.as_ref().is_some_and(has_news) {
+    } else if is_wanted(facts) && facts.has_news() {
         Step::SetAside
     } else {
         Step::Skip(SkipReason::ReadOnly)

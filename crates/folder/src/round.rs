@@ -203,10 +203,14 @@ impl Round<'_> {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));
+            for case in saves.iter().filter(|case| case.facts.has_news()) {
+                state.contests.note_again(&case.path, self.shared.runtime.now());
+            }
             // A new conflict copy may be the very file that the user has just deleted or moved.
             pulls.retain(|case| {
                 let entry = case.facts.entry.as_ref().filter(|_| case.facts.record.is_none());
                 let origin = entry.and_then(|entry| entry.conflict_of.as_ref());
+                let origin = origin.filter(|origin| !state.contests.is_shown(origin));
                 !origin.is_some_and(|origin| state.vanished.wait_for(origin, &case.path))
             });
         }
@@ -280,6 +284,9 @@ impl Round<'_> {
         state.vanished.add(&case.path, stamp, braked, self.shared.runtime.now());
         state.skipped.remove(case.path.as_str());
         state.queue_change(case);
+        if case.facts.has_news() {
+            state.contests.note_again(&case.path, self.shared.runtime.now());
+        }
     }
 
     /// Git deletes hundreds of its own files when it packs them, and nobody could judge those.

@@ -107,7 +107,7 @@ impl Shared {
         let concerned = match news {
             News::Accepted { heads, versions, paths } => {
                 let own = heads.iter().all(|(author, _)| *author == self.device);
-                self.state.lock().hear(own, &versions, &paths)
+                self.state.lock().hear(own, &versions, &paths, self.runtime.now())
             }
             News::Saved(_) => !self.state.lock().unsaved.is_empty(),
             _ => false,
@@ -142,6 +142,7 @@ impl Shared {
             || state.looks_again
             || state.displaced.front().is_some_and(|(due, ..)| is_due(due))
             || acting && !state.disputed.is_empty()
+            || acting && state.contests.deadline().is_some_and(|at| is_due(&at))
             || acting && state.vanished.has_ripe() && state.queue.waiting() == 0;
         let mut tasks = Vec::new();
         if state.round.is_none() && may_look && has_work {
@@ -160,6 +161,8 @@ impl Shared {
             state.touches.deadline,
             state.vanished.deadline().filter(|_| acting),
             state.shuffles.deadline,
+            state.contests.deadline().filter(|_| acting),
+            state.merges.deadline(),
             state.outage.deadline,
             state.restless.deadline,
             state.troubled.deadline,
@@ -185,6 +188,9 @@ impl Shared {
         let done = offload(&*self.runtime, move || {
             shared.discard_displaced(Some(shared.runtime.now()));
             let tree = review::run(&shared, &scopes, acting)?;
+            if acting {
+                shared.show_contested()?;
+            }
             round::run(&shared, &tree, acting);
             Ok(())
         });
@@ -217,10 +223,10 @@ impl Shared {
     }
 
     async fn job(self: Arc<Self>, job: Job) {
-        let (weight, files) = (job.weight(), job.files());
+        let (lane, files) = (job.lane(), job.files());
         let report = job.run(&self).await;
         let mut state = self.state.lock();
-        state.jobs.end(weight, files);
+        state.jobs.end(lane, files);
         state.finish(report, self.runtime.now());
         drop(state);
         self.wake.notify_waiters();
@@ -240,6 +246,8 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
         state.queue.mark(state.vanished.take_waiting());
     }
     state.queue.mark(state.shuffles.take_due(now));
+    state.queue.mark(state.merges.take_overdue(now));
+    state.end_contests();
     state.retry(Some(now));
     if state.is_idle() {
         state.retries().into_iter().for_each(Retry::relax);

@@ -16,6 +16,7 @@ use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     adoption::Adoption,
     backup::Sighted,
+    contests::Contests,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
     disputes::Merges,
     examine::Case,
@@ -77,6 +78,7 @@ pub struct State {
     /// Documents that may have concurrent versions, each with the versions that just arrived.
     pub disputed: BTreeMap<DocId, Vec<VersionId>>,
     pub merges: Merges,
+    pub contests: Contests,
     /// Paths whose next own news tells nothing new.
     pub foreseen: HashSet<DocPath>,
     pub jobs: Jobs,
@@ -154,6 +156,7 @@ impl State {
             hashes: HashMap::new(),
             disputed: BTreeMap::new(),
             merges: Merges::default(),
+            contests: Contests::default(),
             foreseen: HashSet::new(),
             jobs: Jobs::default(),
             round: None,
@@ -187,7 +190,13 @@ impl State {
 
     /// Takes in accepted manifests, and says whether they concern this folder. News of a path that
     /// is neither followed nor held costs a few lookups in memory.
-    pub fn hear(&mut self, own: bool, versions: &[VersionRef], paths: &[DocPath]) -> bool {
+    pub fn hear(
+        &mut self,
+        own: bool,
+        versions: &[VersionRef],
+        paths: &[DocPath],
+        now: Duration,
+    ) -> bool {
         for version in versions.iter().filter(|_| !own) {
             let may_be_mine = match self.loaded {
                 true => self.holdings.authored.contains(&version.doc),
@@ -200,6 +209,9 @@ impl State {
         let mut marked = Vec::new();
         let survey_follows = self.surveys.contains(&None) || self.only_looked.is_some();
         for path in paths {
+            if !own && self.queued.contains_key(path) {
+                self.contests.note(path, now);
+            }
             let foreseen = own && self.foreseen.remove(path);
             // A survey cannot see a file that is being fetched and that the space no longer shows.
             let surveyed = survey_follows && !self.queue.is_claimed(path);
@@ -388,7 +400,7 @@ mod tests {
         let (mut state, path) = (State::new(Selection::all(), Vec::new()), "a".parse().unwrap());
         assert!(state.queue.claim(&path));
         state.surveys.insert(None);
-        state.hear(false, &[], std::slice::from_ref(&path));
+        state.hear(false, &[], std::slice::from_ref(&path), Duration::ZERO);
         state.queue.release([&path]);
         assert_eq!(state.queue.take(), [path]);
     }

@@ -106,7 +106,7 @@ fn resolve(db: &dyn Db, mut claims: Vec<Claim>, has_children: bool) -> Result<Ve
 }
 
 /// The name of a conflict copy. It takes the whole version id if a real document has the short one.
-fn conflict_path(db: &dyn Db, path: &DocPath, version: VersionRef) -> Result<DocPath> {
+pub(crate) fn conflict_path(db: &dyn Db, path: &DocPath, version: VersionRef) -> Result<DocPath> {
     let short = marked(path, &format!("{:.8}", version.id));
     let taken = tables::any(db, &Table::Path.key(&short))? || tables::any(db, &below(&short))?;
     Ok(if taken { marked(path, &version.id.to_string()) } else { short })

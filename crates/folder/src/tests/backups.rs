@@ -133,6 +133,7 @@ fn a_deletion_of_a_forgotten_file_is_not_called_saved() {
 #[test]
 fn an_untouched_file_of_a_forgotten_save_is_not_new_work() {
     with_two(async |a, b| {
+        a.sync().await;
         for (name, text) in [("edited", "1"), ("deleted", "2"), ("moved", "3")] {
             a.write(name, text);
         }

@@ -3,6 +3,7 @@
 mod backups;
 mod basics;
 mod choices;
+mod contests;
 mod in_use;
 mod merging;
 mod moves;

@@ -156,7 +156,7 @@ fn a_check_finds_no_damage_in_what_is_freed_meanwhile() {
         admin.write("plan", "another").await.unwrap();
         let free = async {
             let freed = admin.insist(async |space| space.compact().await).await.unwrap();
-            assert_ne!(freed, Default::default());
+            assert!(freed.blobs_freed > 0, "{freed:?}");
         };
         let check = check_around(cluster, &checker, free).await;
         assert_eq!((check.damaged, check.bad_copies), (Vec::new(), 0));

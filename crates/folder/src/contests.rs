@@ -1,0 +1,145 @@
+//! Showing a colleague's version while the user's own change to that path cannot be saved.
+//!
+//! A local change is saved before its path is touched, which takes long when the stores are full or
+//! the keys are changing. The two versions are bound to conflict. So the colleague's is placed
+//! meanwhile under the name that it would have as a conflict copy.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_engine::Entry;
+use cranny_format::DocPath;
+
+use crate::{Result, folder::Shared, index::Record, limits::SAVE_PATIENCE, state::State};
+
+/// The paths with an unsaved change that others have changed too.
+#[derive(Default)]
+pub struct Contests {
+    paths: BTreeMap<DocPath, Contest>,
+    /// The names under which others' versions are shown, each with the contested path.
+    copies: BTreeMap<DocPath, DocPath>,
+}
+
+enum Contest {
+    /// The change may well be saved by then.
+    LookAt(Duration),
+    Shown,
+}
+
+impl Contests {
+    /// Notes that the space has news of a path with an unsaved change.
+    pub fn note(&mut self, path: &DocPath, now: Duration) {
+        let contest =
+            self.paths.entry(path.clone()).or_insert(Contest::LookAt(now + SAVE_PATIENCE));
+        if matches!(contest, Contest::Shown) {
+            *contest = Contest::LookAt(now);
+        }
+    }
+
+    /// The same for news that may have been noted before.
+    pub fn note_again(&mut self, path: &DocPath, now: Duration) {
+        self.paths.entry(path.clone()).or_insert(Contest::LookAt(now + SAVE_PATIENCE));
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        let due = |it: &Contest| if let Contest::LookAt(at) = it { Some(*at) } else { None };
+        self.paths.values().filter_map(due).min()
+    }
+
+    /// Whether a change to this path has waited so long that others' versions go ahead of it.
+    pub fn is_shown(&self, path: &DocPath) -> bool {
+        matches!(self.paths.get(path), Some(Contest::Shown))
+    }
+
+    fn take_due(&mut self, now: Duration) -> Vec<DocPath> {
+        let due =
+            self.paths.iter_mut().filter(|(_, it)| matches!(it, Contest::LookAt(at) if *at <= now));
+        let take = |(path, contest): (&DocPath, &mut Contest)| {
+            *contest = Contest::Shown;
+            path.clone()
+        };
+        due.map(take).collect()
+    }
+}
+
+impl State {
+    /// Forgets the contests whose change has been saved or taken back, and marks their copies.
+    pub fn end_contests(&mut self) {
+        let Contests { paths, copies } = &mut self.contests;
+        let ended = paths.extract_if(.., |path, _| !self.queued.contains_key(path));
+        let ended: BTreeSet<_> = ended.map(|(path, _)| path).collect();
+        if !ended.is_empty() {
+            let copies = copies.extract_if(.., |_, origin| ended.contains(origin));
+            self.queue.mark(copies.map(|(copy, _)| copy));
+        }
+    }
+
+    /// Whether a path's change waits for the stores. One that waits for its user says so instead.
+    fn awaits_stores(&self, path: &DocPath) -> bool {
+        self.queued.contains_key(path)
+            && !self.waiting.contains_key(path)
+            && !self.vanished.held().contains(path)
+    }
+}
+
+impl Shared {
+    /// Marks the places of the versions that have waited long enough behind a change.
+    pub fn show_contested(&self) -> Result<()> {
+        let due = self.state.lock().contests.take_due(self.runtime.now());
+        for path in due {
+            let (entries, shown) = (self.space.entries_at(&path)?, self.beside(&path)?);
+            let mut state = self.state.lock();
+            if !state.awaits_stores(&path) {
+                state.contests.paths.remove(&path);
+                continue;
+            }
+            let mut copies = state.holdings.copies_of(&path);
+            copies.extend(entries.into_iter().map(|it| it.path).filter(|it| *it != path));
+            if let Some(entry) = shown {
+                state.merges.note_early_copy(entry.version.doc, &entry.path);
+                state.contests.copies.insert(entry.path.clone(), path);
+                copies.push(entry.path);
+            }
+            state.queue.mark(copies);
+        }
+        Ok(())
+    }
+
+    /// What is shown at a path that has no entry, because its own path is contested.
+    pub fn contested_entry(
+        &self,
+        path: &DocPath,
+        record: Option<&Record>,
+    ) -> Result<Option<Entry>> {
+        let origin = {
+            let state = self.state.lock();
+            let recorded = record.and_then(|record| record.conflict_of.as_ref());
+            let origin = state.contests.copies.get(path).or(recorded);
+            origin.filter(|origin| state.awaits_stores(origin)).cloned()
+        };
+        let Some(origin) = origin else { return Ok(None) };
+        let entry = self.beside(&origin)?.filter(|entry| entry.path == *path);
+        if entry.is_some() {
+            // An earlier run may have placed it.
+            let contests = &mut self.state.lock().contests;
+            contests.paths.entry(origin.clone()).or_insert(Contest::Shown);
+            contests.copies.insert(path.clone(), origin);
+        }
+        Ok(entry)
+    }
+
+    /// The file that the space shows at a path as its conflict copy, unless the disk has had it.
+    fn beside(&self, path: &DocPath) -> Result<Option<Entry>> {
+        let (entry, record) = (self.space.entry(path)?, self.index.record(path)?);
+        let is_news = |entry: &Entry| {
+            let had = record.as_ref().and_then(|record| record.file);
+            let is_file = entry.conflict_of.is_none() && entry.file.is_some();
+            is_file && entry.file.map(|file| file.hash) != had.map(|copy| copy.info.hash)
+        };
+        let Some(entry) = entry.filter(is_news) else { return Ok(None) };
+        let name = self.space.conflict_name(path, entry.version)?;
+        Ok(Some(Entry { path: name, conflict_of: Some(path.clone()), ..entry }))
+    }
+}
