@@ -96,24 +96,35 @@ The model has no terms and no grant numbers, and each of these passed it.
 | signs a record or a fork every 2 s, so that each ballot to revoke it begins again | An admin hears of nothing more from keys that it has cut off, until its last look. |
 | shows a sleeper a fork that revokes the closer, which nothing then ended | Whoever is trusted and signs after a closing vouches for it. |
 
-## What became of the first release's limits
+## Lost votes
 
-| limit | now |
+The last look first took every unanswered vote for a rival chain. Most had simply been outbid, and in the
+simulator that was the main cause of failures with honest faults: 12 in 40,000 seeds, of which 11 involved a fork
+or a device that went with its signer. A closer that the lost vote would have demoted could not even sign the reset,
+and stayed stopped for good.
+
+| option | why not |
 |---|---|
-| A rotation misses a joining admin, whose revocations leave that epoch behind. | gone: joining is a record |
-| An erased enrolment hides an admin from the kit. | gone: the chain names it |
-| A late commit begins an epoch that `done` did not know. | gone: it was decided before it was put. The object itself is a late put (2). |
-| A device saves under a key that no other admin hears of. | gone: reports. Left for one that knows no other admin (4). |
-| A writer reports pieces of a move as finished. | gone: its revocation looks |
-| A joiner with two shares is locked out by one lost disk. | traded for a `cut off` that needs both stores |
-| Vandalism; an erased request, record, drop or archive; edits, added data and siblings' locks in the stolen role; slow flags; an unused invite; copied shares | 1, live keys |
-| A late get or put; saves before the cut-off; objects put back at old names | 2, requests on their way |
-| A restored store; a pickup missed through two failed homes; a store declared destroyed | 3, stores |
-| A stolen admin's revocations, roles and stores; a feud; erased grants; a misled sleeper; a hidden demotion | 4, a stolen admin |
-| Overwritten writes, enrolments and links; a copy's compaction or move; the kit on two machines | 5, copies |
-| Dates of enrolments; grants and notices that stay | neither: choices, listed as such |
+| have an outbid admin take its vote back at once | It may be dead or paused. That only makes the fork rarer. |
+| keep such votes apart from forks, and reset without stopping | Every lost vote still costs a rotation and a drain, and the demoted closer still cannot sign. |
+| infer from the rounds that the vote lost | That assumes what a restored store breaks. |
 
-The numbers are those of [`docs/security.md`](../docs/security.md#limits-of-cut-off-and-done).
+So the closer asks for evidence. A rotation matters only once it is committed, every grant precedes the
+commit, and no commit is put under a lease that has seen a rival's. The vote counts if the closer's own grant is on any
+home. The model's property changed with it: no value is confirmed beside another that is *published*.
+
+The same sweep showed three more holes:
+
+- A revoked admin's votes are ignored, so it can win a ballot unseen. Devices that followed it were stopped until the last
+  look, which needs every home. Each admin now listens once, S after the cut-off.
+- A device went with the admin that had only signed it in, when a letter outran its sponsor's log or a reset joined a side
+  that had not seen it. The logs are now read first, and a reset spares it on its sponsor's word.
+- A fork that the last look had found was kept only in memory, while the look itself was recorded as done.
+
+One race is left to the kit. An admin demotes another at the moment at which that one revokes it. Each side is exactly what a
+thief would sign, so no device can choose between them.
+
+[What became of the first release's limits](limits.md) is listed apart.
 
 ## What is not modelled
 

@@ -59,11 +59,10 @@ impl State {
             && self.side_to_reset(&self.authority.sides(), &Rotation::default()).is_some()
     }
 
-    /// Whether the sides of a fork have no admin in common, as when one demotes the other's revoker.
+    /// Whether the sides of a fork have no admin in common that stays, as when one demotes the other's revoker.
     pub fn only_kit_can_reset(&self) -> bool {
-        let (sides, kit) = (self.authority.sides(), self.standing.top.settings.kit.0.id());
-        let mut admins = self.authority.roster().signers().filter(|id| *id != kit);
-        !admins.any(|id| sides.iter().all(|side| side.roster().may_sign(id)))
+        let sides = self.authority.sides();
+        !self.acting_admins().any(|id| sides.iter().all(|side| side.roster().may_sign(id)))
     }
 
     /// The admins that have revoked each other: none, unless each side has a signer that another revokes.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Obstacle, Stage, StoreErrorKind::Unreachable, Warning};
 use cranny_format::{Name, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Verb};
 
@@ -209,5 +209,33 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
         ana.opened().await.unwrap();
         ana.reach(&ben, Stage::Done).await;
         assert!(lists_as_revoked(&ana, &joiner));
+    });
+}
+
+#[test]
+fn the_kit_is_asked_for_once_the_only_admin_that_both_sides_trust_is_being_revoked() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, cleo]) = team(cluster, [Admin, Admin]).await;
+        let (first, letters) = (epoch(&ana), unsent(cluster, &ben, &ana));
+        let grant = unwritten(cluster, grants(&ben, &ana));
+        ana.crash();
+        cleo.go_away();
+        ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        cluster.world().sleep(secs(1)).await;
+        ben.go_away();
+        lose(cluster, &grant).await;
+        let hidden = hide(cluster, &letters).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.revoke(&ben).await.unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        put_back(cluster, hidden);
+        let warns_of = |it| ana.space().status().warnings.contains(&Warning::Obstacle(it));
+        until(cluster, "a fork", || warns_of(Obstacle::Forked)).await;
+        assert!(!warns_of(Obstacle::NoAdmin));
+
+        ana.revoke(&cleo).await.unwrap();
+        until(cluster, "the advice", || warns_of(Obstacle::NoAdmin)).await;
     });
 }
