@@ -18,6 +18,9 @@ pub struct Args {
     /// [default: the first three in turn].
     #[arg(long)]
     against: Option<Threat>,
+    /// Draws more kinds of fault into each run, and more of each. A seed then means another run.
+    #[arg(long)]
+    dense: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -33,7 +36,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each failure is printed once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let options = Options { threat: args.against, narrate: args.narrate, adapt: None };
+    let options =
+        Options { threat: args.against, dense: args.dense, narrate: args.narrate, adapt: None };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
         println!("seed {seed} ({}): {why}", options.threat_of(seed));
@@ -42,7 +46,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let first_failure = totals.values().flat_map(|totals| totals.failed.keys()).min();
     if let Some(seed) = first_failure {
         let against = args.against.map(|threat| format!(" --against {threat}")).unwrap_or_default();
-        eprintln!("Hint: replay one with `cranny-lab sim --seeds {seed}{against} --narrate`.");
+        let dense = if args.dense { " --dense" } else { "" };
+        eprintln!(
+            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense} --narrate`."
+        );
     }
     println!("{}", report(&totals, began));
     Ok(if first_failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

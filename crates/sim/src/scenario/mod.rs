@@ -51,6 +51,8 @@ pub struct Summary {
 pub struct Options {
     /// What the run is up against, in place of [`Threat::of_seed`].
     pub threat: Option<Threat>,
+    /// Draws more kinds of step into each run, and the uncommon ones more often.
+    pub dense: bool,
     /// Prints each step and each uncommon path to standard error.
     pub narrate: bool,
     /// As [`crate::Setup::adapt`].
@@ -72,7 +74,7 @@ impl Options {
 pub fn run_seed(seed: u64, options: &Options) -> Summary {
     simulate(seed, async |world| {
         let mut rng = world.fork_rng();
-        let mut plan = Plan::draw(options.threat_of(seed), &mut rng);
+        let mut plan = Plan::draw(options.threat_of(seed), options.dense, &mut rng);
         plan.setup.narrate = options.narrate;
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
         let cluster = Cluster::create(&world, plan.setup.clone()).await;

@@ -93,7 +93,7 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn draw(threat: Threat, rng: &mut SimRng) -> Self {
+    pub fn draw(threat: Threat, dense: bool, rng: &mut SimRng) -> Self {
         let millis = Duration::from_millis;
         let latency = millis(one_of(rng, &[2, 20, 40, 120]));
         let (crowded, sharded) = (rng.random_bool(CROWDED_SHARE), rng.random_bool(SHARDED_SHARE));
@@ -117,10 +117,14 @@ impl Plan {
             Threat::Clones => &[MENU, CLONES_MENU],
             Threat::Both => &[MENU, THIEF_MENU, CLONES_MENU],
         };
-        let menu = menus.iter().copied().flatten().filter(|(_, share, _)| rng.random_bool(*share));
+        let menu = menus.iter().copied().flatten().map(|&(step, share, weight)| match dense {
+            true if share < 1.0 => (step, share.sqrt(), 2 * weight),
+            _ => (step, share, weight),
+        });
+        let menu = menu.filter(|(_, share, _)| rng.random_bool(*share));
         let huge = sharded.then_some((Step::Work(Work::WriteHuge), HUGE_WEIGHT));
         Self {
-            menu: menu.map(|(step, _, weight)| (*step, *weight)).chain(huge).collect(),
+            menu: menu.map(|(step, _, weight)| (step, weight)).chain(huge).collect(),
             setup: Setup {
                 stores,
                 profile,
