@@ -138,7 +138,13 @@ pub enum Fact {
     /// The requests from devices that arrived at some stores in this second.
     Requests(Box<Requests>),
     /// What a process that hosts these devices used between the start and the stop.
-    Used { devices: Vec<DeviceNo>, cpu_s: f64, memory_mb: f64 },
+    Used {
+        devices: Vec<DeviceNo>,
+        cpu_s: f64,
+        memory_mb: f64,
+        #[serde(default)]
+        written_mb: f64,
+    },
 }
 
 /// Something that is wrong for a time. Most kinds excuse a device, or all, from the 30 s promise.
@@ -304,7 +310,10 @@ pub enum Outcome {
 
 /// Counts of requests.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Requests {
+    /// The store that served them.
+    pub store: StoreNo,
     /// Gets of anything but content.
     pub control_gets: u64,
     /// Puts and deletes of anything but content.
@@ -315,6 +324,8 @@ pub struct Requests {
     pub moves: u64,
     /// The bytes that those put, counting every copy.
     pub bytes_moved: u64,
+    /// The bytes of all objects that were got, on which providers charge for egress.
+    pub bytes_served: u64,
     /// The requests of the measured devices, without content and moves.
     pub measured: u64,
     /// The bytes that those carried.
@@ -332,6 +343,11 @@ pub fn id(bytes: &[u8]) -> Id {
 }
 
 impl Requests {
+    /// How many there were, of all kinds.
+    pub fn total(&self) -> u64 {
+        self.control_gets + self.control_writes + self.content + self.moves
+    }
+
     /// Adds the counts of `more`.
     pub fn add(&mut self, more: &Self) {
         self.control_gets += more.control_gets;
@@ -339,6 +355,7 @@ impl Requests {
         self.content += more.content;
         self.moves += more.moves;
         self.bytes_moved += more.bytes_moved;
+        self.bytes_served += more.bytes_served;
         self.measured += more.measured;
         self.measured_bytes += more.measured_bytes;
     }

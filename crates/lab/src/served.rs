@@ -212,7 +212,9 @@ fn reduce_one(
             facts.entry(request.space).or_default().extend(fact.map(|fact| Entry { t, fact }));
         }
     })?;
-    let counts = seconds.into_iter().map(|(t, all)| Entry { t, fact: Fact::Requests(all.into()) });
+    let counts = seconds
+        .into_iter()
+        .map(|(t, all)| Entry { t, fact: Fact::Requests(Requests { store, ..all }.into()) });
     Ok(Served { requests: counts.collect(), facts })
 }
 
@@ -262,6 +264,9 @@ impl Request {
             (Purpose::Content, _) => &mut requests.content,
             (Purpose::Move, _) => &mut requests.moves,
         } += 1;
+        if self.verb == Verb::Get && self.succeeded {
+            requests.bytes_served += self.bytes;
+        }
         if is_measured && self.purpose == Purpose::Control {
             requests.measured += 1;
             requests.measured_bytes += self.bytes;

@@ -18,6 +18,7 @@ mod timeline;
 mod writes;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -83,7 +84,7 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
     let warm_up_s = timeline.setup.warm_up_s;
     let from = (timeline.start / SECOND + 1 + warm_up_s as Micros) * SECOND;
     let to = timeline.stop / SECOND * SECOND;
-    let mut sum = Requests::default();
+    let (mut sum, mut by_store) = (Requests::default(), BTreeMap::<_, u64>::new());
     let (mut cpu_s, mut memory_mb, mut hosted) = (0.0, 0.0, 0.0);
     let seconds = (timeline.seconds(timeline.stop) - warm_up_s).max(1.0);
     for Entry { t, fact } in entries {
@@ -92,15 +93,18 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
                 report.bytes_moved += requests.bytes_moved;
                 if (from..to).contains(t) {
                     sum.add(requests);
+                    *by_store.entry(requests.store).or_default() += requests.total();
                 }
             }
-            Fact::Used { devices, cpu_s: cpu, memory_mb: memory } => {
+            Fact::Used { devices, cpu_s: cpu, memory_mb: memory, written_mb } => {
                 cpu_s += cpu;
                 memory_mb += memory;
                 hosted += devices.len() as f64;
                 if matches!(devices[..], [only] if timeline.setup.measure.contains(&only)) {
                     report.measured_memory_mb = report.measured_memory_mb.max(*memory);
                     report.measured_cores = report.measured_cores.max(cpu / seconds);
+                    let written = written_mb * 1e6 / seconds;
+                    report.measured_disk_bytes_s = report.measured_disk_bytes_s.max(written);
                 }
             }
             Fact::Missed { .. } => report.misses += 1,
@@ -121,6 +125,9 @@ fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
     report.puts_per_device_s = rate(sum.control_writes);
     report.content_requests_per_device_s = rate(sum.content);
     report.move_requests_per_device_s = rate(sum.moves);
+    report.egress_bytes_per_device_s = rate(sum.bytes_served);
+    let busiest = by_store.into_values().max().unwrap_or(0);
+    report.busiest_store_requests_s = busiest as f64 / ((to - from) / SECOND).max(1) as f64;
     let measured_s = (timeline.setup.measure.len() as Micros * (to - from) / SECOND).max(1) as f64;
     report.measured_requests_s = sum.measured as f64 / measured_s;
     report.measured_bytes_s = sum.measured_bytes as f64 / measured_s;

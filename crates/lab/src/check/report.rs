@@ -80,12 +80,15 @@ pub struct Report {
     pub puts_per_device_s: f64,
     pub content_requests_per_device_s: f64,
     pub move_requests_per_device_s: f64,
+    pub egress_bytes_per_device_s: f64,
+    pub busiest_store_requests_s: f64,
     pub memory_mb_per_device: f64,
     pub cores_per_device: f64,
     pub measured_memory_mb: f64,
     pub measured_cores: f64,
     pub measured_requests_s: f64,
     pub measured_bytes_s: f64,
+    pub measured_disk_bytes_s: f64,
     /// Each revocation, as the trace's seconds of the request, `cut off` and `done`.
     #[serde(skip)]
     pub revocations: Vec<(f64, Option<f64>, Option<f64>)>,

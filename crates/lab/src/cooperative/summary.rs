@@ -76,6 +76,7 @@ pub(super) fn summary(outcomes: &[Outcome], stores: usize, requests: &[Entry]) -
         "puts_per_device_s": rate(made.control_writes),
         "content_requests_per_device_s": rate(made.content),
         "move_requests_per_device_s": rate(made.moves),
+        "egress_bytes_per_device_s": rate(made.bytes_served),
         "memory_mb_per_device": mean(|report| report.memory_mb_per_device),
         "cores_per_device": mean(|report| report.cores_per_device),
     })

@@ -209,7 +209,8 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     for (before, devices, process) in hosts {
         if let Some((before, after)) = before.zip(process.usage()) {
             let (cpu_s, memory_mb) = (after.cpu_s - before.cpu_s, after.memory_mb);
-            rig.record.add(Fact::Used { devices, cpu_s, memory_mb });
+            let written_mb = after.written_mb - before.written_mb;
+            rig.record.add(Fact::Used { devices, cpu_s, memory_mb, written_mb });
         }
     }
 

@@ -28,6 +28,7 @@ pub(super) struct Process {
 pub(super) struct Usage {
     pub cpu_s: f64,
     pub memory_mb: f64,
+    pub written_mb: f64,
 }
 
 /// Writes what it is sent to a child's input, which closes when the sender is dropped.
@@ -85,7 +86,11 @@ impl Process {
     pub fn usage(&self) -> Option<Usage> {
         let id = self.child.lock().as_ref()?.id()?;
         let used = usage::of(id)?;
-        Some(Usage { cpu_s: used.cpu.as_secs_f64(), memory_mb: used.resident_bytes as f64 / 1e6 })
+        Some(Usage {
+            cpu_s: used.cpu.as_secs_f64(),
+            memory_mb: used.resident_bytes as f64 / 1e6,
+            written_mb: used.written_bytes as f64 / 1e6,
+        })
     }
 
     fn signal(&self, signal: Signal) {
