@@ -30,7 +30,7 @@ use tower_service::Service;
 
 use super::{
     connection::{Connection, Forward, Stream},
-    explain, proxy_settings, timed_out, unreachable,
+    explain, pool::Tally, proxy_settings, timed_out, unreachable,
 };
 
 /// How long a connection may take to open. Tor needs several slow round trips.
@@ -52,6 +52,7 @@ pub(crate) struct Dialer {
     pub settings: BTreeMap<String, String>,
     /// How many connections to open beside an origin's first.
     pub spares: usize,
+    pub(super) idle: Tally,
 }
 
 impl Dialer {
@@ -76,6 +77,7 @@ impl Dialer {
             proxies: proxies.build_strict().map_err(|error| explain(&error)),
             settings,
             spares: 0,
+            idle: Tally::default(),
         }
     }
 

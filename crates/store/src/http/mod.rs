@@ -75,8 +75,8 @@ impl Client {
         Ok(Self {
             origin: url[..Position::AfterPort].parse().map_err(|_| bad())?,
             host: url[Position::BeforeHost..Position::AfterPort].parse().map_err(|_| bad())?,
+            pool: Pool::new(dialer.idle.clone()),
             dialer,
-            pool: Arc::default(),
             first_use: Once::new(),
         })
     }

@@ -26,6 +26,10 @@ const KEPT: usize = 2;
 const KEPT_BRIEFLY: usize = 6;
 const BRIEF_IDLE_MAX: Duration = Duration::from_secs(5);
 
+/// A device with more idle connections than this, to all its stores, keeps none for long. Files lie
+/// on any of a hundred stores, and few of those are asked twice in a minute.
+const KEPT_BY_DEVICE: usize = 12;
+
 /// How long the rest are kept. Bursts from thousands of devices must not pin a store's descriptors.
 const SURPLUS_IDLE_MAX: Duration = Duration::from_secs(1);
 
@@ -39,8 +43,13 @@ const ORPHANS_MAX: usize = 8;
 
 type Dial = BoxFuture<'static, Result<Box<Connection>, StoreError>>;
 
+/// Counts the idle connections of all of one device's pools.
+#[derive(Clone, Default)]
+pub(super) struct Tally(Arc<AtomicUsize>);
+
 #[derive(Default)]
 pub(super) struct Pool {
+    tally: Tally,
     state: Mutex<State>,
     freed: Notify,
     orphans: AtomicUsize,
@@ -52,11 +61,18 @@ struct Opening<'a>(Option<Dial>, &'a Arc<Pool>);
 #[derive(Default)]
 struct State {
     /// Oldest first.
-    idle: VecDeque<(Instant, Box<Connection>)>,
+    idle: VecDeque<(Idling, Box<Connection>)>,
     is_watched: bool,
 }
 
+/// Since when a connection is idle. It is in the tally for as long as this lives.
+struct Idling(Instant, Tally);
+
 impl Pool {
+    pub fn new(tally: Tally) -> Arc<Self> {
+        Arc::new(Self { tally, ..Self::default() })
+    }
+
     /// An idle connection, or else whichever comes first: a new one, or one that is freed.
     pub async fn get(
         self: &Arc<Self>,
@@ -111,11 +127,18 @@ impl Pool {
 
     pub fn give(self: &Arc<Self>, connection: Box<Connection>) {
         let mut state = self.state.lock();
-        state.idle.push_back((Instant::now(), connection));
+        self.tally.0.fetch_add(1, Relaxed);
+        state.idle.push_back((Idling(Instant::now(), self.tally.clone()), connection));
         self.freed.notify_one();
         if !std::mem::replace(&mut state.is_watched, true) {
             tokio::spawn(close_idle(Arc::downgrade(self)));
         }
+    }
+}
+
+impl Drop for Idling {
+    fn drop(&mut self) {
+        self.1.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -133,8 +156,8 @@ async fn close_idle(pool: Weak<Pool>) {
         tokio::time::sleep(SURPLUS_IDLE_MAX).await;
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
-        while let Some((since, connection)) = state.idle.front()
-            && since.elapsed() > idle_limit(state.idle.len(), connection.dial_time)
+        while let Some((Idling(since, all), connection)) = state.idle.front()
+            && since.elapsed() > idle_limit(state.idle.len(), all.0.load(Relaxed), connection.dial_time)
         {
             state.idle.pop_front();
         }
@@ -145,10 +168,10 @@ async fn close_idle(pool: Weak<Pool>) {
     }
 }
 
-/// How long the oldest of `idle` connections is kept.
-fn idle_limit(idle: usize, dial_time: Duration) -> Duration {
+/// How long the oldest of `idle` connections is kept, if the device has `all`.
+fn idle_limit(idle: usize, all: usize, dial_time: Duration) -> Duration {
     let least = match idle {
-        _ if idle <= KEPT => IDLE_MAX,
+        _ if idle <= KEPT && all <= KEPT_BY_DEVICE => IDLE_MAX,
         _ if idle <= KEPT_BRIEFLY => BRIEF_IDLE_MAX,
         _ => SURPLUS_IDLE_MAX,
     };

@@ -179,6 +179,21 @@ async fn an_abandoned_get_keeps_its_connection() {
 }
 
 #[tokio::test]
+async fn a_device_keeps_few_idle_connections_however_many_stores_it_has_asked() {
+    let (server, connector) = (Scripted::start(|_, _| reply(404, "", "")).await, Connector::direct());
+    for number in 0..100 {
+        let store = connector.connect(&server.spec(&format!("{PLAIN}/{number}")));
+        store.get(NAME, 1, Content).await.unwrap();
+    }
+    // On a busy machine a connection is slow to open, and is rightly kept longer.
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(45)).await;
+    tokio::time::resume();
+    let closed = until(async || server.connections() <= 12);
+    tokio::time::timeout(Duration::from_secs(4), closed).await.expect("they are still kept");
+}
+
+#[tokio::test]
 async fn a_stuck_get_is_hedged() {
     let script = |number, _: &str| if number == 1 { Say::Nothing } else { reply(200, "", "x") };
     let store = Scripted::start(script).await.client(PLAIN);

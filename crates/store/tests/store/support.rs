@@ -148,6 +148,11 @@ impl Scripted {
         Connector::direct().connect(&self.spec(url))
     }
 
+    /// How many connections to it are open. The task of each shares the list, as does the listener's.
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.requests) - 2
+    }
+
     pub fn requests(&self) -> Vec<(usize, String)> {
         self.requests.lock().clone()
     }
