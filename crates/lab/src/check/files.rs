@@ -130,12 +130,16 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
         }
     }
     let (mut written, mut last, mut replaced) = (HashSet::new(), HashMap::new(), HashMap::new());
+    // What a user found in a folder before the library had told of it.
+    let mut untold = HashSet::new();
     for &Entry { t, ref fact } in entries {
         match *fact {
             Fact::Changed { device, ref path, before, after } => {
                 written.extend(after);
                 replaced.insert((device, path), (before, t));
-                last.insert((device, path), after);
+                if last.insert((device, path), after).flatten() != before && !timeline.ran_program {
+                    untold.insert((device, path, before));
+                }
             }
             Fact::Renamed { device, ref from, ref to, content, .. } => {
                 last.extend([((device, from), None), ((device, to), Some(content))]);
@@ -146,7 +150,7 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
                 let is_old_news = replaced.get(&(device, path)).is_some_and(|&(before, at)| {
                     !timeline.ran_program && before == Some(content) && t - at < SECOND
                 });
-                if is_old_news {
+                if untold.remove(&(device, path, Some(content))) || is_old_news {
                     continue;
                 }
                 let say = |what: &str| {

@@ -570,6 +570,13 @@ fn only_the_library_may_tell_of_a_file_just_after_its_user_replaced_it() {
 }
 
 #[test]
+fn a_busy_library_may_tell_late_of_a_file_that_its_user_has_found_but_only_once() {
+    let mut story = honest();
+    story.remove(6, |fact| *fact == placed(1, OLD)).add(23, placed(1, OLD)).shows(&[]);
+    story.add(24, placed(1, OLD)).shows(&[Breach::WentBack]);
+}
+
+#[test]
 fn report_with_a_key_may_stay_only_if_it_was_put_before_done() {
     const REPORT: Id = 205;
     for outcome in [Outcome::New, Outcome::Known] {
