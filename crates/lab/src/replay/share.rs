@@ -21,7 +21,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 /// How long to wait for the other machines.
 const PATIENCE: Duration = Duration::from_secs(1800);
 
-/// One of several equal parts of a replay, written `INDEX/COUNT`.
+/// Up to this many shares, the first is as large as the others.
+const FEW: usize = 4;
+
+/// One of several parts of a replay, written `INDEX/COUNT`.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     index: usize,
@@ -61,13 +64,14 @@ impl Share {
     }
 
     /// The members whose devices run here. Those in a revocation stay with the founder, so that
-    /// the cracker can start the moment that a stage is claimed.
+    /// the cracker can start the moment that a stage is claimed. Among many machines they have
+    /// one to themselves, as the crackers take most of it.
     pub(super) fn owners(self, trace: &Trace) -> Vec<Vec<DeviceNo>> {
         let involved = trace.revocations().flat_map(<[_; 2]>::from).chain([trace.setup.founder()]);
         let involved: BTreeSet<_> = involved.collect();
         let (mut first, mut rest): (Vec<_>, Vec<_>) = (trace.setup.owners().into_iter())
             .partition(|devices| devices.iter().any(|device| involved.contains(device)));
-        let each = (first.len() + rest.len()) / self.count;
+        let each = if self.count > FEW { 0 } else { (first.len() + rest.len()) / self.count };
         first.extend(rest.drain(..each.saturating_sub(first.len()).min(rest.len())));
         if self.is_first() {
             return first;
