@@ -62,15 +62,29 @@ impl Session {
         let roster = self.space.devices();
         self.note_roster(&roster)?;
         let Some(checked) = self.note(Note::Checked)? else { return Ok(Vec::new()) };
-        let elsewhere = self.home().read(|file| {
+        let elsewhere = self.revoked_elsewhere()?;
+        let now = self.space.runtime().wall().as_secs();
+        Ok(notices(&roster, self.space.device(), &checked, &elsewhere, now))
+    }
+
+    /// There are no new [notices](Self::notices) until this changes.
+    pub(crate) fn grounds_for_notices(&self) -> Result<impl PartialEq + Send + use<>> {
+        Ok((
+            self.space.roster_stamp(),
+            self.revoked_elsewhere()?,
+            self.home().read(|file| file.slots.len())?,
+        ))
+    }
+
+    /// The devices that this one's other spaces have revoked, each with the folder of one of those.
+    fn revoked_elsewhere(&self) -> Result<BTreeMap<DeviceTag, PathBuf>> {
+        self.home().read(|file| {
             let others = file.memos.iter().filter(|(slot, _)| **slot != self.slot);
             let tags =
                 others.flat_map(|(slot, memo)| memo.revoked.iter().map(move |tag| (tag, slot)));
             tags.filter_map(|(tag, slot)| Some((*tag, file.slots.get(slot)?.folder().to_owned())))
                 .collect()
-        })?;
-        let now = self.space.runtime().wall().as_secs();
-        Ok(notices(&roster, self.space.device(), &checked, &elsewhere, now))
+        })
     }
 
     /// Takes the user's word that these devices belong in the space.

@@ -122,6 +122,7 @@ impl Device {
     /// A step that fails here is taken again in the next round, and `status` shows what is left.
     async fn do_upkeep(&self, session: &Session, observe: &Observer) -> Error {
         let (runtime, mut told) = (&self.options().runtime, BTreeSet::new());
+        let mut examined = None;
         loop {
             while self.hand_over_requests(session).await.is_err() {
                 runtime.sleep(REOPEN_WAIT.0 * 2).await;
@@ -131,7 +132,13 @@ impl Device {
             runtime.offload(Box::new(move || drop(done.send(tidied.tidy()))));
             let _ = wait.await;
             let _ = session.save_lost_files().await;
-            for notice in session.notices().unwrap_or_default() {
+            let grounds = session.grounds_for_notices().ok();
+            if grounds == examined {
+                continue;
+            }
+            let Ok(notices) = session.notices() else { continue };
+            examined = grounds;
+            for notice in notices {
                 if told.insert((notice.device.id, notice.cause.clone())) {
                     observe(Event::Noticed(session, &notice));
                 }

@@ -15,6 +15,15 @@ use crate::{
 };
 
 impl Space {
+    /// Changes whenever a device enters, gets another role or is revoked. It costs next to nothing,
+    /// where [`Self::devices`] takes milliseconds in a large space.
+    pub fn roster_stamp(&self) -> impl PartialEq + Send + use<> {
+        let state = self.state.lock();
+        let revoked = state.standing.revoked.iter().chain(state.local.intents.keys());
+        let counts = (state.roster.devices.len(), state.authority.own.head());
+        (counts, state.standing.top.id(), Vec::from_iter(revoked.copied()), self.is_caught_up())
+    }
+
     /// The winner at `path`, then that path's conflict copies, each with its own path.
     ///
     /// A file whose path is also a folder appears only as a conflict copy.

@@ -165,8 +165,8 @@ impl Chain {
     /// Whether whoever follows this chain can forget `other`.
     pub fn covers(&self, other: &Self) -> bool {
         let shared = self.shared_with(other);
-        if shared == other.records.len() {
-            return true;
+        if shared == other.records.len() || shared == self.records.len() {
+            return shared == other.records.len();
         }
         let mut trusted: BTreeSet<_> = other.roster.signers().collect();
         let mut roster = self.first(shared).roster;

@@ -18,6 +18,9 @@ use cranny_format::{
 pub struct Roster {
     kit: DeviceId,
     devices: BTreeMap<DeviceId, Device>,
+    /// Those of them that may sign, and those that are revoked. Both are few, and often asked for.
+    admins: BTreeSet<DeviceId>,
+    gone: BTreeSet<DeviceId>,
     /// Oldest first. Each hands out the keys of those before it.
     epochs: Vec<Epoch>,
     rotations: BTreeMap<DeviceId, u32>,
@@ -101,8 +104,8 @@ struct Epoch {
 impl Roster {
     /// The roster before any record.
     pub fn found(founding: &Founding) -> Result<Self, Refusal> {
-        let (devices, epochs, rotations) = Default::default();
-        let mut roster = Self { kit: founding.kit, devices, epochs, rotations };
+        let (devices, admins, gone, epochs, rotations) = Default::default();
+        let mut roster = Self { kit: founding.kit, devices, admins, gone, epochs, rotations };
 
         if founding.rotation == Rotation::default() {
             return Ok(roster);
@@ -195,17 +198,17 @@ impl Roster {
 
     /// The devices that are revoked.
     pub fn revoked(&self) -> impl Iterator<Item = DeviceId> {
-        self.devices.keys().copied().filter(|id| !self.is_in(*id))
+        self.gone.iter().copied()
     }
 
     /// Whether a device may sign the next record.
     pub fn may_sign(&self, id: DeviceId) -> bool {
-        id == self.kit || self.is_in(id) && self.devices[&id].role == Role::Admin
+        id == self.kit || self.admins.contains(&id)
     }
 
     /// All who may, the kit included.
     pub fn signers(&self) -> impl Iterator<Item = DeviceId> {
-        self.devices.keys().copied().chain([self.kit]).filter(|id| self.may_sign(*id))
+        self.admins.iter().copied().chain([self.kit])
     }
 
     /// How many rotations each admin has signed. That numbers its grants.
@@ -281,7 +284,8 @@ impl Roster {
         while let Some(id) = self.first_unspared() {
             self.revoke(id, &BTreeSet::new(), false)?;
         }
-
+        let admins = self.devices.iter().filter(|(_, it)| it.role == Role::Admin);
+        self.admins = admins.map(|(id, _)| *id).filter(|id| !self.gone.contains(id)).collect();
         Ok(())
     }
 
@@ -305,12 +309,13 @@ impl Roster {
         let revoked = &mut self.device(id)?.revoked;
         let spared = revoked.as_ref().map_or(spared.clone(), |before| &before.spared & spared);
         *revoked = Some(Revoked { spared, is_named, epochs_held });
+        self.gone.insert(id);
         Ok(())
     }
 
     /// A device that is in although one of its sponsors went without sparing it.
     fn first_unspared(&self) -> Option<DeviceId> {
-        let terms = |sponsor| self.devices.get(sponsor)?.revoked.as_ref();
+        let terms = |sponsor| self.devices[self.gone.get(sponsor)?].revoked.as_ref();
         let mut staying = self.devices.iter().filter(|(_, device)| device.revoked.is_none());
         let unspared = staying.find(|(id, device)| {
             device.sponsors.iter().filter_map(terms).any(|terms| !terms.spared.contains(id))

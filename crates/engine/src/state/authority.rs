@@ -372,9 +372,11 @@ impl State {
 
     /// Whether the papers of every device that is in have been read.
     pub fn knows_everyone(&self) -> bool {
-        let chain = self.authority.roster();
-        let granted = self.authority.former.iter().flat_map(Former::recipients);
-        let mut all = chain.devices().keys().copied().filter(|id| chain.is_in(*id)).chain(granted);
-        all.all(|id| self.roster.devices.contains_key(&id))
+        let admitted = self.authority.roster().devices().iter();
+        let mut granted = self.authority.former.iter().flat_map(Former::recipients);
+        // Both are in order, and every poll asks.
+        let mut known = self.roster.devices.keys();
+        admitted.filter(|(_, it)| it.revoked.is_none()).all(|(id, _)| known.any(|it| it == id))
+            && granted.all(|id| self.roster.devices.contains_key(&id))
     }
 }

@@ -156,18 +156,18 @@ impl Roster {
     /// The devices that these revocations put out: those named, those that they enrolled and do not
     /// spare, and all that those enrolled. More revocations never put out fewer.
     pub fn revoked_by(&self, revocations: &Revocations) -> BTreeSet<DeviceId> {
-        let mut children: BTreeMap<DeviceId, Vec<DeviceId>> = BTreeMap::new();
-        for (id, sponsor) in self.devices.iter().filter_map(|(id, it)| Some((*id, it.sponsor?))) {
-            children.entry(sponsor).or_default().push(id);
-        }
         let mut revoked: BTreeSet<_> = revocations.keys().copied().collect();
-        let mut next = Vec::from_iter(revoked.iter().copied());
-        while let Some(sponsor) = next.pop() {
-            let is_spared =
-                |child: &DeviceId| revocations.get(&sponsor).is_some_and(|it| it.contains(child));
-            let unspared =
-                children.remove(&sponsor).into_iter().flatten().filter(|it| !is_spared(it));
-            next.extend(unspared.filter(|child| revoked.insert(*child)));
+        let mut sponsors = revoked.clone();
+        while !sponsors.is_empty() {
+            let is_unspared = |child: &DeviceId, sponsor: DeviceId| {
+                sponsors.contains(&sponsor)
+                    && revocations.get(&sponsor).is_none_or(|spared| !spared.contains(child))
+            };
+            let children = self
+                .devices
+                .iter()
+                .filter(|(id, it)| it.sponsor.is_some_and(|by| is_unspared(id, by)));
+            sponsors = children.map(|(id, _)| *id).filter(|id| revoked.insert(*id)).collect();
         }
         revoked
     }

@@ -30,7 +30,9 @@ use tower_service::Service;
 
 use super::{
     connection::{Connection, Forward, Stream},
-    explain, pool::Tally, proxy_settings, timed_out, unreachable,
+    explain,
+    pool::Tally,
+    proxy_settings, timed_out, unreachable,
 };
 
 /// How long a connection may take to open. Tor needs several slow round trips.

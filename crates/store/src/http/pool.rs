@@ -157,7 +157,8 @@ async fn close_idle(pool: Weak<Pool>) {
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
         while let Some((Idling(since, all), connection)) = state.idle.front()
-            && since.elapsed() > idle_limit(state.idle.len(), all.0.load(Relaxed), connection.dial_time)
+            && since.elapsed()
+                > idle_limit(state.idle.len(), all.0.load(Relaxed), connection.dial_time)
         {
             state.idle.pop_front();
         }

@@ -180,7 +180,8 @@ async fn an_abandoned_get_keeps_its_connection() {
 
 #[tokio::test]
 async fn a_device_keeps_few_idle_connections_however_many_stores_it_has_asked() {
-    let (server, connector) = (Scripted::start(|_, _| reply(404, "", "")).await, Connector::direct());
+    let (server, connector) =
+        (Scripted::start(|_, _| reply(404, "", "")).await, Connector::direct());
     for number in 0..100 {
         let store = connector.connect(&server.spec(&format!("{PLAIN}/{number}")));
         store.get(NAME, 1, Content).await.unwrap();
