@@ -52,7 +52,7 @@ impl Space {
             if let Some(first) = due.first()
                 && self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < began)
             {
-                self.mend_own_log((first.epoch, first.position)).await?;
+                self.mend_log((first.epoch, self.me), first.position).await?;
                 *self.writer.whole_at.lock() = Some(began);
             }
             self.read_back_these(due).await?;

@@ -71,12 +71,12 @@ impl State {
 impl Space {
     /// Sees everything that was saved before this call, and publishes what is queued.
     pub async fn refresh(&self) -> Result<()> {
-        let (own_log, visible) = (self.own_log(), self.now() + self.staleness());
+        let (ends, visible) = (self.latest_ends(), self.now() + self.staleness());
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
         self.clock().sleep_until(visible).await;
         let (caught_up, mended) =
-            tokio::join!(biased; self.catch_up_from(visible), self.mend_own_log(own_log));
+            tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;
         self.flush().await
     }

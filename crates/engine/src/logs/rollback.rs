@@ -3,6 +3,7 @@
 //! Readers stop at the first gap, so whatever was saved after it would never be seen.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -10,7 +11,7 @@ use std::{
 use cranny_format::{
     DeviceId, Signed,
     epoch::EpochId,
-    manifest::{LogEntry, Manifest},
+    manifest::{LogEntry, Manifest, Vector},
 };
 
 use super::Log;
@@ -32,6 +33,8 @@ const TRAIL_PAUSES: [Duration; 2] = [Duration::from_secs(30), Duration::from_sec
 /// The least time between such looks at this device's own log. In a large space the bell never rests.
 const OWN_LOG_PAUSE: Duration = Duration::from_secs(20);
 const OWN_LOG_PAUSE_PER_DEVICE: Duration = Duration::from_millis(250);
+/// How many other devices' logs such a look covers. Stores that go back lose the latest entries first.
+const WITNESSES: usize = 2;
 const ENTRIES_AT_ONCE: usize = 32;
 
 /// Only the newest epoch may be put in. What an older one lacks is carried once it has closed.
@@ -39,7 +42,22 @@ const NOT_IN_THE_STORES: Error = Error::Waiting(
     "the stores have lost some of this device's changes; they are saved again once an admin's device has finished changing the keys",
 );
 
+/// Some logs of one epoch, each with the number of its entries that are saved.
+pub(super) struct LogEnds(EpochId, Vector);
+
 impl State {
+    /// This device's log in the newest epoch, and as many of the others as given: those that grew last.
+    fn log_ends(&self, others: usize) -> LogEnds {
+        let top = self.standing.top.id();
+        let mut lengths = self.saved_log_lengths().remove(&top).unwrap_or_default();
+        let own = lengths.remove_entry(&self.me);
+        // Otherwise new keys are due, and what their closing lacks is carried.
+        let mut latest =
+            Vec::from_iter(lengths.into_iter().filter(|_| self.check_writable().is_ok()));
+        latest.sort_by_key(|(device, _)| Reverse(self.chains.get(*device).seen_at));
+        LogEnds(top, latest.into_iter().take(others).chain(own).collect())
+    }
+
     /// The devices whose logs an admin must read to learn of the revocations that wait for one: those
     /// that asked, those that are to go, and the sponsors of both.
     fn revocation_trail(&self) -> BTreeSet<DeviceId> {
@@ -63,30 +81,61 @@ impl Space {
         })
     }
 
-    /// Puts back the entries that are gone from the end of the first `length` of this device's log.
-    /// The caller has waited out staleness since they were saved.
-    pub(super) async fn mend_own_log(&self, (epoch, length): (EpochId, u64)) -> Result<()> {
-        let mut first_gone = length;
+    /// The logs whose ends show whether the stores have gone back.
+    pub(super) fn latest_ends(&self) -> LogEnds {
+        self.with(|state| state.log_ends(WITNESSES))
+    }
+
+    /// Puts back what is gone from the ends of these logs and, if anything is, of all others too:
+    /// their authors may be away. The caller has waited out staleness since it took the ends.
+    pub(super) async fn mend_logs(&self, LogEnds(epoch, first): LogEnds) -> Result<()> {
+        let mend_each = async |lengths: Vector| {
+            let mends = lengths.into_iter().map(|(id, length)| self.mend_log((epoch, id), length));
+            Ok::<_, Error>(try_concurrently(ENTRIES_AT_ONCE, mends).await?.contains(&true))
+        };
+        if mend_each(first.clone()).await? {
+            let LogEnds(newest, mut rest) = self.with(|state| state.log_ends(usize::MAX));
+            rest.retain(|device, _| newest == epoch && !first.contains_key(device));
+            if !rest.is_empty() {
+                self.clock().sleep(self.staleness()).await;
+                mend_each(rest).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts back the entries that are gone from the end of the first `length` of a log, and says
+    /// whether any were. The caller has waited out staleness since they were saved.
+    pub(super) async fn mend_log(&self, log: Log, length: u64) -> Result<bool> {
+        let ((epoch, device), mut first_gone) = (log, length);
         while first_gone > 0 && self.top().id() == epoch {
-            let found = self.read_entry((epoch, self.me), first_gone - 1, Need::Quorum).await?;
+            let found = self.read_entry(log, first_gone - 1, Need::Quorum).await?;
             if !found.is_empty() {
-                // A copy of this device that was paused may have put it long after it was audited.
-                self.take_in_own(&found).await?;
+                if device == self.me {
+                    // A copy of this device that was paused may have put it long after it was audited.
+                    self.take_in_own(&found).await?;
+                }
                 break;
             }
             first_gone -= 1;
         }
         // In an epoch that has been followed, the entries may have been deleted on purpose.
-        if first_gone == length || self.recheck_epoch().await?.epoch.id() != epoch {
-            return Ok(());
+        if first_gone == length
+            || self.recheck_epoch().await?.epoch.id() != epoch
+            || self.with(State::is_abandoned)
+        {
+            return Ok(false);
         }
         self.reach.rare("the stores had lost the end of a log");
         *self.writer.stores_went_back.lock() = true;
-        let mut entries = self.entries_of(epoch, self.me)?;
+        let mut entries = self.entries_of(epoch, device)?;
         let mut whole = true;
         for position in first_gone..length {
             match entries.remove(&position) {
-                Some(entry) => self.put_entry_again(&entry).await?,
+                Some(entry) => {
+                    self.doubt_uploads(&entry.manifest)?;
+                    self.put_entry_again(&entry).await?;
+                }
                 None => whole = false,
             }
         }
@@ -94,18 +143,18 @@ impl Space {
         if !whole && self.with(State::is_acting_admin) {
             self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))?;
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Puts back what is gone from the end of this device's log: at each start, and whenever the bell
-    /// has changed, as it does when the stores go back to before a save.
+    /// Puts back what is gone from the ends of the logs: at each start, and whenever the bell has
+    /// changed, as it does when the stores go back to before a save.
     pub(crate) async fn watch_own_log(&self) -> Result<Next> {
         let mut checked = None;
         while self.is_resident() {
-            let (bell, own_log) = (self.news.bell_changes(), self.own_log());
+            let (bell, ends) = (self.news.bell_changes(), self.latest_ends());
             self.clock().sleep(self.staleness()).await;
             if checked != Some(bell) {
-                self.mend_own_log(own_log).await?;
+                self.mend_logs(ends).await?;
                 checked = Some(bell);
             }
             let devices = self.with(|state| state.roster.devices.len()) as u32;

@@ -147,7 +147,7 @@ impl Space {
     }
 
     /// Copies an upload's blobs out of the closed epochs. Returns false if it is finished and some
-    /// blob of it is nowhere.
+    /// blob of it is nowhere, and cannot be made from this device's files.
     pub(super) async fn rescue_upload(
         &self,
         id: UploadId,
@@ -166,7 +166,7 @@ impl Space {
                 held.filter(|it| !state.is_read_by_all(*it)).collect()
             })
         };
-        let mut is_whole = true;
+        let mut lost = BTreeSet::new();
         for blob in row.blobs() {
             let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
             if !row.is_wanted(blob.index) {
@@ -175,11 +175,11 @@ impl Space {
             }
             let mut found = self.find_blob(&row, blob, Traffic::Move).await?;
             // Another device may be rescuing it too, and a version that looks lost is undone.
-            if found.is_none() && is_whole && row.complete.is_some() {
+            if found.is_none() && lost.is_empty() && row.complete.is_some() {
                 found = self.trace_blob(&row, blob, Traffic::Move).await?;
             }
             let Some((from, plain)) = found else {
-                is_whole &= row.complete.is_none();
+                lost.extend(row.complete.is_some().then_some(blob));
                 continue;
             };
             // A copy in an open epoch may be what an interrupted forwarder left: short of
@@ -190,6 +190,7 @@ impl Space {
                 old_copies.extend(closed.into_iter().map(sites));
             }
         }
-        Ok(is_whole)
+        self.restore_blobs(&mut lost).await?;
+        Ok(lost.is_empty())
     }
 }
