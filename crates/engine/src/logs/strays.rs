@@ -18,7 +18,7 @@ use crate::{
     },
     tables::{self, Table},
     tasks::try_concurrently,
-    upkeep::litter::OldCopies,
+    upkeep::{litter::OldCopies, replenish::Shortfall},
 };
 
 const LOOKS_AT_ONCE: usize = 64;
@@ -191,6 +191,7 @@ impl Space {
             }
         }
         self.restore_blobs(&mut lost).await?;
+        self.note_shortfalls(lost.iter().copied().map(Shortfall::Blob))?;
         Ok(lost.is_empty())
     }
 }

@@ -178,3 +178,51 @@ fn a_check_finds_no_damage_in_what_was_saved_a_moment_ago() {
         stale.release();
     });
 }
+
+/// Has a device hold the file of [`save_and_roll_back`].
+fn keep_the_file(node: &Node) {
+    let files = || Some(std::sync::Arc::new(Folder(b"saved after the backup".into())) as _);
+    node.space().use_local_files(files);
+}
+
+#[test]
+fn another_device_puts_back_what_the_stores_have_lost_while_its_author_is_away() {
+    for is_running in [true, false] {
+        play(setup(), async |cluster| {
+            let (admin, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+            admin.crash();
+            save_and_roll_back(cluster, &writer).await;
+            writer.go_away();
+            if is_running {
+                keep_the_file(&reader);
+                cluster.world().sleep(secs(120)).await;
+            } else {
+                reader.start_idle();
+                reader.opened().await.unwrap();
+                keep_the_file(&reader);
+                reader.sync().await.unwrap();
+                reader.call(async |space| space.replenish().await).await.unwrap();
+            }
+            restart(&admin).await;
+            sees(cluster, &admin, "new").await;
+            assert_eq!(admin.read("new").await.unwrap(), b"saved after the backup");
+        });
+    }
+}
+
+#[test]
+fn a_change_that_a_closing_missed_is_carried_from_local_files_and_not_undone() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, holder]) = team(cluster, [Writer, Writer]).await;
+        admin.crash();
+        save_and_roll_back(cluster, &writer).await;
+        writer.go_away();
+        holder.crash();
+        restart(&admin).await;
+        revoke(&admin, &writer).await;
+        restart(&holder).await;
+        keep_the_file(&holder);
+        sees(cluster, &admin, "new").await;
+        assert_eq!(admin.read("new").await.unwrap(), b"saved after the backup");
+    });
+}
