@@ -16,7 +16,7 @@ use cranny_format::{
 
 use super::Log;
 use crate::{
-    Error, Result, Space,
+    Error, Result, Safeguard, Space,
     reach::Need,
     state::{
         State,
@@ -83,7 +83,9 @@ impl Space {
 
     /// The logs whose ends show whether the stores have gone back.
     pub(super) fn latest_ends(&self) -> LogEnds {
-        self.with(|state| state.log_ends(WITNESSES))
+        self.with(|state| {
+            state.log_ends(if self.keeps(Safeguard::WriteBack) { WITNESSES } else { 0 })
+        })
     }
 
     /// Puts back what is gone from the ends of these logs and, if anything is, of all others too:

@@ -154,6 +154,7 @@ fn a_check_finds_no_damage_in_what_is_freed_meanwhile() {
         let (admin, [checker]) = team(cluster, [ReadOnly]).await;
         admin.write("plan", "a source").await.unwrap();
         admin.write("plan", "another").await.unwrap();
+        checker.sync().await.unwrap();
         let free = async {
             let freed = admin.insist(async |space| space.compact().await).await.unwrap();
             assert!(freed.blobs_freed > 0, "{freed:?}");

@@ -339,10 +339,13 @@ fn an_admin_restates_what_only_its_erased_closing_held() {
 #[test]
 fn an_upload_that_only_a_concurrent_closing_holds_is_moved_too() {
     play(setup(), async |cluster| {
-        let [founder, second, _, laptop] = erase_what_one_admin_has_read(cluster).await;
+        let [founder, second, author, laptop] = erase_what_one_admin_has_read(cluster).await;
         // The second admin's closing is written, and gets no further than its outbox.
         second.start();
         second.opened().await.unwrap();
+        let erased =
+            named(Vec::from_iter((0..9).map(|at| epoch_key(&second).log(author.id(), at).name)));
+        let mending = on(cluster, Action::Fail(Unreachable), (&second, Verb::Put), erased);
         let pages = on(cluster, Action::Watch, (&second, Verb::Put), is_content);
         second.revoke(&laptop).await.unwrap();
         caught(cluster, &pages, 1).await;
@@ -350,8 +353,7 @@ fn an_upload_that_only_a_concurrent_closing_holds_is_moved_too() {
             on(cluster, Action::Fail(Unreachable), (&second, Verb::Put), named(log_of(&second)));
         caught(cluster, &closing, 1).await;
         second.crash();
-        closing.release();
-        pages.release();
+        [closing, pages, mending].iter().for_each(cranny_sim::Rule::release);
 
         founder.start();
         founder.opened().await.unwrap();
