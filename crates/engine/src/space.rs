@@ -126,9 +126,7 @@ impl Space {
     ) -> Result<Self> {
         upgrade::convert_database(&db, space)?;
         let state = State::load(&db, space, keys.id())?;
-        if Seat::load(&*db, reach.env.whereabouts, state.local.cloned)? == Seat::Left {
-            return Err(Error::Cloned);
-        }
+        Seat::take_if_none(&*db, reach.env.whereabouts, state.local.cloned)?;
         reach.describe(state.reachable_stores());
         reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;

@@ -26,6 +26,7 @@ pub(crate) enum Wait {
     StartJob,
     TakeOver,
     /// For the papers of a device that the chain has admitted.
+    Omissions,
     Papers,
     Volunteer,
 }

@@ -67,10 +67,12 @@ pub enum Obstacle {
     ArchiveUnreadable,
     /// This admin cannot stop every device of format 1 from writing.
     UpgraderUnknown,
+    /// The last admin's disk is a backup, and the stores have lost some of what it wrote since.
+    OwnHistoryLost,
 }
 
 impl Obstacle {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Forked,
         Self::BeingRevoked,
         Self::Abandoned,
@@ -78,6 +80,7 @@ impl Obstacle {
         Self::KeysUnchanged,
         Self::ArchiveUnreadable,
         Self::UpgraderUnknown,
+        Self::OwnHistoryLost,
     ];
 
     /// What an operation that meets it fails with.
@@ -94,6 +97,9 @@ impl Obstacle {
             Self::KeysUnchanged => "an admin's device must come online to change the keys",
             Self::ArchiveUnreadable => {
                 "the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else revoke all admins but one"
+            }
+            Self::OwnHistoryLost => {
+                "this device was restored from a backup, and the stores have lost some of what it saved since; run `cranny recover` with the recovery kit, and revoke this device from there"
             }
             Self::UpgraderUnknown => {
                 "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space"

@@ -148,6 +148,9 @@ pub enum Fact {
     AtWork(Chore),
     /// Records that the admins have decided since the last rotation, oldest first.
     Decided(Vec<Signed<Record>>),
+    /// The papers of a device whose sponsor's manifest is lost. The chain names them by hash, so they
+    /// rest on nobody's word, and they ask for no entry.
+    Papers(Box<Enrolment>),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -222,6 +225,7 @@ impl Fact {
             | Self::Progress { .. } => Role::Writer,
             Self::Copied { .. }
             | Self::Enrol(_)
+            | Self::Papers(_)
             | Self::Pickup { .. }
             | Self::Revoke(_)
             | Self::Holds(_)
@@ -238,7 +242,7 @@ impl Fact {
             Self::Release(upload) | Self::Copied { upload, .. } | Self::Freed { upload, .. } => {
                 upload.is_valid()
             }
-            Self::Enrol(enrolment) => enrolment.lease <= LEASE_MAX,
+            Self::Enrol(enrolment) | Self::Papers(enrolment) => enrolment.lease <= LEASE_MAX,
             Self::Pickup { lease, .. } => *lease <= LEASE_MAX,
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
             _ => true,

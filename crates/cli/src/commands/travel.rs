@@ -189,10 +189,14 @@ fn empty(dir: &Path) -> io::Result<()> {
 
 /// Says so if a backup of this device may still open a space that it has left.
 pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
-    if earlier == EarlierPickups::LeftToRevoker {
-        cx.warn(
+    match earlier {
+        EarlierPickups::Destroyed => {}
+        EarlierPickups::LeftToRevoker => cx.warn(
             "  This device is being revoked. Older backups of it may open the space until that revocation says `cut off`.",
-        );
+        ),
+        EarlierPickups::Unknown => cx.warn(
+            "  This device's keys were gone already, so older backups of it may still open the space. Revoke it from another device.",
+        ),
     }
 }
 

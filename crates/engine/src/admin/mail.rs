@@ -104,7 +104,7 @@ impl State {
         for papers in papers {
             let admitted = branch.roster().devices().get(&papers.identity.id());
             if admitted.is_some_and(|it| it.papers == papers.hash()) {
-                self.note_papers(update, papers, None, update.wall)?;
+                self.note_loose_papers(update, papers, false)?;
             }
         }
         self.hear_of(update, branch)

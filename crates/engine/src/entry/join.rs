@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    FormatError, Signed,
+    FormatError, Signed, SpaceId,
     code::Invite,
     enrolment::{Answer, Profile, Welcome},
     envelope::unwrap,
@@ -55,6 +55,12 @@ impl Space {
         send_request(env, &reach, &keys, anchor).await
     }
 
+    /// Opens the database of a device that has entered, even if that has stopped as a copy.
+    pub(super) fn reopen(reach: Reach, space: SpaceId, keys: DeviceKeys) -> Result<Self> {
+        let db = reach.env.disk.open(&keys.database_key())?;
+        Self::assemble(reach, space, keys, db, false)
+    }
+
     /// Fetches this device's pickup and opens its database. It does not catch up.
     ///
     /// Fails with [`Error::Revoked`] on a notice, and with [`Error::PickupLost`] if the shares are
@@ -63,8 +69,7 @@ impl Space {
         let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
         let keys = DeviceKeys::new(reach.fetch_pickup().await?);
         let Some(invite) = &anchor.joining else {
-            let db = env.disk.open(&keys.database_key())?;
-            let space = Self::assemble(reach, anchor.space, keys, db, false)?;
+            let space = Self::reopen(reach, anchor.space, keys)?;
             if space.has_twin() {
                 let error = Box::pin(space.yield_to_twin()).await;
                 return Err(space.reach.stop(error));

@@ -3,7 +3,7 @@
 use cranny_format::{
     DeviceId,
     enrolment::Role,
-    keys::Secret,
+    keys::{DeviceKeys, Secret},
     pickup::{Anchor, Ticket, write_quorum},
 };
 
@@ -27,6 +27,9 @@ pub enum EarlierPickups {
     Destroyed,
     /// A revocation has shut the database that lists them, and its cut-off destroys them.
     LeftToRevoker,
+    /// The last was gone already, and only it opens the database that lists them. Nothing but a
+    /// revocation can destroy them.
+    Unknown,
 }
 
 impl Space {
@@ -74,7 +77,7 @@ impl Space {
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         // Only the database lists the earlier pickups, so the one that opens it goes last.
         if anchor.joining.is_none() {
-            match Self::open(env.clone(), anchor.clone()).await {
+            match Self::open_to_leave(env, anchor).await {
                 Ok(space) => {
                     staleness = staleness.max(space.staleness());
                     let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
@@ -83,7 +86,8 @@ impl Space {
                     record()?;
                 }
                 Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
-                Err(Error::PickupLost | Error::Cloned) => {}
+                Err(Error::PickupLost) if only_last => {}
+                Err(Error::PickupLost) => earlier = EarlierPickups::Unknown,
                 Err(error) if only_last && error.is_transient() => {}
                 Err(error) => return Err(error),
             }
@@ -91,6 +95,18 @@ impl Space {
         Reach::new(env.clone(), &anchor.homes, None).delete_shares(&anchor.ticket).await?;
         env.runtime.sleep(staleness).await;
         Ok(earlier)
+    }
+
+    /// A device that has stopped as a copy has earlier pickups like any other.
+    async fn open_to_leave(env: &Env, anchor: &Anchor) -> Result<Self> {
+        match Self::open(env.clone(), anchor.clone()).await {
+            Err(Error::Cloned) => {
+                let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+                let keys = DeviceKeys::new(reach.fetch_pickup().await?);
+                Self::reopen(reach, anchor.space, keys)
+            }
+            opened => opened,
+        }
     }
 
     /// Makes every copy of this device's disk from before now worthless, given the seed of the ticket

@@ -84,12 +84,18 @@ impl Space {
 
         let root =
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
+        let knew_everyone = as_kit.with(State::knows_everyone);
         as_kit.let_in(&root).await?;
         // The pickup shows meanwhile.
         as_kit.gather_branches(&root).await;
         // The ballots may have shown an epoch whose commit a thief had erased. If this fails, the
         // new device reads that epoch.
         let _ = as_kit.refresh().await;
+        // Letters may have brought papers that a thief had erased. Their devices do not know the new
+        // admin, so only a grant of the kit's can reach them.
+        if !knew_everyone {
+            let _ = as_kit.complete_grants(true).await;
+        }
         as_kit.update(|state, update| {
             state.edit_local(update, |local| local.pickup_postdates = top.stratum.excluded.clone());
             state

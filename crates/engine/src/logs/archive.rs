@@ -149,6 +149,7 @@ impl Space {
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle_to_write().await?;
+        Box::pin(self.read_logs_closed_by_hearsay()).await?;
         let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {
@@ -199,6 +200,7 @@ impl Space {
         let mut entry = None;
         let then = |state: &mut State, update: &mut Update| {
             state.edit_local(update, |local| local.trim &= !trim);
+            state.note_drained(update, below);
             entry = update.tx.get(&Table::Outbox.key(state.chains.get(self.me).head.sequence))?;
             Ok(())
         };

@@ -156,8 +156,7 @@ impl Space {
         Ok(missed)
     }
 
-    /// Copies a missed manifest's blobs out of the closed epochs, where no move knows of them. A
-    /// version whose chunks nobody can supply is followed by one that brings back its parent.
+    /// Copies a missed manifest's blobs out of the closed epochs, where no move knows of them.
     async fn rescue(
         &self,
         manifest: &Manifest,
@@ -168,15 +167,26 @@ impl Space {
         old_copies.extend(
             stratum.map(|s| (s.key.log(manifest.author, manifest.position).name, s.homes.clone())),
         );
-        let uploads = manifest.facts.iter().filter_map(|fact| match fact {
+        let archived = manifest.closing.as_ref().map(|it| self.uploads_only_in(it, manifest.epoch));
+        let archived = archived.transpose()?.unwrap_or_default();
+        facts.extend(self.rescue_content(&manifest.facts, archived, old_copies).await?);
+        Ok(())
+    }
+
+    /// Rescues the uploads that some facts name, and `more`. Returns the facts that undo each of their
+    /// versions whose chunks nobody can supply.
+    pub(super) async fn rescue_content(
+        &self,
+        stated: &[Fact],
+        more: Vec<UploadId>,
+        old_copies: &mut OldCopies,
+    ) -> Result<Vec<Fact>> {
+        let uploads = stated.iter().filter_map(|fact| match fact {
             Fact::Upload(upload) => Some(upload.id),
             Fact::Reserve { upload, .. } => Some(*upload),
             _ => None,
         });
-        let mut uploads = BTreeSet::from_iter(uploads);
-        if let Some(closing) = &manifest.closing {
-            uploads.extend(self.uploads_only_in(closing, manifest.epoch)?);
-        }
+        let uploads = BTreeSet::from_iter(uploads.chain(more));
         let mut lost = BTreeSet::<UploadId>::new();
         for id in uploads {
             if !self.rescue_upload(id, old_copies).await? {
@@ -184,9 +194,10 @@ impl Space {
             }
         }
         if self.with(|state| state.role(self.me)) < Role::Writer {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        for fact in &manifest.facts {
+        let mut facts = Vec::new();
+        for fact in stated {
             let Fact::Version(version) = fact else { continue };
             let mut is_whole = true;
             let chunks = version.content().into_iter().flat_map(|content| &content.chunks);
@@ -200,7 +211,7 @@ impl Space {
                 facts.extend(self.revival(version)?.map(Fact::Version));
             }
         }
-        Ok(())
+        Ok(facts)
     }
 
     /// A version that puts back what `lost` superseded.

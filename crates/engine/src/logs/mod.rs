@@ -7,6 +7,7 @@ mod forward;
 mod grants;
 
 mod mend;
+mod omissions;
 mod parts;
 mod publish;
 mod pull;
@@ -17,6 +18,7 @@ mod slow;
 mod spare;
 mod strays;
 mod twins;
+mod unread;
 
 pub(crate) use self::{
     grants::{EpochLease, LEADS_AT_ONCE, LEADS_MAX, Lead, read_commit, walk},

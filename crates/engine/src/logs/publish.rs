@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::{abandoned::ABANDONED, audit::Unaudited};
 use crate::{
-    Error, Result, Space,
+    Error, Obstacle, Result, Space, Warning,
     reach::Need,
     state::{State, Update, chains::Verified, standing::FORKED},
     tables::{self, Table},
@@ -148,15 +148,20 @@ impl Space {
                 Ok(())
             })?;
         }
-        if self.with(|state| state.chains.waiting.iter().any(|(author, ..)| *author == self.me)) {
+        let has_gap =
+            |state: &State| state.chains.waiting.iter().any(|(author, ..)| *author == self.me);
+        if self.with(has_gap) {
             self.catch_up().await?;
         }
-        self.with(|state| {
-            match state.chains.waiting.iter().any(|(author, ..)| *author == self.me) {
-                true => Err(Error::Waiting("this device's own history is not all visible yet")),
-                false => Ok(()),
-            }
-        })?;
+        if self.with(has_gap) {
+            // No other admin may be left whose closing would carry it over the gap.
+            let is_for_good = self.with(State::is_last_admin)
+                && self.status().warnings.contains(&Warning::LostHistory);
+            return Err(match is_for_good {
+                true => Obstacle::OwnHistoryLost.error(),
+                false => Error::Waiting("this device's own history is not all visible yet"),
+            });
+        }
         *self.writer.knows_own_log.lock() = true;
         Ok(())
     }

@@ -17,7 +17,7 @@ use super::Draft;
 use crate::{
     Batch, Db, Error, Result, Safeguard, Space,
     reach::Need,
-    state::facts::ViewRow,
+    state::{State, facts::ViewRow, standing::FORKED},
     tables::{self, Table},
 };
 
@@ -40,15 +40,14 @@ pub(crate) enum Seat {
 }
 
 impl Seat {
-    /// Reads the seat. A database that has none takes it where it is, unless it has stopped.
-    pub fn load(db: &dyn Db, whereabouts: Hash, has_stopped: bool) -> Result<Self> {
-        if let Some(seat) = tables::get(db, &Table::Seat.key(()))? {
-            return Ok(seat);
+    /// Has a database with no seat take it where it is, unless it has stopped.
+    pub fn take_if_none(db: &dyn Db, whereabouts: Hash, has_stopped: bool) -> Result<()> {
+        if db.get(&Table::Seat.key(()).0)?.is_some() {
+            return Ok(());
         }
         let seat = if has_stopped { Self::Left } else { Self::Held(whereabouts) };
         let row = (Table::Seat.key(()).0, Some(cranny_format::encode(&seat)));
-        db.write(Batch::from([row]), false)?;
-        Ok(seat)
+        Ok(db.write(Batch::from([row]), false)?)
     }
 }
 
@@ -175,7 +174,16 @@ impl Space {
     /// After a transient error it is still running, and another call goes on from there.
     pub(crate) async fn yield_to_twin(&self) -> Error {
         let _alone = self.writer.yielding.lock().await;
+        if tables::get(&*self.db, &Table::Seat.key(())) == Ok(Some(Seat::Left)) {
+            return self.reach.stop(Error::Cloned);
+        }
+        let is_only_admin = |state: &State| state.acting_admins().eq([self.me]);
         match self.publish_fork().await {
+            // Only the kit can end this fork, and nobody fetches it for a device that seems to run.
+            // The next start tries again.
+            Err(error) if error == FORKED && self.with(is_only_admin) => {
+                self.reach.stop(Error::Cloned)
+            }
             Err(error) if error.is_transient() || error.is_fatal() => error,
             _ => self.leave_seat().await,
         }

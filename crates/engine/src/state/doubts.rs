@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, StoreId,
-    enrolment::Role,
+    enrolment::{Enrolment, Role},
     epoch::{EpochId, StoreSpec, StoreState},
     manifest::Job,
 };
@@ -30,6 +30,12 @@ pub(crate) struct Doubts {
     pub is_restored: bool,
     /// What other admins have made less strict of the stores' terms.
     pub eased: Vec<Eased>,
+    /// The epochs whose logs this admin has itself read to their end.
+    pub drained: BTreeSet<EpochId>,
+    /// The revoked admins after whose going this device has looked for what the archive leaves out.
+    pub compared_after: BTreeSet<DeviceId>,
+    /// The devices whose papers came in no sponsor's manifest, and whether any log has had them.
+    pub loose_papers: BTreeMap<DeviceId, bool>,
     /// The stores that another admin has declared destroyed and that still answer.
     #[serde(skip)]
     pub answering: BTreeMap<StoreId, StoreSpec>,
@@ -65,6 +71,24 @@ impl State {
         let first = self.roster.devices.get(&device).map(|device| &device.first_role);
         let later = self.epochs.strata.values().filter_map(|stratum| stratum.roles.get(&device));
         first.into_iter().chain(later).any(|it| *it >= role)
+    }
+
+    /// Takes in papers that come without their sponsor's word: from a log, or else from a letter.
+    pub fn note_loose_papers(
+        &mut self,
+        update: &mut Update,
+        papers: &Enrolment,
+        is_stated: bool,
+    ) -> Result<()> {
+        let (device, hash) = (papers.identity.id(), papers.hash());
+        let is_new = !self.roster.devices.contains_key(&device)
+            && update.tx.get::<Enrolment>(&Table::Application.key(hash))?.is_none();
+        // Every commit repeats those that the kit let in.
+        let is_root = papers.consent.unverified().is_ok_and(|it| it.0.is_none());
+        if is_new && !is_root || is_stated && self.doubts.loose_papers.contains_key(&device) {
+            self.doubts.edit(update, |doubts| doubts.loose_papers.insert(device, is_stated));
+        }
+        self.note_papers(update, papers, None, update.wall)
     }
 
     /// The devices that a job shuts out, and no earlier one did.

@@ -82,10 +82,16 @@ impl State {
             | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
             Fact::Enrol(enrolment) => {
                 self.note_papers(update, enrolment, Some(author), origin.seen_at)?;
+                if self.doubts.loose_papers.contains_key(&enrolment.identity.id()) {
+                    self.doubts.edit(update, |it| it.loose_papers.remove(&enrolment.identity.id()));
+                }
                 if author == self.me {
                     self.note_own_request(update, enrolment.hash(), sequence);
                 }
             }
+            // In format 1, papers alone let a device in.
+            Fact::Papers(_) if self.awaits_upgrade() => {}
+            Fact::Papers(papers) => self.note_loose_papers(update, papers, true)?,
             Fact::Pickup { ticket, lease } => {
                 self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;
             }

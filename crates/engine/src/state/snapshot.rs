@@ -3,10 +3,13 @@
 //! An archive written from these needs no earlier one. That leaves out what compaction has made
 //! moot, and replaces an archive that a thief has destroyed.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
-    DeviceId, Hash,
+    DeviceId, Hash, VersionId,
     checkpoint::{Head, Record},
     document::{Upload, Version},
     manifest::{Fact, Vector},
@@ -19,7 +22,7 @@ use super::{
     uploads::UploadRow,
 };
 use crate::{
-    Db, LinkStage, Result, Row,
+    Db, LinkStage, Result, Row, VersionRef,
     holdings::STATED_PATHS_MAX,
     tables::{self, Table},
 };
@@ -57,7 +60,57 @@ pub(crate) fn versions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>>
     }))
 }
 
+/// What no archive may leave out: the kept versions, their uploads, and all that bears on membership.
+pub(crate) fn lasting(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
+    let restate = |row: UploadRow| {
+        let is_kept = row.complete.is_some() && row.blobs().any(|blob| row.is_wanted(blob.index));
+        let author = owner(&row).filter(|_| is_kept)?;
+        Some(restated(Origin { author, sequence: 0, time: 0, seen_at: 0 }, upload_facts(row)))
+    };
+    let uploads = tables::values(db, Table::Upload.key(()));
+    let uploads = uploads.filter_map(move |row| row.map(restate).transpose());
+    tables::values(db, Table::Proof.key(())).chain(uploads).chain(versions(db))
+}
+
+/// Says that each kept version is superseded whose successors are all dropped, as a stolen admin
+/// can leave one. A reader of the versions alone would take it for live.
+fn supersessions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
+    let parse = |(key, value): Row| Ok((version_of(&key), tables::parse::<VersionRow>(&value)?));
+    let mut rows = tables::rows(db, Table::Version.key(())).map(move |row| parse(row?)).peekable();
+    let documents = std::iter::from_fn(move || {
+        Some(rows.next()?.map(|first| {
+            let (doc, mut orphans, mut named) = (first.0.doc, Vec::new(), BTreeSet::new());
+            let is_same = |next: &Result<_>| matches!(next, Ok((VersionRef { doc: it, .. }, _)) if *it == doc);
+            let rest = std::iter::from_fn(|| rows.next_if(is_same)?.ok());
+            for (version, row) in [first].into_iter().chain(rest) {
+                let Some(body) = row.body else { continue };
+                named.extend(body.parents);
+                orphans.extend(row.superseded.map(|by| (version.id, by)));
+            }
+            orphans.retain(|(id, _)| !named.contains(id));
+            let by = orphans.first()?.1;
+            // The successor that stands in for theirs is dropped before it arrives, and never shows.
+            let (id, parents) = (VersionId::default(), orphans.iter().map(|it| it.0).collect());
+            let drop = Fact::Drop { versions: vec![(doc, id)], seen: Vector::new() };
+            let successor = Version { doc, id, parents, generation: 0, node: None };
+            Some(restated(by, vec![drop, Fact::Version(successor)]))
+        }))
+    });
+    documents.filter_map(Result::transpose)
+}
+
 impl State {
+    /// The papers that no sponsor's manifest stands for.
+    pub fn loose_papers(&self, db: &dyn Db) -> Result<Vec<Fact>> {
+        let mut facts = Vec::new();
+        for device in self.doubts.loose_papers.keys() {
+            let Some(admitted) = self.authority.roster().devices().get(device) else { continue };
+            let papers = Self::papers(db, *device, admitted.papers)?;
+            facts.extend(papers.map(|papers| Fact::Papers(papers.into())));
+        }
+        Ok(facts)
+    }
+
     /// All but the versions. No row says which manifests these came from.
     ///
     /// Read them after the versions, so that they include the upload of every version.
@@ -72,6 +125,7 @@ impl State {
         let since_rotation =
             records.take_while(|it| it.unverified().is_ok_and(|it| it.change.rotation().is_none()));
         small.push(by(me, 0, vec![Fact::Decided(Vec::from_iter(since_rotation.cloned()))]));
+        small.push(by(me, 0, self.loose_papers(&**db)?));
         for device in self.roster.devices.keys() {
             if let Some(ViewRow { sequence, base, beyond }) =
                 tables::get(&**db, &Table::View.key(*device))?
@@ -119,7 +173,10 @@ impl State {
             .filter(move |row| !row.as_ref().is_ok_and(&is_moot))
             .map(move |row| row.map(|row| by(owner(&row).unwrap_or(me), 0, upload_facts(row))));
         let proofs = tables::values(db, Table::Proof.key(()));
-        Ok(proofs.chain(small.into_iter().map(Ok)).chain(gather(drops.chain(uploads))))
+        Ok(proofs
+            .chain(small.into_iter().map(Ok))
+            .chain(supersessions(db))
+            .chain(gather(drops.chain(uploads))))
     }
 }
 

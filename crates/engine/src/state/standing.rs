@@ -210,13 +210,16 @@ impl State {
             .filter(move |id| *id != kit && !self.standing.revoked.contains(id))
     }
 
-    /// A device's public keys. An epoch names its admins before their enrolments are read.
+    /// A device's public keys. An epoch names its admins, and the chain its signers, before their
+    /// enrolments are read.
     pub fn identity(&self, device: DeviceId) -> Option<Identity> {
         let epochs = self.epochs.records.values().chain(&self.authority.own.epoch);
         let mut admins =
             epochs.flat_map(|epoch| epoch.admins.iter().chain([&epoch.settings.kit.0]));
         let enrolled = self.roster.devices.get(&device).map(|device| device.identity);
-        enrolled.or_else(|| admins.find(|admin| admin.id() == device).copied())
+        let mut signers = self.authority.own.chain.history().signers.iter();
+        let is_it = |admin: &&Identity| admin.id() == device;
+        enrolled.or_else(|| admins.find(is_it).or_else(|| signers.find(is_it)).copied())
     }
 
     /// Whether new content may be stored now.

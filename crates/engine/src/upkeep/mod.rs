@@ -49,6 +49,7 @@ pub(crate) enum Duty {
     Compact,
     FinishCompaction,
     Repacks,
+    Omissions,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -87,7 +88,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 25] = [
+    const ALL: [Self; 26] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -113,6 +114,7 @@ impl Duty {
         Self::Compact,
         Self::FinishCompaction,
         Self::Repacks,
+        Self::Omissions,
     ];
 
     /// Where it stands when requests are scarce.
@@ -135,6 +137,7 @@ impl Duty {
             | Self::Repair
             | Self::OwnLog
             | Self::Replenish
+            | Self::Omissions
             | Self::Compact
             | Self::FinishCompaction => Urgency::Upkeep,
         }
@@ -179,6 +182,7 @@ impl Duty {
             Self::OwnLog => Box::pin(space.watch_own_log()),
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
+            Self::Omissions => Box::pin(space.mend_omissions()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
@@ -283,7 +287,7 @@ impl Space {
         Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.with(|state| state.chains.is_stranded())
-            || self.owes_archive_check()
+            || self.owes_archive_check() || !self.is_resident() && self.owes_omissions()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
             || self.with(State::owes_former_homes_a_report)

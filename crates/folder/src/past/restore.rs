@@ -94,7 +94,13 @@ impl Rewrite {
         if like.is_err() && present.is_some() {
             like = choose(history_at(space, path, true)?, version);
         }
-        let like = like?;
+        let mut like = like?;
+        // A thief can use one of its device's ids again, for a new document at the same path.
+        if version.is_some() && present.is_some() {
+            let namesakes = history_at(space, path, true)?.into_iter();
+            let namesakes = namesakes.filter(|one| one.version.id == like.version.id);
+            like = namesakes.min_by_key(|one| one.sequence).unwrap_or(like);
+        }
         let base = match &present {
             Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
             // If the document lives on under another name, this becomes a new one.

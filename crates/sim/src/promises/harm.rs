@@ -249,8 +249,9 @@ impl Harm {
         let closings = self.closings();
         let mut holders = BTreeMap::<Hash, Vec<_>>::new();
         let mut chains = Vec::<(DeviceId, BTreeMap<u64, BTreeMap<Hash, &Statement>>)>::new();
-        let is_heard = |(entry, it): &(&Entry, &Statement)| {
-            entry.own.author == it.author || carriers.contains(&entry.own.author)
+        let is_heard = |(entry, it): &(&Entry, &Statement)| match entry.own.author == it.author {
+            true => !self.is_dated_back(entry, it),
+            false => carriers.contains(&entry.own.author),
         };
         for (entry, statement) in self.records.statements().filter(is_heard) {
             holders
@@ -287,6 +288,16 @@ impl Harm {
             }
         }
         (manifests, enrolments)
+    }
+
+    /// Whether a demoted device carries an edit of its own under a number that it has used for
+    /// another. Readers refuse that, since a thief's would look the same.
+    fn is_dated_back(&self, entry: &Entry, carried: &Statement) -> bool {
+        let mut epochs = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
+        carried.epoch != entry.epoch
+            && self.records.entries.iter().any(|it| it.own.hash == carried.hash)
+            && epochs.any(|it| it.demoted.contains(&carried.author))
+            && self.may_have_a_rival(carried)
     }
 
     /// What keeps readers from an entry.

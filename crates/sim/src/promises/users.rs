@@ -40,7 +40,11 @@ impl Cluster {
                 matches!(
                     warning,
                     Warning::Feud(_)
-                        | Warning::Obstacle(Obstacle::NoAdmin | Obstacle::UpgraderUnknown)
+                        | Warning::Obstacle(
+                            Obstacle::NoAdmin
+                                | Obstacle::UpgraderUnknown
+                                | Obstacle::OwnHistoryLost
+                        )
                 )
             };
             role == Role::Admin && !warnings.iter().any(needs_kit)

@@ -18,6 +18,7 @@ use cranny_format::{
     chain::Commit,
     code::Kit,
     document::{BlobId, UploadId},
+    enrolment::Role,
     envelope::{Place, unwrap},
     epoch::{Epoch, EpochId, Grant},
     keys::DeviceKeys,
@@ -61,6 +62,8 @@ pub(crate) struct Rotation {
     pub from: MachineId,
     pub ancestors: BTreeSet<EpochId>,
     pub commit: Name,
+    /// The devices that have lost the right to write in it.
+    pub demoted: BTreeSet<DeviceId>,
     /// The grants that lead others to it.
     pub grants: Vec<Name>,
     key: EpochKey,
@@ -211,6 +214,7 @@ impl Rotation {
     ) -> Self {
         let (issuer, key) = (epoch.issuer, epoch.stratum.key.clone());
 
+        let roles = epoch.stratum.roles.iter();
         let grant = |to: &DeviceKeys| {
             Some(keys.get(&issuer)?.pair(&to.identity()).grant(issuer, to.id(), number))
         };
@@ -221,6 +225,10 @@ impl Rotation {
             from,
             ancestors: epoch.ancestors.iter().map(|stratum| stratum.id).collect(),
             commit: key.commit().name,
+            demoted: roles
+                .filter(|(_, role)| **role == Role::ReadOnly)
+                .map(|(id, _)| *id)
+                .collect(),
             grants: keys.values().filter(|to| to.id() != issuer).filter_map(grant).collect(),
             key,
         }

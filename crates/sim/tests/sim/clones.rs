@@ -1,10 +1,15 @@
 //! An admin and its clone. What a third device has saved must outlast their overwriting each other.
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{EarlierPickups, Error, Space, Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Verb};
+use cranny_sim::{Action, Cluster, Verb, simulate};
 
-use crate::script::*;
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    rogue::{Plot, Rogue, address},
+    script::*,
+};
 
 #[test]
 fn a_running_device_finds_a_closing_that_a_clone_overwrote() {
@@ -115,5 +120,57 @@ fn a_copy_that_wakes_in_a_later_epoch_carries_the_entry_that_it_overwrites() {
         cluster.world().sleep(2 * STALENESS).await;
         reader.start();
         sees(cluster, &reader, "new").await;
+    });
+}
+
+#[test]
+fn a_copy_that_has_stopped_destroys_its_earlier_pickups_when_it_leaves() {
+    play(setup(), async |cluster| {
+        let (_admin, [laptop]) = team(cluster, [Writer]).await;
+        let (first, earlier) = (anchor(&laptop), shares(&laptop));
+        cluster.store(0).poke(earlier[0], None);
+        until(cluster, "the pickup moves", || anchor(&laptop).ticket != first.ticket).await;
+        cluster.world().sleep(secs(20)).await;
+        let copy = cluster.clone_from(laptop.snapshot());
+        copy.opened().await.unwrap();
+        copy.write("plan", "").await.unwrap();
+        copy.go_away();
+        until(cluster, "the laptop stops", || laptop.fate() == Some(Error::Cloned)).await;
+
+        let (last, process) = (anchor(&laptop), laptop.machine().boot());
+        let leave = async |only_last| {
+            Space::destroy_own_pickups(&process.env(), &last, only_last, || Ok(())).await
+        };
+        assert_eq!(leave(false).await, Ok(EarlierPickups::Destroyed));
+        assert!(!earlier.iter().any(|share| is_stored(cluster, *share)));
+        // A disk that has not seen them go cannot say that they are gone.
+        assert_eq!(leave(true).await, Ok(EarlierPickups::Destroyed));
+        assert_eq!(leave(false).await, Ok(EarlierPickups::Unknown));
+    });
+}
+
+#[test]
+fn a_copy_of_the_only_admin_stops_although_a_fork_keeps_it_from_publishing() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, blind_setup()).await;
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let (mut rival, own_keys) = (Rogue::of(cluster, &admin), keys(&admin));
+        admin.space().set_role(writer.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let copy = cluster.clone_from(admin.snapshot());
+        copy.opened().await.unwrap();
+        copy.sync().await.unwrap();
+        let outage = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), |_| true);
+        admin.write("queued", "").await.unwrap_err();
+        copy.write("plan", "").await.unwrap();
+        copy.go_away();
+        cluster.world().sleep(secs(20)).await;
+
+        let (number, rng) = (rival.next_number(admin.id()), &mut StdRng::seed_from_u64(1));
+        rival.rotate(&own_keys, Plot::plain(), rng);
+        rival.grant(cluster, (&own_keys, number + 1), &address(&admin), rng);
+        cluster.world().sleep(secs(20)).await;
+        outage.release();
+        until(cluster, "the admin stops", || admin.fate() == Some(Error::Cloned)).await;
     });
 }

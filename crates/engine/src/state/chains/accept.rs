@@ -66,6 +66,21 @@ impl State {
         Ok(next)
     }
 
+    /// Takes in an entry that lies beyond its log's closing, as if it had been carried.
+    pub fn accept_missed(&mut self, update: &mut Update, verified: &Verified) -> Result<()> {
+        let Verified { entry, manifest } = verified;
+        for signed in entry.carried.iter().chain([&entry.manifest]) {
+            if let Some(it) = signed.unverified().ok().filter(Manifest::is_valid)
+                && self.is_allowed(manifest, manifest.epoch)
+                && self.may_carry(update, manifest, (&it, signed.hash()))?
+            {
+                self.admit(update, signed, &it, manifest.epoch, Trust::Carried(None))?;
+            }
+        }
+        (self.chains.unchecked, update.standing_changed) = (true, true);
+        Ok(())
+    }
+
     /// The length of every open log, without this device's entries that are not saved yet.
     pub fn saved_log_lengths(&self) -> BTreeMap<EpochId, Vector> {
         let mut logs = self.chains.cursors.clone();
@@ -177,10 +192,7 @@ impl State {
         }
         self.chains.raise(update, author, head, row.seen_at);
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
-        let withheld = match trust {
-            Trust::Carried(_) => self.withhold(update, row, manifest)?,
-            Trust::Mine | Trust::Verified => Vec::new(),
-        };
+        let withheld = self.withhold(update, row, manifest, matches!(trust, Trust::Carried(_)))?;
         if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {
             self.note_missed(update, manifest)?;
         }

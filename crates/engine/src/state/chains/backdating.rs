@@ -6,6 +6,7 @@
 
 use cranny_format::{
     Hash,
+    chain::Change,
     enrolment::Role,
     epoch::EpochId,
     manifest::{Fact, Manifest},
@@ -100,19 +101,23 @@ impl State {
         Some(self.role_in(manifest, now)).filter(|it| *it < self.role_in(manifest, manifest.epoch))
     }
 
-    /// Sets aside the facts of a carried manifest that its author may state no longer.
+    /// Sets aside the facts that a manifest's author may not state, or may no longer if it is carried.
     pub(super) fn withhold(
         &self,
         update: &mut Update,
         row: &ManifestRow,
         manifest: &Manifest,
+        is_carried: bool,
     ) -> Result<Vec<Fact>> {
-        if self.reduced_role(manifest, row.epoch).is_none() {
-            return Ok(Vec::new());
-        }
+        let is_reduced = is_carried && self.reduced_role(manifest, row.epoch).is_some();
         let mut facts = Vec::new();
         for fact in &manifest.facts {
             let counts = match fact {
+                // Whose id it is instead must not matter, since not every reader knows that device yet.
+                Fact::Version(it) if !it.id.authors().contains(&manifest.author) => {
+                    self.is_of_format_1(manifest.epoch)
+                }
+                _ if !is_reduced => true,
                 // Records prove themselves.
                 Fact::Decided(_) => true,
                 Fact::Drop { versions, .. } => {
@@ -125,11 +130,21 @@ impl State {
             facts.extend((!counts).then(|| fact.clone()));
         }
         if !facts.is_empty() {
-            update.rare.push("withheld what a demoted device had dated back");
+            update.rare.push(match is_reduced {
+                true => "withheld what a demoted device had dated back",
+                false => "ignored a version under another device's id",
+            });
             let withheld = Withheld { facts: facts.clone() };
             update.tx.put(Table::Withheld.key(row.signed.hash()), &withheld);
         }
         Ok(facts)
+    }
+
+    /// Whether an epoch is from before ids named their authors.
+    fn is_of_format_1(&self, epoch: EpochId) -> bool {
+        let first = self.authority.own.chain.chain().records().next().map(|it| &it.change);
+        self.awaits_upgrade()
+            || matches!(first, Some(Change::Upgrade(past, _)) if past.epochs.contains(&epoch))
     }
 
     /// Whether any admin's next compaction could drop this version.

@@ -144,9 +144,20 @@ impl Forger {
         manifest.carried.extend(carried.iter().map(Signed::hash));
         let inner = Vec::from_iter(carried.iter().filter_map(|signed| signed.unverified().ok()));
         let record = format!("{manifest:?}, carrying {inner:?}");
+        let power = self.power;
         let is_new = |it: &&Manifest| self.manifests.iter().all(|(known, _)| known != *it);
-        let facts = inner.iter().filter(is_new).chain([&manifest]).flat_map(|it| &it.facts);
-        let facts = facts.filter(|fact| fact.is_valid() && fact.role_needed() <= self.power);
+        // A former writer may still owe edits, and one that is dated back looks the same.
+        let role_then = |it: &Manifest| {
+            let then = self.top.strata().find(|stratum| stratum.id == it.epoch)?;
+            let first = self.enrolments.get(&it.author).map(|papers| papers.role);
+            then.roles.get(&it.author).copied().or(first)
+        };
+        let facts = inner.iter().filter(is_new).chain([&manifest]).flat_map(|it| {
+            let is_owed = it.epoch != self.top.id() && role_then(it) >= Some(Role::Writer);
+            let may_state = move |fact: &Fact| is_owed && matches!(fact, Fact::Version(_));
+            it.facts.iter().filter(move |fact| may_state(fact) || fact.role_needed() <= power)
+        });
+        let facts = facts.filter(|fact| fact.is_valid());
         let rightful = facts.flat_map(claims).filter_map(|claim| self.within_role(claim)).collect();
         let manifest = Signed::new(&manifest, self.space, &self.signer);
         let (key, entry) =

@@ -1,5 +1,6 @@
 //! A thief signs records with a stolen device's keys, which the stock client would never write.
 
+mod archives;
 mod cut_offs;
 mod demotions;
 mod epochs;
@@ -104,6 +105,10 @@ impl<'a> Forger<'a> {
     fn put(&mut self, facts: Vec<Fact>, carried: Vec<Signed<Manifest>>) {
         let hashes = carried.iter().map(Signed::hash).collect();
         let manifest = self.sign(|it| (it.facts, it.carried) = (facts, hashes));
+        self.put_signed(manifest, carried);
+    }
+
+    fn put_signed(&mut self, manifest: Signed<Manifest>, carried: Vec<Signed<Manifest>>) {
         let place = self.chain.epoch.stratum.key.log(self.keys.id(), self.next.position);
         let entry = place.seal(&LogEntry { manifest, carried }, &mut rng());
         self.next.position += 1;
