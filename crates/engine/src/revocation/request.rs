@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
-    epoch::{Revocations, StoreSpec, StoreState},
+    epoch::{Revocations, StoreSpec, StoreState, Stratum},
     limits::WAIT_MAX,
     manifest::Fact,
 };
@@ -197,6 +197,19 @@ impl State {
         self.is_large()
             && self.local.intents.get(&device).is_some_and(|intent| !intent.stated)
             && self.chains.heard.get(&device).is_some_and(|at| now < *at + PROMISE)
+    }
+
+    /// Has a device that was no admin in `before`, and is one now, state its open requests again. A
+    /// request reaches only as far as the role that it was stated in.
+    pub(crate) fn renew_requests(&mut self, update: &mut Update, before: &Stratum) {
+        if self.role(self.me) == Role::Admin
+            && self.roster.role(self.me, before) != Some(Role::Admin)
+        {
+            let revoked = self.standing.revoked.clone();
+            self.edit_local(update, |local| {
+                local.intents.iter_mut().for_each(|(id, it)| it.stated &= revoked.contains(id));
+            });
+        }
     }
 
     fn check_revocable(&self, device: DeviceId) -> Result<()> {

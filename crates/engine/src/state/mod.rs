@@ -125,6 +125,7 @@ impl State {
         let before = std::mem::replace(&mut self.standing, standing).top;
         if before.id() != self.standing.top.id() {
             self.note_eased(update, &before, &self.standing.top.clone());
+            self.renew_requests(update, &before.stratum);
         }
         self.restore_eased_stores(update);
         self.epochs.forget_records(&mut update.tx, &self.standing);

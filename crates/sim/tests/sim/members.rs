@@ -106,3 +106,18 @@ fn done_waits_for_a_thiefs_device_that_was_also_revoked_by_name() {
         stalled.release();
     });
 }
+
+#[test]
+fn a_request_that_was_stated_during_a_demotion_counts_once_its_author_is_an_admin_again() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        ana.machine().set_online(false);
+        ana.revoke(&laptop).await.unwrap();
+        ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        ana.machine().set_online(true);
+        cluster.world().sleep(secs(60)).await;
+        ben.space().set_role(ana.id(), Admin).unwrap();
+        ana.reach(&laptop, Stage::Done).await;
+    });
+}
