@@ -121,6 +121,8 @@ requests makes a seed draw another run.
 | A full store's compaction deleted garbage and could not say so. A change of keys then held the drop up, and the versions stayed listed. | retention | The drop is queued first, and only a store that refused loses its copies before it is saved. |
 | A reader was paused between its last look for a new epoch and its last look for a blob, which had moved by then. | retention | It asks the epochs in order, S apart, and looks for a new one afterwards. So does a rescuer. |
 | A sleeper took a manifest that was waiting beyond a closing for one that the closing lacked, and noted a fork. It then kept a closing that the others had replaced, and inherited pages that they had freed. | delivery | Only applied manifests are witnesses. A closer writes the archive anew if any page of it is freed. |
+| Every store was rolled back while a file's author was away. The devices that had the file put nothing back. | delivery | Each device reads back the two logs that grew last, and mends all if one is short. |
+| An admin was demoted while its request to revoke waited, stated it as a member, and was promoted again. The target was cut off and never revoked. | progress | A new admin states its open requests again. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record.
 
@@ -206,7 +208,10 @@ bear on membership. Trimming now takes the same path, so ordinary runs exercise 
 
 **Making room.** Saving the drop before any deletion would be exact, and needs room: a ballast object to delete
 first. That fails where a store is over its quota by more than the ballast, and the space would then be stuck
-for good, since adding a store takes a put too. So garbage still goes first, from as few stores as will do.
+for good, since adding a store takes a put too. So garbage still goes first, from as few stores as will do. If the admin's
+disk is then lost too, about once in 30,000 drawn runs, the missing content is the only record of the drop. Having
+admins probe for it would cost a pass over the catalogue at each start. So whoever meets it unlists the version. The
+price is that a true loss of a version past the history period is not reported either.
 
 **A wrong guess.** A joiner that never caught up looked like one that always asked the same two
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had
@@ -238,8 +243,6 @@ These remain, and none follows from the stores.
   first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
   that has them is out as well, it writes over them. That takes two failed homes at once.
-- **Garbage that lay only on full stores** stays listed on other devices if the admin that deleted it is lost or
-  restored before those take a put. The next compaction by any admin drops it.
 - **With honest faults,** at ee34286 and untraced: a
   fork holds news up (9102144), and a device is revoked that nobody named (9102600).
 - **A file that is renamed on a restored disk,** which has forgotten that it saved the file, gets its old name back,

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Entry, Result, Revision, Space, VersionRef,
+    Batch, Db, Entry, Result, Revision, Space, VersionRef,
     state::{
         catalogue::{VersionRow, file_info, version_of},
         tree,
@@ -57,7 +57,8 @@ impl Space {
 
     /// One version, if it is kept.
     pub fn revision(&self, version: VersionRef) -> Result<Option<Revision>> {
-        Ok(describe(version, self.version_row(version)?).map(|(_, revision)| revision))
+        Ok(describe_kept(&*self.db, version, self.version_row(version)?)?
+            .map(|(_, revision)| revision))
     }
 
     /// Whether the first chunk of a kept version got smaller when it was stored, as noise does not.
@@ -95,9 +96,34 @@ impl Space {
     }
 
     fn generations(&self, prefix: Key) -> impl Iterator<Item = Result<(u32, Revision)>> + use<> {
-        self.version_rows(prefix)
-            .filter_map(|row| row.map(|(version, row)| describe(version, row)).transpose())
+        let db = self.db.clone();
+        self.version_rows(prefix).filter_map(move |row| {
+            row.and_then(|(version, row)| describe_kept(&*db, version, row)).transpose()
+        })
     }
+
+    /// Stops listing a version whose content is gone, if it is past the history period, and says
+    /// whether it is. That is no damage. Full stores take the deletion of garbage and not the word of
+    /// it, and the admin that owes that word may be lost before they do.
+    pub(crate) fn let_lapse(&self, version: VersionRef) -> Result<bool> {
+        let (period, now) = (self.top().settings.history.as_secs(), self.wall());
+        let ended_at = self.version_row(version)?.superseded.map(|by| by.time.min(by.seen_at));
+        let has_lapsed = ended_at.is_some_and(|at| at.saturating_add(period) <= now);
+        if has_lapsed {
+            self.db
+                .write(Batch::from([(Table::Lapsed.key(version).0, Some(Vec::new()))]), false)?;
+        }
+        Ok(has_lapsed)
+    }
+}
+
+fn describe_kept(
+    db: &dyn Db,
+    version: VersionRef,
+    row: VersionRow,
+) -> Result<Option<(u32, Revision)>> {
+    let has_lapsed = row.superseded.is_some() && db.get(&Table::Lapsed.key(version).0)?.is_some();
+    Ok(describe(version, row).filter(|_| !has_lapsed))
 }
 
 fn describe(version: VersionRef, row: VersionRow) -> Option<(u32, Revision)> {

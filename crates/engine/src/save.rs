@@ -105,9 +105,10 @@ impl Space {
 
     /// Fetches many files at once, each blob once, in bounded memory. Gives a result for each.
     pub async fn fetch(&self, fetches: Vec<Fetch>) -> Vec<Result<()>> {
-        let (mut results, mut wanted) = (Vec::new(), Vec::new());
+        let (mut results, mut wanted, mut versions) = (Vec::new(), Vec::new(), Vec::new());
         for Fetch { version, have, sink } in fetches {
             results.push(self.content_of(version).map(|content| {
+                versions.push(version);
                 wanted.push(Wanted {
                     content,
                     have: have.and_then(|old| self.content_of(old).ok()),
@@ -117,10 +118,14 @@ impl Space {
         }
         let loaded =
             content::load(&self.runtime(), &self.content_key(), &Transfer::new(self), wanted).await;
-        for (result, loaded) in results.iter_mut().filter(|result| result.is_ok()).zip(loaded) {
+        let started = results.iter_mut().filter(|result| result.is_ok());
+        for ((result, loaded), version) in started.zip(loaded).zip(versions) {
             *result = loaded.map_err(|error| match error {
                 Error::Missing if self.with(State::may_be_left_behind) => Error::Waiting(
                     "the content is moving under new keys, which an admin's device must hand over",
+                ),
+                Error::Missing if self.let_lapse(version) == Ok(true) => Error::Invalid(
+                    "that version is past the history period, and is no longer kept".into(),
                 ),
                 error => error,
             });

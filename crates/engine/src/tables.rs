@@ -138,6 +138,8 @@ pub enum Table {
     Former,
     /// No key: this device's sequence when its disk was backed up, until its folder has made up for that.
     Forgotten,
+    /// Document, version: nothing, for one past the history period whose content was found gone.
+    Lapsed,
 }
 
 /// A database key.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::{Error, Stage, StoreErrorKind::Full};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb, simulate};
 
 use crate::script::*;
 
@@ -296,5 +296,43 @@ fn a_store_with_room_keeps_the_garbage_until_its_drop_is_saved() {
         cluster.world().sleep(STALENESS).await;
         admin.restore(backup);
         assert_eq!(writer.read_version(old).await.unwrap(), b"old");
+    });
+}
+
+#[test]
+fn garbage_whose_drop_was_lost_with_its_admin_is_no_damage() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let old = admin.write("plan", "old").await.unwrap();
+        admin.write("plan", "new").await.unwrap();
+        writer.sync().await.unwrap();
+        let backup = admin.snapshot();
+        cluster.store(0).fail_with(Full);
+        assert!(admin.compact().await.unwrap_err().is_full());
+        admin.restore(backup);
+        cluster.store(0).start();
+        admin.start();
+        admin.opened().await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let refusal = writer.read_version(old).await.unwrap_err();
+        assert!(refusal.to_string().contains("past the history period"), "{refusal}");
+        assert_eq!(writer.space().history(old.doc).unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_version_that_is_lost_within_the_history_period_stays_listed_as_damaged() {
+    // The checkers would rightly miss it.
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, Setup { history: secs(HOUR), ..setup() }).await;
+        let admin = cluster.node(0);
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let old = admin.write("plan", "old").await.unwrap();
+        puts.release();
+        admin.write("plan", "new").await.unwrap();
+        lose(cluster, &[puts.caught()[0].name]).await;
+        assert_eq!(admin.call(async |space| space.read(old).await).await, Err(Error::Missing));
+        let check = admin.call(async |space| space.check(false).await).await.unwrap();
+        assert!(matches!(check.damaged[..], [(_, version)] if version == old));
     });
 }

@@ -331,7 +331,7 @@ fn a_sleeping_admin_finds_what_was_moved_though_a_stolen_admin_erases_the_way() 
 }
 
 #[test]
-fn limit_a_version_stays_listed_if_a_stolen_admin_erases_the_record_of_freeing_it() {
+fn a_version_is_listed_only_until_it_is_tried_if_a_stolen_admin_erases_the_record_of_freeing_it() {
     play(setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Admin]).await;
         let old = admin.write("plan", "old").await.unwrap();
@@ -343,7 +343,8 @@ fn limit_a_version_stays_listed_if_a_stolen_admin_erases_the_record_of_freeing_i
         admin.machine().resume();
         revoke(&admin, &laptop).await;
         assert!(admin.space().revision(old).unwrap().is_some());
-        assert_eq!(admin.read_version(old).await, Err(Error::Missing));
+        assert!(matches!(admin.read_version(old).await, Err(Error::Invalid(_))));
+        assert_eq!(admin.space().revision(old).unwrap(), None);
     });
 }
 
