@@ -136,7 +136,7 @@ impl Loot {
         }
         self.add_grants(&mut targets);
         for key in self.keys.values() {
-            targets.push(Target::Commit(key.commit()));
+            targets.extend(key.commits().map(Target::Commit));
             targets.push(Target::Marker(key.marker()));
             targets.extend([key.bell(), key.slow_flag()].map(Target::Bell));
 

@@ -12,6 +12,9 @@ use crate::{
     keys::Identity,
 };
 
+/// Records of more bytes than the first are cut, in a commit, to the last that fit in the second.
+const ABRIDGED_BYTES: [usize; 2] = [8 << 10, 4 << 10];
+
 /// What a chain starts from. The recovery kit signs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
@@ -164,8 +167,26 @@ pub struct History {
 pub struct Commit {
     /// The epoch.
     pub epoch: Epoch,
-    /// A chain whose last rotation began it.
+    /// A chain whose last rotation began it, or the end of one.
     pub history: History,
+}
+
+impl Commit {
+    /// A copy with only the last records, if the chain is long. It grows with the roster, and every
+    /// device reads each commit, though a running one has all the earlier records.
+    pub fn abridged(&self) -> Option<Self> {
+        let History { founding, records, signers } = &self.history;
+        let [long, room] = ABRIDGED_BYTES;
+        let sizes = Vec::from_iter(records.iter().rev().scan(0, |sum, record| {
+            *sum += record.size();
+            Some(*sum)
+        }));
+        let skipped = records.len().checked_sub(sizes.partition_point(|it| *it <= room).max(1))?;
+        let (founding, signers) = (founding.clone(), signers.clone());
+        let history = History { founding, records: records[skipped..].to_vec(), signers };
+        (skipped > 0 && sizes.last() > Some(&long))
+            .then(|| Self { epoch: self.epoch.clone(), history })
+    }
 }
 
 impl History {

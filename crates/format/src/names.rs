@@ -21,6 +21,16 @@ impl EpochKey {
         Place::derive(&self.0, "commit", &())
     }
 
+    /// The same record with all of its chain, if the commit is [abridged](crate::chain::Commit::abridged).
+    pub fn full_commit(&self) -> Place {
+        Place::derive(&self.0, "full commit", &())
+    }
+
+    /// Both of those.
+    pub fn commits(&self) -> [Place; 2] {
+        [self.commit(), self.full_commit()]
+    }
+
     /// The entry at `position` in a device's log.
     pub fn log(&self, device: DeviceId, position: u64) -> Place {
         Place::derive(&self.0, "log", &(device, position))

@@ -60,6 +60,14 @@ impl Proven {
         records[shared..].iter().try_fold(start, |chain, record| chain.extend(record, &signers))
     }
 
+    /// Puts in front of a history the records of this chain that lead up to its first.
+    pub fn complete(&self, mut history: History) -> History {
+        let first = history.records.first().and_then(|it| it.unverified().ok());
+        let skipped = first.and_then(|it| self.chain.length_at(it.previous)).unwrap_or(0);
+        history.records.splice(..0, self.history.records[..skipped].iter().cloned());
+        history
+    }
+
     /// This chain with one more record, which one of `signers` or of its own has signed.
     pub fn extend<'a>(
         mut self,

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration}
 use cranny_format::{
     DeviceId, Signed, StoreId,
     chain::Commit,
-    envelope::{unwrap, wrap},
+    envelope::{Place, unwrap, wrap},
     epoch::{Epoch, Grant, Offer},
     keys::{Identity, WrapKey},
     manifest::Chore,
@@ -157,15 +157,21 @@ impl Space {
             state.authority.roster().epoch() == id && state.authority.notes.contested.is_empty()
         };
         let cover = self.cover_while(stands).await?;
-        let place = stratum.key.commit();
-        let commit =
-            place.seal(&Commit { epoch, history: own.chain.history().clone() }, &mut self.rng());
         let needed =
             if everywhere { stratum.homes.len() } else { write_quorum(stratum.homes.len()) };
-        // This run may end before it learns that the put came late.
-        self.sweep_once_emptied(&stratum, place.name)?;
-        let put = self.reach.put_until(&cover, &stratum.homes, place.name, commit, needed).await;
-        self.sweep_if_followed(&stratum, place.name).await.and(put.map(drop))
+        let put = async |place: Place, commit: &Commit| {
+            let (name, commit) = (place.name, place.seal(commit, &mut self.rng()));
+            // This run may end before it learns that the put came late.
+            self.sweep_once_emptied(&stratum, name)?;
+            let put = self.reach.put_until(&cover, &stratum.homes, name, commit, needed).await;
+            self.sweep_if_followed(&stratum, name).await.and(put.map(drop))
+        };
+        let mut commit = Commit { epoch, history: own.chain.history().clone() };
+        if let Some(abridged) = commit.abridged() {
+            put(stratum.key.full_commit(), &commit).await?;
+            commit = abridged;
+        }
+        put(stratum.key.commit(), &commit).await
     }
 
     /// The key to which a device's or the kit's grants and letters are wrapped.

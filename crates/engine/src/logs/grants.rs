@@ -1,6 +1,8 @@
 //! The epoch lease: a device writes, repairs or accepts what it has read only soon after it has
 //! seen that no admin has committed a newer epoch.
 
+mod commit;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -17,8 +19,8 @@ use cranny_format::{
 };
 use cranny_protocol::proven::Proven;
 use futures::FutureExt;
-use parking_lot::Mutex;
 
+pub(crate) use self::commit::read_commit;
 use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
@@ -155,32 +157,6 @@ async fn follow(
         followed.push((lead.clone(), offer, commit));
     }
     Ok(followed)
-}
-
-/// The longest sound chain that the commit of an offered epoch holds.
-pub(crate) async fn read_commit(
-    reach: &Reach,
-    (space, known): Known<'_>,
-    offer: &Offer,
-) -> Result<Option<(Branch, Found<Commit>)>> {
-    reach.introduce(&offer.homes);
-    let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
-    let (place, longest) = (offer.key.commit(), Mutex::new(None::<Branch>));
-    let open = |bytes| {
-        let commit =
-            place.open::<Commit>(bytes).ok().filter(|it| it.epoch.stratum.key == offer.key)?;
-        let chain = Proven::new(space, commit.history.clone(), known).ok()?;
-        chain.vouches_for(&commit.epoch).then_some(())?;
-        let mut longest = longest.lock();
-        if longest.as_ref().is_none_or(|it| it.chain.len() < chain.len()) {
-            *longest =
-                Some(Branch { chain: chain.into(), epoch: Some(commit.epoch.clone().into()) });
-        }
-        Some(commit)
-    };
-    let need = reach.for_absence(Need::Quorum);
-    let found = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
-    Ok(longest.into_inner().map(|branch| (branch, found)))
 }
 
 impl State {

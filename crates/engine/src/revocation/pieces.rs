@@ -131,7 +131,7 @@ impl Space {
         for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
             // Logs that an earlier job deleted go again, in case a backup has brought them back.
             let mut names = self.log_names(&stratum)?;
-            names.extend(job.moves.then(|| stratum.key.commit().name));
+            names.extend(stratum.key.commits().map(|it| it.name).into_iter().filter(|_| job.moves));
             for name in names {
                 add(piece_of(&name), Task::Control(name, stratum.clone()));
             }

@@ -174,7 +174,7 @@ impl Space {
         let mut names = Vec::new();
         if stratum.homes.contains(&store) {
             names = self.log_names(stratum)?;
-            names.push(stratum.key.commit().name);
+            names.extend(stratum.key.commits().map(|it| it.name));
         }
         for row in uploads::stored(&self.db) {
             let row = row?;

@@ -259,22 +259,45 @@ impl Space {
         let signer =
             self.with(|state| state.identity(entry.map_or(epoch.issuer, |(device, _)| device)));
         let signer = signer.unwrap_or(epoch.settings.kit.0);
+        let known = self.with(|state| state.authority.own.chain.clone());
+        let is_sound = |it: Commit| {
+            it.epoch == *epoch
+                && Proven::new(self.space, known.complete(it.history), Some(&known)).is_ok()
+        };
         let is_good = |bytes: &bytes::Bytes| match entry {
             Some(_) => place
                 .open::<LogEntry>(bytes.clone())
                 .is_ok_and(|e| Verified::new(e, self.space, &signer).is_some()),
-            None => match place.open::<Commit>(bytes.clone()) {
-                Ok(it) => it.epoch == *epoch && Proven::new(self.space, it.history, None).is_ok(),
+            None => match place.open(bytes.clone()) {
+                Ok(commit) => is_sound(commit),
                 Err(_) => place
                     .open::<Signed<former::Epoch>>(bytes.clone())
                     .is_ok_and(|it| it.verify(self.space, &signer).is_ok()),
             },
         };
+        let (mut check, good) = self.check_copies(&epoch, place.name, is_good, repair).await?;
+        let commit = good.filter(|_| entry.is_none()).and_then(|it| place.open::<Commit>(it).ok());
+        if commit.is_some_and(|it| known.complete(it.history.clone()) != it.history) {
+            let place = key.full_commit();
+            let is_good = |bytes: &bytes::Bytes| place.open(bytes.clone()).is_ok_and(is_sound);
+            check.add(self.check_copies(&epoch, place.name, is_good, repair).await?.0);
+        }
+        Ok(check)
+    }
+
+    /// Checks an object on every home store, and returns a good copy too.
+    async fn check_copies(
+        &self,
+        epoch: &Epoch,
+        name: Name,
+        is_good: impl Fn(&bytes::Bytes) -> bool,
+        repair: bool,
+    ) -> Result<(Check, Option<bytes::Bytes>)> {
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
         for store in self.reach.existing(&epoch.stratum.homes) {
-            match self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Move).await {
-                Ok(copy) => match copy.filter(is_good) {
+            match self.reach.get(store, name, RECORD_BYTES_MAX, Traffic::Move).await {
+                Ok(copy) => match copy.filter(&is_good) {
                     Some(copy) => good = Some(copy),
                     None => bad.push(store),
                 },
@@ -282,10 +305,10 @@ impl Space {
             }
         }
         check.bad_copies = bad.len() as u64;
-        if let Some(good) = good.filter(|_| repair) {
-            check.repaired = self.put_back(epoch.id(), place.name, good, bad).await?;
+        if let Some(good) = good.clone().filter(|_| repair) {
+            check.repaired = self.put_back(epoch.id(), name, good, bad).await?;
         }
-        Ok(check)
+        Ok((check, good))
     }
 
     /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_engine::{Batch, Change, Target, Traffic};
-use cranny_format::{DocPath, enrolment::Role::Writer};
-use cranny_sim::{Action, Cluster, Node, Verb, simulate};
+use cranny_format::{
+    DocPath,
+    enrolment::Role::{ReadOnly, Writer},
+};
+use cranny_sim::{Action, Cluster, Exchange, Node, Verb, simulate};
 
 use crate::script::*;
 
@@ -132,5 +135,39 @@ fn an_absent_device_holds_exactly_what_was_replaced_since_it_left() {
         away.start();
         away.opened().await.unwrap();
         assert_eq!(compact(cluster, &admin).await.held, []);
+    });
+}
+
+/// Every device once read the whole chain at each change of keys, and that grows with the roster.
+#[test]
+fn a_long_chain_is_read_in_full_only_by_a_device_that_has_missed_much_of_it() {
+    play(setup(), async |cluster| {
+        let (admin, [running, sleeper, lost]) = team(cluster, [Writer; 3]).await;
+        sleeper.crash();
+        for role in [ReadOnly, Writer].into_iter().cycle().take(60) {
+            let before = epoch(&admin);
+            admin.space().set_role(lost.id(), role).unwrap();
+            until(cluster, "the keys change", || epoch(&admin) != before).await;
+            until(cluster, "it keeps up", || epoch(&running) == epoch(&admin)).await;
+        }
+        let earlier = epoch_key(&admin).full_commit().name;
+        assert!(is_stored(cluster, earlier));
+        revoke(&admin, &lost).await;
+        assert!(!is_stored(cluster, earlier));
+
+        let full = epoch_key(&admin).full_commit().name;
+        cluster.store(0).poke(full, None);
+        admin.insist(async |space| space.check(true).await).await.unwrap();
+        assert!(cluster.store(0).peek(full).is_some());
+
+        admin.write("news", "for both").await.unwrap();
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        for (node, needs_it) in [(running, false), (sleeper, true)] {
+            sees(cluster, &node, "news").await;
+            let is_read =
+                |it: &Exchange| (it.request.from, it.request.name) == (node.machine().id(), full);
+            assert_eq!(cluster.world().with_log(|log| log.iter().any(is_read)), needs_it);
+        }
     });
 }

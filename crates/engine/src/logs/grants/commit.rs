@@ -1,0 +1,59 @@
+//! Reading the commit that a grant leads to.
+
+use cranny_format::{chain::Commit, envelope::Place, epoch::Offer};
+use cranny_protocol::{proven::Proven, roster::Refusal};
+use parking_lot::Mutex;
+
+use super::Known;
+use crate::{
+    Result, Traffic,
+    reach::{Found, Need, Reach},
+    state::authority::Branch,
+};
+
+/// The longest sound chain that the commit of an offered epoch holds.
+///
+/// The full copy of an abridged commit is read only by a device that lacks the records which were
+/// left out. It is put first, so it is sure to show by the time that the commit is.
+pub(crate) async fn read_commit(
+    reach: &Reach,
+    known: Known<'_>,
+    offer: &Offer,
+) -> Result<Option<(Branch, Found<Commit>)>> {
+    reach.introduce(&offer.homes);
+    let (mut longest, found) = read_at(reach, known, offer, offer.key.commit()).await?;
+    if longest.is_none() && !found.values.is_empty() {
+        reach.rare("a commit had to be read in full");
+        longest = Box::pin(read_at(reach, known, offer, offer.key.full_commit())).await?.0;
+    }
+    Ok(longest.map(|branch| (branch, found)))
+}
+
+/// Reads the sound commits at a place, and those that go on from records which are not known.
+async fn read_at(
+    reach: &Reach,
+    (space, known): Known<'_>,
+    offer: &Offer,
+    place: Place,
+) -> Result<(Option<Branch>, Found<Commit>)> {
+    let homes = Vec::from_iter(offer.homes.iter().map(|home| home.id));
+    let longest = Mutex::new(None::<Branch>);
+    let open = |bytes| {
+        let commit =
+            place.open::<Commit>(bytes).ok().filter(|it| it.epoch.stratum.key == offer.key)?;
+        let history = known.iter().fold(commit.history.clone(), |it, known| known.complete(it));
+        let chain = match Proven::new(space, history, known) {
+            Err(Refusal::OutOfPlace) => return Some(commit),
+            chain => chain.ok().filter(|chain| chain.vouches_for(&commit.epoch))?,
+        };
+        let mut longest = longest.lock();
+        if longest.as_ref().is_none_or(|it| it.chain.len() < chain.len()) {
+            *longest =
+                Some(Branch { chain: chain.into(), epoch: Some(commit.epoch.clone().into()) });
+        }
+        Some(commit)
+    };
+    let need = reach.for_absence(Need::Quorum);
+    let found = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
+    Ok((longest.into_inner(), found))
+}
