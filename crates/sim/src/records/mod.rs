@@ -246,7 +246,8 @@ impl Rotation {
             (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
         });
         let hints = [key.bell(), key.slow_flag(), key.spare_closing()];
-        let mut places = [key.commit(), key.marker()].into_iter().chain(hints).chain(lanes);
+        let mut places =
+            [key.commit(), key.full_commit(), key.marker()].into_iter().chain(hints).chain(lanes);
         places.any(|place| place.name == name)
     }
 }
