@@ -206,7 +206,10 @@ impl Space {
                 let carried = missed.into_iter().map(|(_, signed)| signed).collect();
                 self.append(|_| Ok(Draft { carried, ..Draft::default() }), |_, _| Ok(())).await?;
             } else if self.next_read_back()?.is_none() {
-                break;
+                return self.update(|state, update| {
+                    state.chains.unstrand(&mut update.tx);
+                    Ok(())
+                });
             }
             // The twin may be doing the very same, so the two must not keep in step.
             let wait = self.contest_time();

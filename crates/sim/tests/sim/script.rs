@@ -16,8 +16,11 @@ use cranny_sim::{
     Action, Cluster, Node, Promise, Request, Rule, Setup, StoreProfile, Verb, Xray, simulate,
 };
 
-/// Each script runs under these seeds, which vary the keys and the timing around its forced order.
-const SEEDS: std::ops::Range<u64> = 0..2;
+/// The seeds of a script, which vary the keys and the timing around its forced order. `SCRIPT_SEEDS`
+/// raises their number, to show whether a script depends on either.
+pub fn seeds(usually: u64) -> std::ops::Range<u64> {
+    0..std::env::var("SCRIPT_SEEDS").map_or(usually, |count| count.parse().unwrap())
+}
 
 /// Far longer than any script needs. It turns a hang into a failure.
 const SCRIPT_TIME_MAX: Duration = secs(30 * 86_400);
@@ -47,7 +50,7 @@ pub fn blind_setup() -> Setup {
 
 /// Runs a script on a new cluster, which then has to settle.
 pub fn play(setup: Setup, script: impl AsyncFn(&Cluster)) {
-    for seed in SEEDS {
+    for seed in seeds(2) {
         simulate(seed, async |world| {
             let cluster = Cluster::create(&world, setup.clone()).await;
             let ended = tokio::time::timeout(SCRIPT_TIME_MAX, script(&cluster)).await;

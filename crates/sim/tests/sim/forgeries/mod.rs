@@ -30,7 +30,7 @@ use crate::{
 
 /// Runs a script under several seeds, which vary the order in which logs are read.
 fn theft(script: impl AsyncFn(&Cluster)) {
-    for seed in 0..4 {
+    for seed in crate::script::seeds(4) {
         simulate(seed, async |world| script(&Cluster::create(&world, setup()).await).await);
     }
 }

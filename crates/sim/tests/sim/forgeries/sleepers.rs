@@ -1,6 +1,6 @@
 //! A stolen admin hides the way to the new keys from a device that knows no other admin.
 
-use cranny_engine::{Obstacle, Stage, Warning};
+use cranny_engine::{Error, Obstacle, Stage, Warning};
 use cranny_format::{Name, enrolment::Role};
 use cranny_sim::{Cluster, Node};
 
@@ -13,7 +13,11 @@ fn erase(cluster: &Cluster, name: Name) {
 }
 
 async fn assert_saves_nothing(node: &Node) {
-    let refusal = node.write("after", "a new source").await.unwrap_err();
+    let mut refusal = node.write("after", "a new source").await.unwrap_err();
+    // It may have shared a request that was sent while the device was still offline.
+    if matches!(refusal, Error::Unavailable { .. }) {
+        refusal = node.write("after", "a new source").await.unwrap_err();
+    }
     assert_eq!(refusal, Obstacle::Abandoned.error());
     assert!(node.space().status().warnings.contains(&Warning::Obstacle(Obstacle::Abandoned)));
 }

@@ -187,6 +187,10 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
             let old_epoch = cluster.store(0).backup();
             revoke(&admin, &laptop).await;
             let version = admin.write("list", "names").await.unwrap();
+            // No duty may put a true copy back between a swap and the get that follows it.
+            admin.start_idle();
+            admin.opened().await.unwrap();
+            admin.sync().await.unwrap();
             cluster.world().sleep(STALENESS).await;
             let truth = cluster.store(0).backup();
             for lies in [truth.clone(), old_epoch, foreign.clone()] {
