@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceId, enrolment::Profile, epoch::StoreState, manifest::JOB_PIECES};
+use cranny_format::{
+    DeviceId,
+    enrolment::{Profile, Role},
+    epoch::StoreState,
+    manifest::JOB_PIECES,
+};
 
 use crate::{
     DeviceInfo, MoveProgress, Obstacle, Revocation, Space, Status, StoreStatus, Warning,
@@ -48,7 +53,7 @@ impl Space {
             state.local.intents.keys().chain(unfinished).collect();
         Status {
             device: self.me,
-            role: state.role(self.me),
+            role: state.role_to_be(),
             epoch: top.id(),
             written: state.chains.get(self.me).head.sequence,
             saved: state.chains.surely_saved(),
@@ -180,4 +185,13 @@ fn owner_name(state: &State, device: &Device) -> String {
     let sponsor = |of: &&Device| devices.get(&of.sponsor?).filter(|it| it.member == of.member);
     let first = std::iter::successors(Some(device), sponsor).take(devices.len()).last();
     first.unwrap_or(device).profile.member.clone()
+}
+
+impl State {
+    /// This device's role, less what a decided rotation takes away. That may never be committed, if
+    /// its signer is lost, and the device is no admin all the same.
+    fn role_to_be(&self) -> Role {
+        let decided = self.authority.roster().devices().get(&self.me).map(|it| it.role);
+        decided.into_iter().fold(self.role(self.me), Role::min)
+    }
 }

@@ -231,6 +231,10 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
             Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
                 .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
         }
+        Some(Hindrance::StoreOut) => Failure::unfinished(format!(
+            "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
+        ))
+        .hint("Nothing was removed. Try again, or add --offline and have this device revoked."),
         Some(Hindrance::NoWayBack) => Failure::error(format!(
             "no other device could let this one back into {folder} in its present role"
         ))

@@ -124,6 +124,17 @@ impl Space {
             None => peers = outboxes.keys().cloned().collect(),
             Some(_) => outboxes.retain(|peer, _| peers.contains(peer)),
         }
+        let own = self.with(|state| state.authority.own.clone());
+        self.tell(outboxes, peers, (&own, vote)).await
+    }
+
+    /// Tells some peers a chain, which need not be this admin's own, and perhaps a vote.
+    pub(super) async fn tell(
+        &self,
+        outboxes: &mut Outboxes,
+        mut peers: BTreeSet<Peer>,
+        (chain, vote): (&Branch, Option<(Hash, Vote<Records>)>),
+    ) -> Result<()> {
         // Its letters are being withdrawn, and it can cast no vote.
         self.with(|state| {
             peers.retain(|it| !state.cut_reaches(it.identity.id(), |cut| cut.quorum))
@@ -136,7 +147,7 @@ impl Space {
                     None => self.resume_outbox(&peer).await?,
                 };
                 // After a failure the mailbox is read again, as after a crash.
-                self.send_to(&peer, &mut outbox, vote).await.map(|()| (peer, outbox))
+                self.send_to(&peer, &mut outbox, chain, vote).await.map(|()| (peer, outbox))
             }
         });
         let sent = concurrently(PEERS_AT_ONCE, Vec::from_iter(sends)).await;
@@ -149,18 +160,19 @@ impl Space {
         &self,
         peer: &Peer,
         outbox: &mut Outbox,
+        chain: &Branch,
         vote: &Option<(Hash, Vote<Records>)>,
     ) -> Result<()> {
-        let (own, to) = (self.with(|state| state.authority.own.clone()), peer.identity.id());
-        if vote.is_none() && !outbox.has_voted && outbox.told == Some(own.head()) {
+        let to = peer.identity.id();
+        if vote.is_none() && !outbox.has_voted && outbox.told == Some(chain.head()) {
             return Ok(());
         }
         let Some(key) = self.wrap_key_of(to)? else { return Ok(()) };
-        let decided = self.records_after(&own, outbox.told)?.shown_to(to);
+        let decided = self.records_after(chain, outbox.told)?.shown_to(to);
         let vote = vote.as_ref().map(|(place, Vote { round, value })| {
             (*place, Vote { round: *round, value: value.as_ref().map(|it| it.shown_to(to)) })
         });
-        (outbox.told, outbox.has_voted) = (Some(own.head()), vote.is_some());
+        (outbox.told, outbox.has_voted) = (Some(chain.head()), vote.is_some());
         // An admin whose key does not work has only itself to blame, and must not stop the rest.
         let name = self.letter(peer, true, 0).name;
         let Ok(wrapped) = wrap(&key, name, &Message { decided, vote }, &mut self.rng()) else {
@@ -301,8 +313,16 @@ impl Space {
                         wrapped.and_then(|it| unwrap::<Message>(&self.keys, name, it).ok());
                     inbox.votes.read(message.as_ref());
                     let Some(Message { decided, .. }) = message else { continue };
-                    theirs = state.branch_with(&decided, theirs.as_ref()).or(theirs);
+                    let next = state.branch_with(&decided, theirs.as_ref());
                     papers.extend(decided.papers);
+                    let Some(next) = next else { continue };
+                    // Its sender passes on a rival's chain after its own.
+                    let is_other = |it: &Branch| !next.chain.chain().covers(it.chain.chain());
+                    if let Some(other) = theirs.filter(|it| is_other(it) && !is_ignored(state, it))
+                    {
+                        state.hear_with_papers(update, other, &papers)?;
+                    }
+                    theirs = Some(next);
                 }
                 if let Some(theirs) = theirs {
                     if !is_ignored(state, &theirs) {

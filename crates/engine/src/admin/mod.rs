@@ -97,6 +97,7 @@ impl Space {
                 return Ok(Next::Again);
             }
             self.waits.reset_all(Wait::Decide);
+            self.pass_on_fork().await?;
             return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));

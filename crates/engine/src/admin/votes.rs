@@ -99,6 +99,22 @@ impl Space {
         })
     }
 
+    /// Tells the other admins of a fork that this one cannot end. One that was appointed since would
+    /// otherwise close without knowing of it.
+    pub(super) async fn pass_on_fork(&self) -> Result<()> {
+        let rival = self.with(|state| {
+            let is_stuck = state.authority.is_forked && state.is_acting_admin();
+            let rival = is_stuck.then(|| state.authority.sides().into_iter().nth(1))??;
+            Some((rival, state.peers()))
+        });
+        let Some((rival, mut peers)) = rival.filter(|_| self.is_caught_up()) else { return Ok(()) };
+        // The rival's own admins have its letters and grants.
+        peers
+            .retain(|it| !rival.roster().may_sign(it.identity.id()) && it.identity.id() != self.me);
+        self.settle().await?;
+        self.tell(&mut *self.admin.outboxes.lock().await, peers, (&rival, None)).await
+    }
+
     /// Listens once to each admin that has been cut off, whose last ballot nobody counted. If it won
     /// that, the devices that followed it save nothing until a reset. They must not wait for the last
     /// look, which needs every home store.

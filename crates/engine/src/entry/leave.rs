@@ -6,6 +6,7 @@ use cranny_format::{
     keys::{DeviceKeys, Secret},
     pickup::{Anchor, Ticket, write_quorum},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     DeviceInfo, Env, Error, Result, Space, Stage, Traffic, reach::Reach, tasks::concurrently,
@@ -18,6 +19,9 @@ pub enum Hindrance {
     Revocation,
     /// Only the recovery kit could let this device back in with its present role.
     NoWayBack,
+    /// Too few of the stores that keep its pickup answer. One that is half destroyed no longer opens,
+    /// so the device could never learn that the rest is gone for good.
+    StoreOut,
 }
 
 /// What has become of the pickups that a device had before its last, when it leaves.
@@ -44,11 +48,30 @@ impl Space {
         if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device)) {
             return Ok(Some(Hindrance::Revocation));
         }
+        if !self.can_destroy_pickup().await? {
+            return Ok(Some(Hindrance::StoreOut));
+        }
         let devices = self.devices();
         let me = devices.iter().find(|device| device.id == self.me);
         let sponsors = devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me)));
         let has_way_back = self.any_has_keys(sponsors.map(|other| other.id).collect()).await?;
         Ok((!has_way_back).then_some(Hindrance::NoWayBack))
+    }
+
+    /// Whether enough of the stores that keep the present pickup answer.
+    async fn can_destroy_pickup(&self) -> Result<bool> {
+        self.reach.restate_anchor()?;
+        let ticket = self.reach.anchor().ok_or(Error::Closed)?.ticket;
+        let (homes, name) = (self.reach.existing(&ticket.homes), ticket.notice().name);
+        let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Control));
+        let mut looks = FuturesUnordered::from_iter(looks);
+        let mut missing = write_quorum(ticket.homes.len()).min(homes.len());
+        while missing > 0
+            && let Some(answer) = looks.next().await
+        {
+            missing -= usize::from(answer.is_ok());
+        }
+        Ok(missing == 0)
     }
 
     /// Whether any of these devices still has keys. One that went travelling stays in the roster.
@@ -81,6 +104,10 @@ impl Space {
                 Ok(space) => {
                     staleness = staleness.max(space.staleness());
                     let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
+                    if destroyed.is_err() {
+                        // The next try can do without a store that has been declared destroyed.
+                        let _ = space.recheck_epoch().await;
+                    }
                     space.close().await;
                     destroyed?;
                     record()?;

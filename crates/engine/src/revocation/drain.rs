@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId,
+    chain::Rotation,
     epoch::{Epoch, EpochId},
     manifest::Chore,
 };
@@ -29,6 +30,22 @@ impl State {
             epoch.issuer == self.me && epoch.stratum.parents.iter().any(is_open)
         };
         self.open_records().filter(due).cloned().collect()
+    }
+
+    /// How many of the open epochs an admin began only to take a closing over from another.
+    fn takeovers(&self) -> usize {
+        let records = self.authority.own.chain.chain().records();
+        let rotations = records.filter_map(|it| Some((it.signer, it.change.rotation()?)));
+        let rotations = Vec::from_iter(rotations);
+        let is_takeover = |pair: &&[(DeviceId, &Rotation)]| {
+            let [(before, closed), (signer, it)] = pair else { return false };
+            before != signer
+                && self.standing.open.contains(&closed.epoch)
+                && it.revoke.is_empty()
+                && it.admit.is_empty()
+                && it.roles.is_empty()
+        };
+        rotations.windows(2).filter(is_takeover).count()
     }
 
     /// How long after a commit a write can still be saved under an older epoch, and become visible:
@@ -82,8 +99,8 @@ impl Space {
                 state.standing.open.len() > 1 && top.issuer != self.me && state.standing.is_clean();
             let is_present = state.acting_admins().any(|admin| admin == top.issuer);
             // What holds the issuer up may hold each admin up in turn, so each waits twice as long.
-            let step = (2 * state.standing.staleness + TAKEOVER_STEP)
-                * (1 << (state.standing.open.len().max(2) - 2).min(8));
+            let step =
+                (2 * state.standing.staleness + TAKEOVER_STEP) * (1 << state.takeovers().min(8));
             let turn = step * state.admin_rank() + state.drain_time() * u32::from(is_present);
             (is_due && state.is_acting_admin() && !state.wants_rotation()).then_some(turn)
         });

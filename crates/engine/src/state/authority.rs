@@ -178,7 +178,9 @@ impl State {
             return Ok(());
         }
         let is_heard = |it: &&Branch| {
-            granted.iter().any(|known| known.head() == it.head()) || !self.is_a_thiefs(it)
+            let mut known = granted.iter().chain(&self.authority.told);
+            known.any(|known| known.chain.chain().length_at(it.head()).is_some())
+                || !self.is_a_thiefs(it)
         };
         self.authority.granted = commits.iter().filter(is_heard).cloned().collect();
         self.weigh(update)?;
@@ -224,9 +226,16 @@ impl State {
         if is_known || own.chain.chain().covers(branch.chain.chain()) {
             return Ok(());
         }
-        told.push(branch);
+        told.push(branch.clone());
         self.authority.store_told(&mut update.tx);
-        self.weigh(update)
+        self.weigh(update)?;
+        if self.authority.is_forked {
+            // Its commit may have saves that are to be read, however long the reset takes.
+            let own = self.authority.own.clone();
+            let removed = branch.signers().filter(|it| !own.roster().may_sign(it.id()));
+            self.authority.note(update, |notes| notes.heard_out.extend(removed));
+        }
+        Ok(())
     }
 
     /// Takes in records from a log. They can lengthen this device's chain, and begin no epoch.
@@ -289,6 +298,7 @@ impl State {
         if std::mem::replace(is_forked, choice == Choice::Fork) != *is_forked {
             update.rare.extend(is_forked.then_some("the chain of admins forked"));
             self.reconsider(update);
+            self.read_other_sides(update);
             // Nothing else of this update may need writing, and the duties must hear of it.
             self.authority.note(update, |_| ());
         }

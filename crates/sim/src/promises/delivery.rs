@@ -26,6 +26,9 @@ pub(super) struct Watch {
     unfit_at: Option<Duration>,
     /// When each device was last kept from its pickup by an outage, and why.
     stranded_at: BTreeMap<MachineId, (Excuse, Duration)>,
+    /// When each restored device last had two of its three home stores out: one that has left the space
+    /// since its backup, and another.
+    outdated_at: BTreeMap<MachineId, Duration>,
     /// For each device, the places among the saved writes of those that are late by an excuse.
     deferred: BTreeMap<MachineId, BTreeMap<usize, Option<Excuse>>>,
     /// For each device: since when it has been steady, and how many saved writes it was checked for.
@@ -41,15 +44,20 @@ impl Watch {
         }
         let all_up = cluster.world().stores().iter().all(SimStore::is_up);
         for node in nodes.iter().filter(|_| !all_up) {
-            let stranded = is_short_of_shares(node).map(|excuse| (excuse, now));
-            self.stranded_at.extend(stranded.map(|it| (node.machine().id(), it)));
+            let machine = node.machine().id();
+            match is_short_of_shares(node) {
+                Some(LockOut::Excused(it)) => drop(self.stranded_at.insert(machine, (it, now))),
+                Some(LockOut::OutdatedBackup) => drop(self.outdated_at.insert(machine, now)),
+                None => {}
+            }
         }
         let is_due = |since: Duration| since + SEEN_WITHIN <= now;
         let due = cluster.history().saved.partition_point(|(at, _)| is_due(*at));
         let is_fit = self.unfit_at.is_none_or(is_due);
         for node in nodes.iter().filter(|_| is_fit) {
-            let steady =
-                node.machine().steady_since().map(|since| since.max(node.state().entered_at));
+            let outdated_at = self.outdated_at.get(&node.machine().id()).copied();
+            let from = node.state().entered_at.max(outdated_at.unwrap_or_default());
+            let steady = node.machine().steady_since().map(|since| since.max(from));
             let steady = steady.filter(|since| is_due(*since));
             let (Some(since), Some(space)) = (steady, node.try_space()) else { continue };
             let checked = self.checked.entry(node.machine().id()).or_default();

@@ -220,16 +220,13 @@ fn why_gone(node: &Node, share: &HeldShare) -> Option<LockOut> {
 }
 
 /// Why a device cannot do without a store that is out: it lacks the share of another.
-pub(super) fn is_short_of_shares(node: &Node) -> Option<Excuse> {
+pub(super) fn is_short_of_shares(node: &Node) -> Option<LockOut> {
     let shares = shares_of(node)?;
     let at_hand = shares.iter().filter(|share| share.whole && share.home.is_up());
     let is_short = shares.iter().any(|share| !share.home.is_up())
         && at_hand.count() < read_quorum(shares.len());
     let mut gone = shares.iter().filter(|share| !share.whole && is_short);
-    gone.next().map(|share| match why_gone(node, share) {
-        Some(LockOut::Excused(excuse)) => excuse,
-        _ => TwoShares,
-    })
+    gone.next().map(|share| why_gone(node, share).unwrap_or(LockOut::Excused(TwoShares)))
 }
 
 /// One share of the pickup that a device's disk names.

@@ -89,7 +89,9 @@ pub(super) fn check_disk_opens_nothing(node: &Node, device: DeviceId, moment: Mo
         let parity_key = anchor.ticket.parity_key().name;
         let report = crack_at_once(node.world(), &mut Loot::new(anchor), None, Reach::Keys);
         let mut shares = report.served;
-        shares.retain(|it| it.kind == Kind::Share && it.opened && it.name != parity_key);
+        // No parity opens by itself.
+        let counts = |opened| opened || report.pickup_opened;
+        shares.retain(|it| it.kind == Kind::Share && counts(it.opened) && it.name != parity_key);
         assert!(!report.pickup_opened || shares.len() >= needed, "a piece was not counted");
         let excused = || {
             let excuses = shares.iter().filter_map(|it| excuse_for(node, device, it, moment));

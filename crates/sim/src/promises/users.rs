@@ -1,6 +1,6 @@
 //! What the manual tells users to do once every fault has ended, and what they wait for.
 
-use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Status, Warning};
+use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Warning};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -34,26 +34,11 @@ impl Cluster {
         let opening = nodes.iter().filter(is_opening).find(|node| node.device().is_some());
         let all_open = opening.map_or(Ok(()), |node| Err(format!("{node} does not open")));
         // Admins that have revoked each other ask for the kit, like a space with no admin.
-        let is_admin = |node: &&&Node| {
-            let Status { role, warnings, .. } = node.space().status();
-            let needs_kit = |warning: &Warning| {
-                matches!(
-                    warning,
-                    Warning::Feud(_)
-                        | Warning::Obstacle(
-                            Obstacle::NoAdmin
-                                | Obstacle::UpgraderUnknown
-                                | Obstacle::OwnHistoryLost
-                        )
-                )
-            };
-            role == Role::Admin && !warnings.iter().any(needs_kit)
-        };
+        let is_admin =
+            |node: &&&Node| node.space().status().role == Role::Admin && !asks_for_kit(node);
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
             all_open?;
-            if !self.is_recovering() {
-                self.recover();
-            }
+            self.use_kit();
             return Err("no admin is left, and the kit does not recover".into());
         };
         let space = admin.space();
@@ -115,6 +100,29 @@ impl Cluster {
             return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
+    }
+
+    /// Uses the kit if an admin that stays still asks for it, although another does not.
+    pub(super) fn heed_lone_call_for_kit(&self) {
+        let asks = |node: &Node| {
+            node.try_space().is_some_and(|space| space.status().role == Role::Admin)
+                && !node.is_leaving()
+                && asks_for_kit(node)
+        };
+        if self.nodes().iter().any(asks) {
+            self.use_kit();
+        }
+    }
+
+    fn use_kit(&self) {
+        let is_forked =
+            |space: Space| space.status().warnings.contains(&Warning::Obstacle(Obstacle::Forked));
+        if !self.is_recovering() {
+            if self.nodes().iter().filter_map(Node::try_space).any(is_forked) {
+                self.history().count("the kit had to end a fork");
+            }
+            self.recover();
+        }
     }
 
     /// Puts right what a stolen admin has said of the stores, and cancels the credentials that it made
@@ -182,6 +190,19 @@ impl Cluster {
         });
         devices.iter().map(|device| device.id).collect()
     }
+}
+
+fn asks_for_kit(node: &Node) -> bool {
+    let needs_kit = |warning: &Warning| {
+        matches!(
+            warning,
+            Warning::Feud(_)
+                | Warning::Obstacle(
+                    Obstacle::NoAdmin | Obstacle::UpgraderUnknown | Obstacle::OwnHistoryLost
+                )
+        )
+    };
+    node.space().status().warnings.iter().any(needs_kit)
 }
 
 /// If a device says that records are gone, does as it asks: makes the member that has read the most

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cranny_engine::{Obstacle, Stage, StoreErrorKind::Unreachable, Warning};
-use cranny_format::{Name, enrolment::Role::*};
+use cranny_format::{Name, enrolment::Role::*, keys::DeviceKeys};
 use cranny_sim::{Action, Cluster, Node, Verb};
 
 use crate::script::*;
@@ -212,30 +212,131 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
     });
 }
 
+/// Ben demotes Ana, who revokes him, does something `more`, and hears of it only after her rotation.
+async fn demote_while_revoked(cluster: &Cluster, ana: &Node, ben: &Node, more: impl FnOnce()) {
+    let (first, letters) = (epoch(ana), unsent(cluster, ben, ana));
+    let grant = unwritten(cluster, grants(ben, ana));
+    ana.crash();
+    ben.space().set_role(ana.id(), ReadOnly).unwrap();
+    until(cluster, "Ben rotates", || epoch(ben) != first).await;
+    cluster.world().sleep(secs(1)).await;
+    ben.go_away();
+    lose(cluster, &grant).await;
+    let hidden = hide(cluster, &letters).await;
+    ana.start();
+    ana.opened().await.unwrap();
+    ana.revoke(ben).await.unwrap();
+    more();
+    until(cluster, "Ana rotates", || epoch(ana) != first).await;
+    put_back(cluster, hidden);
+}
+
+#[test]
+fn an_admin_that_cannot_end_a_fork_tells_its_new_deputy() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, deputy]) = team(cluster, [Admin, Writer]).await;
+        deputy.crash();
+        let grant = unwritten(cluster, grants(&ben, &deputy));
+        let appoint = || ana.space().set_role(deputy.id(), Admin).unwrap();
+        demote_while_revoked(cluster, &ana, &ben, appoint).await;
+        lose(cluster, &grant).await;
+        until(cluster, "a fork", || took(cluster, "the chain of admins forked")).await;
+        deputy.start();
+        deputy.opened().await.unwrap();
+        let advice = Warning::Obstacle(Obstacle::NoAdmin);
+        until(cluster, "the advice", || deputy.space().status().warnings.contains(&advice)).await;
+    });
+}
+
 #[test]
 fn the_kit_is_asked_for_once_the_only_admin_that_both_sides_trust_is_being_revoked() {
     play(setup(), async |cluster| {
         let (ana, [ben, cleo]) = team(cluster, [Admin, Admin]).await;
-        let (first, letters) = (epoch(&ana), unsent(cluster, &ben, &ana));
-        let grant = unwritten(cluster, grants(&ben, &ana));
-        ana.crash();
         cleo.go_away();
-        ben.space().set_role(ana.id(), ReadOnly).unwrap();
-        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
-        cluster.world().sleep(secs(1)).await;
-        ben.go_away();
-        lose(cluster, &grant).await;
-        let hidden = hide(cluster, &letters).await;
-        ana.start();
-        ana.opened().await.unwrap();
-        ana.revoke(&ben).await.unwrap();
-        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
-        put_back(cluster, hidden);
+        demote_while_revoked(cluster, &ana, &ben, || ()).await;
         let warns_of = |it| ana.space().status().warnings.contains(&Warning::Obstacle(it));
         until(cluster, "a fork", || warns_of(Obstacle::Forked)).await;
         assert!(!warns_of(Obstacle::NoAdmin));
 
         ana.revoke(&cleo).await.unwrap();
         until(cluster, "the advice", || warns_of(Obstacle::NoAdmin)).await;
+    });
+}
+
+#[test]
+fn an_admin_knows_that_it_is_demoted_though_the_rotation_is_never_committed() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let begin = || ben.space().set_role(ana.id(), Writer);
+        let (first, _) = (epoch(&ana), hold_rotation(cluster, &ben, &laptop, begin).await);
+        ben.crash();
+        ana.revoke(&laptop).await.unwrap();
+        until(cluster, "Ana knows", || ana.space().status().role == Writer).await;
+        assert_eq!(epoch(&ana), first);
+    });
+}
+
+#[test]
+fn many_open_epochs_do_not_put_off_the_takeover_of_their_closing() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop, phone]) = team(cluster, [Admin, Writer, Writer]).await;
+        cluster.store(2).stop();
+        ana.revoke(&laptop).await.unwrap();
+        for role in [ReadOnly, Writer].into_iter().cycle().take(10) {
+            ana.space().set_role(phone.id(), role).unwrap();
+            until(cluster, "a rotation", || phone.space().status().role == role).await;
+        }
+        ana.crash();
+        cluster.store(2).start();
+        let is_done = || ben.stage(&laptop) == Some(Stage::Done);
+        assert!(cluster.world().until(secs(120), is_done).await);
+    });
+}
+
+#[test]
+fn an_admin_that_cannot_end_a_fork_reads_what_the_other_side_saved() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        let first = epoch(&ana);
+        let news = [unsent(cluster, &ben, &ana), unwritten(cluster, grants(&ben, &ana))].concat();
+        ana.crash();
+        ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        ben.go_away();
+        writer.write("plan", "").await.unwrap();
+        let hidden = hide(cluster, &news).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.revoke(&ben).await.unwrap();
+        ana.reach(&ben, Stage::CutOff).await;
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        put_back(cluster, hidden);
+        sees(cluster, &ana, "plan").await;
+    });
+}
+
+#[test]
+fn the_kit_reaches_a_device_whose_papers_it_read_only_after_its_grants() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let kit = DeviceKeys::new(cluster.kit().secret);
+        let papers = [log_of(&writer), mailbox(cluster, &keys(&admin), &kit)].concat();
+        let papers = unwritten(cluster, papers);
+        let phone = cluster.join_mine(&writer, Writer).await;
+        let first = epoch(&phone);
+        admin.go_away();
+        writer.crash();
+        phone.crash();
+        let hidden = hide(cluster, &papers).await;
+        let grant = kit.pair(&keys(&writer).identity()).grant(kit.id(), writer.id(), 1);
+        let recovered = cluster.recover();
+        until(cluster, "the kit's grants", || is_stored(cluster, grant)).await;
+        put_back(cluster, hidden);
+        recovered.opened().await.unwrap();
+        revoke(&recovered, &admin).await;
+
+        phone.start();
+        phone.opened().await.unwrap();
+        until(cluster, "the phone follows", || epoch(&phone) != first).await;
     });
 }

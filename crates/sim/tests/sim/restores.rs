@@ -1,7 +1,11 @@
 //! A device whose disk is put back from a backup.
 
-use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Verb};
+use cranny_engine::Stage;
+use cranny_format::{
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Excuse, Setup, Threat, Verb};
 
 use crate::script::*;
 
@@ -64,4 +68,66 @@ fn a_restored_device_does_not_write_over_an_entry_that_one_store_has_left() {
             assert_eq!(writer.entry("first"), None);
         });
     }
+}
+
+#[test]
+fn a_backup_from_before_a_home_was_retired_catches_up_once_its_other_two_answer() {
+    play(Setup { stores: 4, threat: Some(Threat::Faults), ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let (backup, share) = (writer.snapshot(), shares(&writer)[0]);
+        let retired = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
+        admin.space().set_store(retired).unwrap();
+        until(cluster, "the share goes", || !is_stored(cluster, share)).await;
+        admin.write("plan", "").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        cluster.store(1).stop();
+        writer.restore(backup);
+        writer.start();
+        cluster.world().sleep(2 * PAST_THE_PROMISE).await;
+        assert!(writer.try_space().is_none());
+        cluster.store(1).start();
+        assert!(cluster.world().until(secs(30), || writer.entry("plan").is_some()).await);
+    });
+}
+
+#[test]
+fn a_parity_that_a_stores_backup_brings_back_during_a_cut_off_is_counted_and_swept() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let share = shares(&laptop)[2];
+        laptop.go_away();
+        cluster.store(2).wipe();
+        cluster.world().sleep(STALENESS).await;
+        admin.insist(async |space| space.check(true).await).await.unwrap();
+        until(cluster, "a parity", || is_stored(cluster, share)).await;
+        cluster.world().sleep(secs(60)).await;
+        let backup = cluster.store(2).backup();
+        cluster.store(0).stop();
+        admin.revoke(&laptop).await.unwrap();
+        until(cluster, "it is deleted", || cluster.store(2).peek(share).is_none()).await;
+        cluster.world().sleep(STALENESS + secs(1)).await;
+        cluster.store(2).restore(backup);
+        admin.reach(&laptop, Stage::CutOff).await;
+        cluster.world().sleep(secs(1)).await;
+        assert!(cluster.excuses_used().contains_key(&Excuse::BackupBroughtBack));
+    });
+}
+
+#[test]
+fn a_device_with_two_shares_does_not_begin_to_leave_while_one_is_out_of_reach() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (admin, []) = team(cluster, []).await;
+        cluster.store(2).stop();
+        let traveller = cluster.join(&admin, Writer).await;
+        assert_eq!(shares(&traveller).len(), 2);
+        cluster.store(1).destroy();
+        cluster.store(2).start();
+        let refusal = tokio::time::timeout(secs(600), traveller.travel()).await.unwrap();
+        assert!(refusal.unwrap_err().to_string().contains("StoreOut"));
+
+        let gone = StoreSpec { state: StoreState::Destroyed, ..cluster.store(1).spec() };
+        admin.space().set_store(gone).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        traveller.travel().await.unwrap();
+    });
 }
