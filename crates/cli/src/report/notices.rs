@@ -2,6 +2,8 @@
 
 use cranny_device::{Cause, Notice, Session};
 use cranny_engine::DeviceInfo;
+use cranny_format::epoch::{StoreSpec, StoreState};
+use cranny_store::probe::has_temporary_credential;
 use serde_json::{Value, json};
 
 use super::details::few;
@@ -15,13 +17,17 @@ pub const SIGNPOST_OWED: &str = "The RECOVERY KIT may no longer work. Run `crann
                                  keep what it prints with the kit.";
 
 const OLD_COPIES: &str = "What is read back from this disk can still open this space without the \
-                          passphrase. A sync with every home store up ends that.";
+                          passphrase. A sync with every store up ends that.";
+
+const TEMPORARY_KEY: &str = "A store's key is a temporary one, and syncing stops when it expires. Put a \
+                             lasting key in the environment, and have an admin run `cranny store \
+                             credential FOLDER URL`.";
 
 /// A space's notices, with the roster that names their devices.
 pub struct Notices {
     all: Vec<Notice>,
     roster: Vec<DeviceInfo>,
-    /// What is left to do about the kit and the passphrase.
+    /// What is left to do about the kit, the passphrase and the stores.
     chores: Vec<&'static str>,
 }
 
@@ -30,6 +36,10 @@ impl Notices {
     pub fn of(session: &Session) -> Self {
         let signpost = session.signpost_owed().ok().flatten().map(|_| SIGNPOST_OWED);
         let chores = signpost.into_iter().chain(session.has_old_copies().then_some(OLD_COPIES));
+        let is_temporary =
+            |it: &StoreSpec| it.state == StoreState::Active && has_temporary_credential(it);
+        let chores =
+            chores.chain(session.space.stores().iter().any(is_temporary).then_some(TEMPORARY_KEY));
         let (all, roster) = (session.notices().unwrap_or_default(), session.space.devices());
         Self { all, roster, chores: chores.collect() }
     }

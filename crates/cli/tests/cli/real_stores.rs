@@ -106,3 +106,28 @@ fn sync_works_through_socks_with_a_round_trip_of_one_and_a_half_seconds() {
     desk.sees("news/report.txt", "from far away");
     assert!(link.bytes_sent() > Some(0) && !proxy.targets().is_empty());
 }
+
+#[test]
+fn a_temporary_key_is_named_on_every_device_until_it_is_replaced() {
+    if !has(&["minio", "curl"]) {
+        return;
+    }
+    let (world, servers) = (World::new(), tempfile::tempdir().unwrap());
+    let minio = Minio::start(&servers.path().join("minio")).unwrap();
+    let env = |access: cranny_testkit::Access| {
+        Vec::from_iter(access.vars.into_iter().map(|(name, value)| (name, &*value.leak())))
+    };
+    let [mut desk, tablet] = ["ana/desk", "cy/tablet"].map(|name| world.device(name));
+    let url = minio.root_access().url;
+    desk.env = env(minio.narrow_access().unwrap());
+    let created = desk.exits(0, &format!("create news --staleness 0s --store {url}"));
+    assert!(created.err.contains("will expire"), "{created:?}");
+    desk.admit(&tablet, "news", "", "");
+    let warns = |device: &Device| device.ok("status").contains("temporary");
+    assert!(warns(&desk) && warns(&tablet));
+
+    desk.env = env(minio.root_access());
+    desk.ok(&format!("store credential news {url}"));
+    tablet.ok("sync");
+    assert!(!warns(&desk) && !warns(&tablet));
+}

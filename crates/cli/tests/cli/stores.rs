@@ -250,3 +250,18 @@ fn a_writer_reports_no_cut_off_once_a_home_store_has_come_to_undelete() {
     drop(tablet_runs);
     assert_eq!(revoke_until_stuck(&desk, "phone").0, ["pending"]);
 }
+
+#[test]
+fn copies_that_a_store_missed_are_named_and_made_by_the_next_sync() {
+    let world = World::new();
+    let desk = world.founder();
+    world.set_only_outage(1);
+    desk.write("news/second.txt", "saved on two stores");
+    desk.ok("sync");
+    assert!(desk.ok("--json status").contains("fewer copies"));
+
+    world.set_outage(false);
+    desk.ok("sync");
+    assert!(!desk.ok("--json status").contains("fewer copies"));
+    assert_eq!(desk.json("check news")[0]["bad_copies"], 0);
+}

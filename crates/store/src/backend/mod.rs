@@ -40,6 +40,12 @@ pub(crate) trait Backend: Send + Sync {
         false
     }
 
+    /// Sends part of a put, and then waits for an answer that cannot come. It gives `false` at once if
+    /// this kind of store is not tried in that way.
+    async fn begin_put(&self, _key: &str) -> bool {
+        false
+    }
+
     /// What answers that have come so far show to be wrong with the store.
     fn flaws(&self) -> Vec<Flaw> {
         Vec::new()

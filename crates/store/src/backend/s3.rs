@@ -11,6 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use data_encoding::BASE64;
 use hyper::{Method, header};
 use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
@@ -21,7 +22,7 @@ use super::{
     web::{self, Software},
 };
 use crate::{
-    http::{self, Client, Dialer, Reply, Terms, is_page},
+    http::{self, Client, Dialer, Reply, Request, Terms, is_page},
     trouble::{explain, unreachable},
 };
 
@@ -84,12 +85,7 @@ impl S3 {
         terms: Terms,
     ) -> Result<Reply, StoreError> {
         let send = async |lead| {
-            let time = Timestamp::now().checked_add(SignedDuration::from_secs(lead));
-            let time = time.map_err(|error| explain(&error))?;
-            let signed = self.url(Some(&self.keys), key, verb, parameters, time);
-            let request =
-                http::request(verb.method(), &signed[Position::BeforePath..], verb.body())?;
-            self.client.send(request, terms.clone()).await
+            self.client.send(self.signed(key, verb, parameters, lead)?, terms.clone()).await
         };
         let lead = self.clock_lead.load(Relaxed);
         let mut reply = send(lead).await?;
@@ -105,6 +101,20 @@ impl S3 {
             self.keeps_versions.store(true, Relaxed);
         }
         Ok(reply)
+    }
+
+    /// A request that is signed for a clock `lead` seconds ahead of this device's.
+    fn signed(
+        &self,
+        key: &str,
+        verb: &Verb,
+        parameters: Parameters,
+        lead: i64,
+    ) -> Result<Request, StoreError> {
+        let time = Timestamp::now().checked_add(SignedDuration::from_secs(lead));
+        let time = time.map_err(|error| explain(&error))?;
+        let signed = self.url(Some(&self.keys), key, verb, parameters, time);
+        http::request(verb.method(), &signed[Position::BeforePath..], verb.body())
     }
 
     fn url(
@@ -214,6 +224,11 @@ impl Backend for S3 {
         true
     }
 
+    async fn begin_put(&self, key: &str) -> bool {
+        let (key, lead) = ([&self.prefix, key].concat(), self.clock_lead.load(Relaxed));
+        web::begin_put(&self.client, self.signed(&key, &Verb::probe(), &[], lead)).await
+    }
+
     fn flaws(&self) -> Vec<Flaw> {
         self.software.flaws()
     }
@@ -242,8 +257,11 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
         {
             Ok(Answer::DONE)
         }
+        (Verb::Delete, 204, _) if !is_gateway(&reply) => Ok(Answer::DONE),
+        (Verb::Get { .. }, 404, "NoSuchKey") if !is_gateway(&reply) => Ok(Answer::DONE),
+        // S3 itself says 204 to the deletion of a missing name.
         (Verb::Delete, 204, _) | (Verb::Get { .. } | Verb::Delete, 404, "NoSuchKey") => {
-            Ok(Answer::DONE)
+            Ok(Answer::DOUBTFUL)
         }
         (_, 400 | 403, _) if is_clock_trouble(code, &reply.body) => fail(
             StoreErrorKind::Unreachable,
@@ -284,6 +302,14 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
         }
         _ => Err(web::failure(&reply)),
     }
+}
+
+/// Whether the answer is that of `rclone serve s3`, which says "not found" when a lookup fails. It
+/// calls itself Amazon, but its second request id only repeats the first.
+fn is_gateway(reply: &Reply) -> bool {
+    let header = |name| reply.headers.get(name).map(|value| value.as_bytes());
+    let second = header("x-amz-id-2").and_then(|id| BASE64.decode(id).ok());
+    second.zip(header("x-amz-request-id")).is_some_and(|(second, id)| second == id.repeat(4))
 }
 
 /// Amazon names the action that it denies. For a missing name, that is listing.

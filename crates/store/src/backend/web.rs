@@ -20,6 +20,9 @@ use crate::{
     trouble::{no_large_objects, unreachable},
 };
 
+/// How much of an interrupted put is sent. A server may keep less than this in a buffer.
+const BEGUN_BYTES: usize = 64 << 10;
+
 /// A path on a web server, with one `Authorization` header for all requests.
 pub(super) struct Endpoint {
     pub client: Client,
@@ -84,6 +87,17 @@ impl Endpoint {
         }
         is_granted(&reply)
     }
+}
+
+/// Sends half of a put.
+pub(super) async fn begin_put(client: &Client, request: Result<Request, StoreError>) -> bool {
+    let Ok(mut request) = request else { return false };
+    *request.body_mut() = vec![0; 2 * BEGUN_BYTES].into();
+    request.headers_mut().insert(header::CONTENT_LENGTH, (2 * BEGUN_BYTES).into());
+    let _ = client
+        .send(request, Terms { stalls_after: Some(BEGUN_BYTES as u64), ..Terms::GLANCE })
+        .await;
+    true
 }
 
 /// Whether a page holds anything that looks like an object's name.

@@ -89,6 +89,10 @@ impl Backend for WebDav {
         true
     }
 
+    async fn begin_put(&self, key: &str) -> bool {
+        web::begin_put(&self.endpoint.client, self.endpoint.request_for(key, &Verb::probe())).await
+    }
+
     fn flaws(&self) -> Vec<Flaw> {
         self.software.flaws()
     }

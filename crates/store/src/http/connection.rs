@@ -80,6 +80,8 @@ struct Meter {
     abandoned: AtomicBool,
     /// The lease of this exchange. A large put outlasts many, so it is asked at each write.
     lease: Mutex<Option<Lease>>,
+    /// [`Terms::stalls_after`], or 0.
+    stalls_after: AtomicU64,
     /// Whether bytes may be waiting in TLS's buffer, from which a flush would send them.
     is_unflushed: AtomicBool,
 }
@@ -122,6 +124,7 @@ impl Connection {
         let meter = self.meter.clone();
         meter.moved.store(0, Relaxed);
         meter.abandoned.store(false, Relaxed);
+        meter.stalls_after.store(terms.stalls_after.unwrap_or(0), Relaxed);
         *meter.lease.lock() = Some(terms.lease.clone());
         let is_get = request.method() == Method::GET;
         let exchange = self.run(request, terms, pool.clone());
@@ -259,7 +262,16 @@ impl AsyncWrite for Metered {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         ready!(self.1.poll_lease(cx));
-        let written = ready!(Pin::new(&mut self.0).poll_write_vectored(cx, slices))?;
+        let written = ready!(match self.1.stalls_after.load(Relaxed) {
+            0 => Pin::new(&mut self.0).poll_write_vectored(cx, slices),
+            end => match end.saturating_sub(self.1.moved.load(Relaxed)) as usize {
+                0 => Poll::Pending,
+                left => {
+                    let next = slices.iter().find(|it| !it.is_empty()).map_or(&[][..], |it| it);
+                    Pin::new(&mut self.0).poll_write(cx, &next[..left.min(next.len())])
+                }
+            },
+        })?;
         self.1.is_unflushed.store(true, Relaxed);
         self.1.count(written);
         Poll::Ready(Ok(written))

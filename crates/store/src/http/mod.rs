@@ -46,12 +46,18 @@ pub(crate) struct Terms {
     pub cuts_short: bool,
     /// What each write to the connection waits for.
     pub lease: Lease,
+    /// After how many bytes the request stalls, to show what an interruption does to the store.
+    pub stalls_after: Option<u64>,
 }
 
 impl Terms {
     /// For an answer of any length, of which the status and the beginning say enough.
-    pub const GLANCE: Self =
-        Self { limit: ERROR_BYTES_MAX, cuts_short: true, lease: Lease::ENDLESS };
+    pub const GLANCE: Self = Self {
+        limit: ERROR_BYTES_MAX,
+        cuts_short: true,
+        lease: Lease::ENDLESS,
+        stalls_after: None,
+    };
 }
 
 /// An answer, from the store or from something in the way.

@@ -39,6 +39,9 @@ const LARGE_BYTES: usize = (1 << BLOB_SHIFT_MAX) + (64 << 10);
 /// length, so a slow link need not carry it all. A busy one may read it first.
 const LARGE_PUT_TIME: Duration = Duration::from_secs(8);
 
+/// How long a server gets to begin a put, and then to notice that it was cut short.
+const INTERRUPT_TIME: Duration = Duration::from_millis(250);
+
 const FIRST: Bytes = Bytes::from_static(b"\x01first");
 const SECOND: Bytes = Bytes::from_static(b"\x01second");
 
@@ -107,6 +110,27 @@ pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration)
     let outcome = timeout(LARGE_PUT_TIME + 4 * round_trip, put).await;
     let _ = client.delete(name, TRAFFIC).await;
     outcome == Ok(Err(no_large_objects()))
+}
+
+/// Whether a put that is cut short spoils the object that it was to replace.
+pub(super) async fn writes_in_place(client: &Client, seen: &Findings) -> bool {
+    let (name, pause) = (Name(rand::random()), INTERRUPT_TIME + 4 * seen.round_trip);
+    let is_whole =
+        async || client.get(name, FIRST.len(), TRAFFIC).await.map(|it| it == Some(FIRST));
+    let trial = async {
+        client.put(name, FIRST, TRAFFIC).await?;
+        sleep(2 * seen.staleness.unwrap_or_default()).await;
+        let key = name.to_string();
+        if !is_whole().await? || timeout(pause, client.backend().begin_put(&key)).await == Ok(false)
+        {
+            return Ok(false);
+        }
+        sleep(pause).await;
+        is_whole().await.map(|is_whole| !is_whole)
+    };
+    let outcome: Result<_, StoreError> = trial.await;
+    let _ = client.delete(name, TRAFFIC).await;
+    outcome.unwrap_or_else(|error| error.kind == StoreErrorKind::TooLarge)
 }
 
 /// Puts new objects, and at once brings them to the `expected` state.

@@ -119,6 +119,14 @@ pub async fn probe(
         ));
     }
 
+    let mut flaws = client.backend().flaws();
+    if client.backend().may_limit_size()
+        && !flaws.contains(&Flaw::WritesInPlace)
+        && experiment::writes_in_place(&client, &seen).await
+    {
+        flaws.push(Flaw::WritesInPlace);
+    }
+
     let assumed = declared_staleness.unwrap_or(provider.staleness());
     spec.staleness = match staleness_seen > assumed || declared_staleness.is_none() {
         // A short probe sees only part of the worst case.
@@ -137,10 +145,9 @@ pub async fn probe(
         spec.url = format!("{url}{separator}settle={}s", experiment::SETTLE.as_secs());
     }
     Ok(Report {
-        is_temporary: matches!(address.location, Location::S3 { .. })
-            && spec.credential.splitn(3, ':').count() == 3,
+        is_temporary: has_temporary_credential(&spec),
         lists_openly,
-        flaws: client.backend().flaws(),
+        flaws,
         cached,
         spec,
         round_trip: seen.round_trip,
@@ -151,6 +158,12 @@ pub async fn probe(
         provider,
         server: address.location.server(),
     })
+}
+
+/// Whether a store's credential is of a kind that expires: an S3 key with a session token.
+pub fn has_temporary_credential(spec: &StoreSpec) -> bool {
+    Address::parse(&spec.url).is_ok_and(|address| matches!(address.location, Location::S3 { .. }))
+        && spec.credential.splitn(3, ':').count() == 3
 }
 
 /// A read lease that this device's link to the home stores can hold. Homes come first in `reports`.

@@ -203,9 +203,7 @@ async fn rclone_serving_webdav_and_s3() {
             let dir = tempdir().unwrap();
             let server = start(dir.path()).unwrap();
             conforms(spec_of(&server.access), LISTS).await;
-            if server.access.url.starts_with("webdav") {
-                assert_eq!(probed(spec_of(&server.access)).await.flaws, [Flaw::WritesInPlace]);
-            }
+            assert_eq!(probed(spec_of(&server.access)).await.flaws, [Flaw::WritesInPlace]);
         }
     }
 }

@@ -418,3 +418,24 @@ async fn every_request_names_the_program() {
     }
     assert!(server.requests().iter().all(|(_, head)| head.contains("user-agent: cranny\r\n")));
 }
+
+#[tokio::test]
+async fn an_s3_gateway_whose_lookups_fail_has_lost_and_deleted_nothing() {
+    let ids = "x-amz-request-id: AB\r\nx-amz-id-2: QUJBQkFCQUI=\r\n";
+    let server = Scripted::start(move |_, head| match head.starts_with("DELETE") {
+        true => reply(204, ids, ""),
+        false => reply(404, ids, "<Error><Code>NoSuchKey</Code></Error>"),
+    });
+    let store = server.await.client(S3);
+    assert!(store.get(NAME, 99, Control).await.is_err());
+    assert!(store.delete(NAME, Control).await.is_err());
+}
+
+#[tokio::test]
+async fn an_s3_deletion_that_finds_nothing_is_read_back() {
+    let server = Scripted::start(|_, head| match head.starts_with("DELETE") {
+        true => s3_error(404, "NoSuchKey", ""),
+        false => reply(200, "", "still here"),
+    });
+    assert!(server.await.client(S3).delete(NAME, Control).await.is_err());
+}
