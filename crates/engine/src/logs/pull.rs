@@ -229,6 +229,7 @@ impl Space {
                 }
                 state.release_waiting(update)
             })?;
+            self.stand_by(&taken)?;
             self.note_news(taken);
         }
         self.read_closings().await

@@ -10,6 +10,9 @@ const PATIENCE_MIN: Duration = Duration::from_millis(250);
 /// A request is slow once it has taken this many times the mean. About one in ten does.
 const PATIENCE_PER_MEAN: u32 = 2;
 
+/// A store that is out is asked seldom, and news of a save takes up to 30 s.
+const OUTAGE_NEWS_TIME: Duration = Duration::from_secs(60);
+
 /// One store's record. All moments are by the device's clock.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Health {
@@ -21,6 +24,8 @@ pub(super) struct Health {
     answered: Duration,
     /// When it was last asked something again that it had not answered.
     probed_at: Duration,
+    /// When it was last unreachable.
+    unreachable_at: Option<Duration>,
 }
 
 impl Health {
@@ -30,6 +35,15 @@ impl Health {
 
     pub fn note_out(&mut self, now: Duration) {
         self.out_until = now + SHUN_FOR;
+    }
+
+    pub fn note_unreachable(&mut self, now: Duration) {
+        self.unreachable_at = Some(now);
+    }
+
+    /// Whether what others have saved may have missed it, by the time that becomes known.
+    pub fn had_an_outage_lately(&self, now: Duration) -> bool {
+        self.unreachable_at.is_some_and(|at| now < at + OUTAGE_NEWS_TIME)
     }
 
     pub fn note_slow(&mut self, now: Duration) {

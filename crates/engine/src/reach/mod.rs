@@ -180,6 +180,11 @@ impl Reach {
         self.stores.lock().get(&store)?.trouble.clone()
     }
 
+    /// Whether a store is out, or was while some of the news that now arrives was saved.
+    pub fn had_an_outage_lately(&self, store: StoreId) -> bool {
+        self.with_health(store, |health| health.had_an_outage_lately(self.now()))
+    }
+
     /// Whether a store failed or dawdled lately.
     pub fn is_shunned(&self, store: StoreId) -> bool {
         self.with_health(store, |health| health.is_shunned(self.now()))
@@ -389,6 +394,9 @@ impl Reach {
     fn record<T>(&self, store: StoreId, result: Result<T, StoreError>) -> Result<T> {
         let trouble = result.as_ref().err().cloned();
         let fails = trouble.is_some();
+        if trouble.as_ref().is_some_and(|error| error.kind == StoreErrorKind::Unreachable) {
+            self.with_health(store, |health| health.note_unreachable(self.now()));
+        }
         self.note_shortages(store);
         let before = self.stores.lock().get_mut(&store).and_then(|known| {
             if !fails {

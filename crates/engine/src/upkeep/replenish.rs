@@ -1,10 +1,11 @@
 //! Making the copies that this device's saves still lack: those that a store missed while it was
-//! out, and those that the stores have lost since.
+//! out, and those that the stores have lost since. An admin does the same for what others save
+//! during an outage, since they may be gone when it ends.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DocPath, Hash, StoreId,
+    DeviceId, DocPath, Hash, StoreId,
     document::BlobId,
     encode,
     epoch::EpochId,
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Next;
 use crate::{
     Batch, Check, Result, Space, Traffic, VersionRef,
-    state::{State, uploads::UploadRow},
+    state::{State, chains::Verified, uploads::UploadRow},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
 };
@@ -32,6 +33,8 @@ pub(crate) enum Shortfall {
     Blob(BlobId),
     /// A position of this device's log.
     Entry(EpochId, u64),
+    /// A position of another's.
+    EntryOf(DeviceId, EpochId, u64),
 }
 
 /// What became of a [`Shortfall`].
@@ -86,6 +89,21 @@ impl Space {
             let upload = if let Fact::Upload(upload) = fact { Some(upload) } else { None };
             upload.into_iter().flat_map(|it| UploadRow::of(it).blobs().map(Shortfall::Blob))
         }))
+    }
+
+    /// Has an admin answer for the copies of entries that it reads while a home store is out.
+    pub(crate) fn stand_by(&self, entries: &[&Verified]) -> Result<()> {
+        let homes = self.reach.existing(&self.top().stratum.homes);
+        let out = homes.iter().filter(|home| self.reach.had_an_outage_lately(**home)).count();
+        // Nothing is saved while more are out, so then it was this device.
+        if out != 1 || !self.with(State::is_acting_admin) {
+            return Ok(());
+        }
+        entries.iter().try_for_each(|Verified { manifest, .. }| {
+            let Manifest { author, epoch, position, .. } = *manifest;
+            self.note_shortfalls([Shortfall::EntryOf(author, epoch, position)])?;
+            self.doubt_uploads(manifest)
+        })
     }
 
     /// Whether some of what this device has saved may have fewer copies than it should.
@@ -191,17 +209,20 @@ impl Space {
             true => Outcome::Settled,
             false => Outcome::Later,
         };
-        let blob = match shortfall {
-            Shortfall::Blob(blob) => blob,
+        let copy_entry = async |author, epoch, position| {
             // A closing stands in for an older log.
-            Shortfall::Entry(epoch, _) if epoch != top.id() => return Ok(Outcome::Settled),
-            Shortfall::Entry(..) if top.stratum.homes.iter().any(|home| out.contains(home)) => {
+            if epoch != top.id() {
+                return Ok(Outcome::Settled);
+            } else if top.stratum.homes.iter().any(|home| out.contains(home)) {
                 return Ok(Outcome::Later);
             }
-            Shortfall::Entry(_, position) => {
-                self.clock().sleep_until(visible).await;
-                return Ok(judge(self.check_control(top, Some((self.me, position)), true).await?));
-            }
+            self.clock().sleep_until(visible).await;
+            Ok(judge(self.check_control(top.clone(), Some((author, position)), true).await?))
+        };
+        let blob = match shortfall {
+            Shortfall::Blob(blob) => blob,
+            Shortfall::Entry(epoch, at) => return copy_entry(self.me, epoch, at).await,
+            Shortfall::EntryOf(author, epoch, at) => return copy_entry(author, epoch, at).await,
         };
         let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
         let Some(row) = row.filter(|row| row.is_wanted(blob.index)) else {

@@ -62,6 +62,22 @@ fn what_is_saved_while_a_store_is_out_reaches_it_when_it_returns() {
 }
 
 #[test]
+fn an_admin_makes_the_copies_of_a_writer_that_is_gone_by_then() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        cluster.store(1).stop();
+        writer.write("film", noise(3 << 20)).await.unwrap();
+        writer.go_away();
+        until(cluster, "the admin warns", || warns_of(&admin, "fewer copies")).await;
+        cluster.store(1).start();
+        until(cluster, "the warning goes", || !warns_of(&admin, "fewer copies")).await;
+        let check = admin.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!((check.bad_copies, check.unchecked), (0, 0));
+        writer.revive();
+    });
+}
+
+#[test]
 fn a_device_that_saves_nothing_more_puts_back_a_file_that_the_stores_have_lost() {
     for restarts in [false, true] {
         play(setup(), async |cluster| {
