@@ -20,7 +20,7 @@ use super::{
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
-    Env, Error, Result, Space, Traffic,
+    Env, Error, Obstacle, Result, Space, Traffic,
     reach::{Cover, Need, Reach},
     state::local::Local,
     tables::Table,
@@ -71,7 +71,10 @@ impl Space {
         let Some(invite) = &anchor.joining else {
             let space = Self::reopen(reach, anchor.space, keys)?;
             if space.has_twin() {
-                let error = Box::pin(space.yield_to_twin()).await;
+                // A fork may outlast every try, and the user must learn of the copy.
+                let error = Some(Box::pin(space.yield_to_twin()).await)
+                    .filter(|it| *it != Obstacle::Forked.error());
+                let error = error.unwrap_or(Error::Cloned);
                 return Err(space.reach.stop(error));
             }
             return Ok(space);

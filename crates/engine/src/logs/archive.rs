@@ -194,6 +194,8 @@ impl Space {
         closing.layers.append(&mut writer.layers);
         drop(alone);
         let draft = |state: &State| {
+            // A reader of these pages must know every device that may carry what they lack.
+            facts.extend(state.unstated_papers(&*self.db)?);
             facts.extend(state.next_job(below).map(Fact::Clear));
             Ok(Draft { facts, closing: Some(Box::new(closing)), carried: Vec::new() })
         };

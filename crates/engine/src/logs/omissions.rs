@@ -77,6 +77,10 @@ impl State {
         new.filter(|id| self.ever_was(*id, Role::Admin)).collect()
     }
 
+    fn owes_rewrite(&self) -> bool {
+        self.doubts.found_omissions && self.is_acting_admin() && self.is_at_rest()
+    }
+
     /// Whether this admin has papers from a letter, which a closing has since come without.
     fn owes_papers(&self) -> bool {
         self.doubts.loose_papers.values().any(|is_stated| !is_stated) && self.is_at_rest()
@@ -85,7 +89,9 @@ impl State {
 
 impl Space {
     pub(crate) fn owes_omissions(&self) -> bool {
-        let is_due = |state: &State| state.owes_papers() || !state.doubted_closers().is_empty();
+        let is_due = |state: &State| {
+            state.owes_papers() || state.owes_rewrite() || !state.doubted_closers().is_empty()
+        };
         self.is_caught_up() && self.with(is_due)
     }
 
@@ -97,6 +103,9 @@ impl Space {
         if self.with(State::owes_papers) {
             return self.state_papers().await.map(|()| Next::Again);
         }
+        if self.with(State::owes_rewrite) {
+            return self.archive_again().await.map(|()| Next::Again);
+        }
         let (closers, is_admin, crowd) = self.with(|state| {
             (state.doubted_closers(), state.is_acting_admin(), state.active().count() as u32)
         });
@@ -106,23 +115,29 @@ impl Space {
             return Ok(Next::After(wait));
         }
         let omitted = self.omitted((!is_admin).then_some(self.me)).await?;
+        let authors = BTreeSet::from_iter(omitted.iter().map(|record| record.author));
         if !omitted.is_empty() {
             self.reach.rare("the archive had left something out");
-            if is_admin {
-                self.archive_again(&omitted).await?
-            } else {
-                self.restate(omitted).await?
+            if !is_admin {
+                self.restate(omitted).await?;
             }
         }
         self.update(|state, update| {
-            state.doubts.edit(update, |doubts| doubts.compared_after.extend(closers));
+            // Those whom a closing's heads have misled read the next only if it names a fork.
+            for author in authors.iter().filter(|_| is_admin) {
+                state.chains.note_fork(update, *author, state.chains.get(*author).head.sequence);
+            }
+            state.doubts.edit(update, |doubts| {
+                doubts.compared_after.extend(closers);
+                doubts.found_omissions |= is_admin && !authors.is_empty();
+            });
             Ok(Next::Again)
         })
     }
 
     /// Without a device's papers nobody can check its manifests, or cut it off.
     async fn state_papers(&self) -> Result<()> {
-        let draft = |state: &State| Ok(Draft::from(state.loose_papers(&*self.db)?));
+        let draft = |state: &State| Ok(Draft::from(state.unstated_papers(&*self.db)?));
         let then = |state: &mut State, update: &mut Update| {
             state.doubts.edit(update, |it| it.loose_papers.values_mut().for_each(|it| *it = true));
             // Its manifests have waited for them here too.
@@ -178,16 +193,15 @@ impl Space {
         Ok(omitted)
     }
 
-    /// Writes the archive anew. Those whom its heads have misled read it only if it names a fork.
-    async fn archive_again(&self, omitted: &[Record]) -> Result<()> {
+    async fn archive_again(&self) -> Result<()> {
+        if !self.with(|state| state.local.trim) {
+            self.edit_local(|local| local.trim = true)?;
+        }
+        self.write_closing(self.top().id()).await?;
         self.update(|state, update| {
-            for author in BTreeSet::from_iter(omitted.iter().map(|record| record.author)) {
-                state.chains.note_fork(update, author, state.chains.get(author).head.sequence);
-            }
-            state.edit_local(update, |local| local.trim = true);
+            state.doubts.edit(update, |doubts| doubts.found_omissions = false);
             Ok(())
-        })?;
-        self.write_closing(self.top().id()).await
+        })
     }
 
     /// Says again what this device said before, once the blobs are out of the closed epochs.

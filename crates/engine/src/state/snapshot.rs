@@ -100,10 +100,15 @@ fn supersessions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use
 }
 
 impl State {
-    /// The papers that no sponsor's manifest stands for.
-    pub fn loose_papers(&self, db: &dyn Db) -> Result<Vec<Fact>> {
+    /// The papers that only a letter has brought.
+    pub fn unstated_papers(&self, db: &dyn Db) -> Result<Vec<Fact>> {
+        self.loose_papers(db, |is_stated| !is_stated)
+    }
+
+    /// Papers that no sponsor's manifest stands for, by whether a log has had them.
+    fn loose_papers(&self, db: &dyn Db, is_wanted: fn(bool) -> bool) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
-        for device in self.doubts.loose_papers.keys() {
+        for (device, _) in self.doubts.loose_papers.iter().filter(|(_, it)| is_wanted(**it)) {
             let Some(admitted) = self.authority.roster().devices().get(device) else { continue };
             let papers = Self::papers(db, *device, admitted.papers)?;
             facts.extend(papers.map(|papers| Fact::Papers(papers.into())));
@@ -125,7 +130,7 @@ impl State {
         let since_rotation =
             records.take_while(|it| it.unverified().is_ok_and(|it| it.change.rotation().is_none()));
         small.push(by(me, 0, vec![Fact::Decided(Vec::from_iter(since_rotation.cloned()))]));
-        small.push(by(me, 0, self.loose_papers(&**db)?));
+        small.push(by(me, 0, self.loose_papers(&**db, |_| true)?));
         for device in self.roster.devices.keys() {
             if let Some(ViewRow { sequence, base, beyond }) =
                 tables::get(&**db, &Table::View.key(*device))?

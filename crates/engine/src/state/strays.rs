@@ -48,18 +48,19 @@ impl State {
         self.note_stray_uploads(update, &missed.facts)
     }
 
-    /// Has the closings list the log that a carried manifest was first put in. If it was the first
-    /// entry there and has been deleted, no closing saw that log, and a backup could bring it back.
+    /// Has the closings take a carried manifest's first log as far as that. No closer reads an entry
+    /// that has been deleted, which a backup can bring back, nor any that lies beyond an erased one.
     pub(super) fn note_carried_log(&self, update: &mut Update, carried: &Manifest) -> Result<()> {
-        if carried.position > 0 || !self.epochs.strata.contains_key(&carried.epoch) {
+        let Manifest { author, epoch, position, .. } = *carried;
+        // A thief must not have a job delete more names than its chain has manifests.
+        let is_possible = position <= self.chains.get(author).head.sequence;
+        if !is_possible || !self.epochs.strata.contains_key(&epoch) {
             return Ok(());
         }
-        let key = Table::ClosedLogs.key(carried.epoch);
+        let key = Table::ClosedLogs.key(epoch);
         let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
-        if self.roster.devices.contains_key(&carried.author)
-            && !lengths.contains_key(&carried.author)
-        {
-            lengths.insert(carried.author, 0);
+        if self.roster.devices.contains_key(&author) && lengths.get(&author) < Some(&position) {
+            lengths.insert(author, position);
             update.tx.put(key, &lengths);
         }
         Ok(())

@@ -60,7 +60,8 @@ fn hides_a_loss(cluster: &Cluster, node: &Node) -> Option<String> {
     let mut others = cluster.nodes();
     others.retain(|it| it.device() != node.device() && !it.is_leaving() && lock_out(it).is_none());
     let others = Vec::from_iter(others.iter().filter_map(Node::try_space));
-    let (is_copy, entered_at) = (is_running_copy(node), node.state().entered_at);
+    let is_copy = is_running_copy(node) && lock_out(node).is_none();
+    let entered_at = node.state().entered_at;
     let history = node.history();
     let mut own = history.writes.iter().filter(|(_, write)| {
         write.machine == node.machine().id()

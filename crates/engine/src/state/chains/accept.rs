@@ -194,6 +194,7 @@ impl State {
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
         let withheld = self.withhold(update, row, manifest, matches!(trust, Trust::Carried(_)))?;
         if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {
+            self.note_carried_log(update, manifest)?;
             self.note_missed(update, manifest)?;
         }
         self.note_reader(update, manifest);

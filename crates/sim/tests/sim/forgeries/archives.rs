@@ -6,14 +6,15 @@ use cranny_format::{
     checkpoint::{Closing, Head},
     document::Version,
     enrolment::Role::*,
-    manifest::Fact,
+    envelope::Place,
+    manifest::{Fact, LogEntry},
 };
 use cranny_sim::{Action, Cluster, Node, Setup, Verb, simulate};
 
 use super::{Forger, Plot, address, last, readable, revoke_stolen, rng, spare_keys, theft};
 use crate::script::{
-    STALENESS, agree, epoch, is_content, log_end, log_of, lose, on, play, secs, sees, setup, team,
-    until,
+    STALENESS, agree, epoch, epoch_key, is_content, is_move, is_stored, log_end, log_of, lose, on,
+    play, secs, sees, setup, team, until,
 };
 
 /// Has the thief close the epoch with the claim that its pages hold all of a writer's log. It has none.
@@ -245,5 +246,56 @@ fn a_restored_last_admin_whose_later_entries_a_thief_erased_asks_for_the_kit() {
         admin.opened().await.unwrap();
         let asks = Warning::Obstacle(Obstacle::OwnHistoryLost);
         until(cluster, "it asks", || admin.space().status().warnings.contains(&asks)).await;
+    });
+}
+
+#[test]
+fn entries_beyond_an_erased_one_are_deleted_although_only_their_carrier_was_read() {
+    theft(async |cluster| {
+        let (admin, [stolen, writer]) = team(cluster, [Writer, Writer]).await;
+        admin.crash();
+        for name in ["one", "two", "three"] {
+            writer.write(name, "").await.unwrap();
+        }
+        let (key, end) = (epoch_key(&writer), log_end(cluster, &writer) as u64);
+        writer.go_away();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let places = Vec::from_iter((0..end).map(|at| key.log(writer.id(), at)));
+        let open =
+            |at: &Place| at.open::<LogEntry>(cluster.store(0).peek(at.name).unwrap()).unwrap();
+        let carried = places.iter().map(|place| open(place).manifest).collect();
+        stolen.tamper(places[0].name, None).await;
+        forger.append(Vec::new(), carried).await;
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke_stolen(&admin, &stolen).await;
+        assert!(!places.iter().any(|place| is_stored(cluster, place.name)));
+    });
+}
+
+#[test]
+fn a_closing_brings_the_papers_of_a_device_that_alone_can_carry_its_own_enrolment() {
+    theft(async |cluster| {
+        let (founder, [deputy, reader, stolen]) = team(cluster, [Admin, ReadOnly, Writer]).await;
+        deputy.crash();
+        reader.crash();
+        let erased = log_of(&founder)[log_end(cluster, &founder)];
+        let writer = cluster.join(&founder, Writer).await;
+        founder.write("plan", "a source").await.unwrap();
+        sees(cluster, &writer, "plan").await;
+        founder.go_away();
+        stolen.go_away();
+        stolen.tamper(erased, None).await;
+        cluster.world().sleep(STALENESS).await;
+        deputy.start();
+        deputy.opened().await.unwrap();
+        // The move lasts until the writer has carried what the closing lacks.
+        let slow = on(cluster, Action::Hold, (&deputy, Verb::Delete), is_move);
+        deputy.space().revoke(&[stolen.id()], Some(0)).unwrap();
+        sees(cluster, &deputy, "plan").await;
+        slow.release();
+        deputy.reach(&stolen, Stage::Done).await;
+        reader.start();
+        sees(cluster, &reader, "plan").await;
     });
 }
