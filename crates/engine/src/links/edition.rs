@@ -80,6 +80,8 @@ impl Space {
     pub(super) async fn put_edition(&self, doc: DocId, ticket: &Ticket) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
         let version = self.version_to_show(id, doc)?.ok_or(Error::Missing)?.version;
+        // A queued version can be lost with this disk, and other keepers would wait for it for ever.
+        self.flush().await?;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
         let latest = self.read_head(ticket).await?.map(|head| head.number);
         let previous = latest.max(known.map(|(_, number)| number));

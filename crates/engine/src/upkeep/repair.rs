@@ -240,7 +240,9 @@ impl Space {
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
             let (version, row) = row?;
             let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
-            if chunks.flat_map(Chunk::blobs).any(|blob| lost.contains(&blob)) {
+            if chunks.flat_map(Chunk::blobs).any(|blob| lost.contains(&blob))
+                && !self.let_lapse(version)?
+            {
                 damaged.extend(row.path().map(|path| (path.clone(), version)));
             }
         }

@@ -314,6 +314,7 @@ fn garbage_whose_drop_was_lost_with_its_admin_is_no_damage() {
         admin.start();
         admin.opened().await.unwrap();
         cluster.world().sleep(STALENESS).await;
+        assert_eq!(admin.insist(async |space| space.check(false).await).await.unwrap().damaged, []);
         let refusal = writer.read_version(old).await.unwrap_err();
         assert!(refusal.to_string().contains("past the history period"), "{refusal}");
         assert_eq!(writer.space().history(old.doc).unwrap().len(), 1);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Needles, Vandalism};
-use cranny_engine::{Error, LinkStage, Stage};
+use cranny_engine::{Error, LinkStage, Stage, StoreErrorKind::Full};
 use cranny_format::{
     Hash, Name, Signed, SpaceId,
     enrolment::Role,
@@ -14,6 +14,8 @@ use cranny_format::{
 };
 use cranny_sim::{Action, Cluster, Node, Setup, Verb, World, simulate};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::script::{log_of, named, on};
 
 const PATH: &str = "stories/the-mayors-accounts.txt";
 /// Long enough for any keeper to take its turn.
@@ -403,5 +405,22 @@ fn a_keeper_that_has_just_overwritten_a_newer_head_does_not_trust_a_stale_one() 
         held.release();
         scene.world.sleep(A_WHILE).await;
         assert_eq!(scene.open().await.unwrap(), "third draft");
+    });
+}
+
+#[test]
+fn a_link_keeps_no_change_that_was_lost_before_it_was_saved() {
+    with_link(async |scene| {
+        let (sharer, refusal) = (&scene.sharer, Action::Fail(Full));
+        let backup = sharer.snapshot();
+        scene.admin.crash();
+        let queued = on(&scene.cluster, refusal, (sharer, Verb::Put), named(log_of(sharer)));
+        sharer.delete(PATH).await.unwrap_err();
+        scene.world.sleep(A_WHILE).await;
+        sharer.restore(backup);
+        queued.release();
+        sharer.start();
+        scene.world.sleep(A_WHILE).await;
+        assert_eq!(scene.open().await.unwrap(), "first draft");
     });
 }
