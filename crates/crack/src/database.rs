@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cranny_engine::{
     Db, Disk,
-    tables::{self, LinkRow, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
+    tables::{self, LinkRow, Local, ManifestRow, Table, UploadRow, VersionBody, VersionRow},
 };
 use cranny_format::{
     DeviceId, Hash,
@@ -31,7 +31,12 @@ pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
 
     // A database of format 1 has no chain.
     match rows::<()>(&db, Table::Authority).next() {
-        Some(()) => rows(&db, Table::Epoch).for_each(|epoch| loot.learn_epoch(&epoch)),
+        Some(()) => {
+            let later =
+                rows::<Local>(&db, Table::Local).flat_map(|it| it.later_wardens.into_values());
+            loot.later_wardens.extend(later);
+            rows(&db, Table::Epoch).for_each(|epoch| loot.learn_epoch(&epoch));
+        }
         None => rows(&db, Table::Epoch).for_each(|epoch| loot.learn_former_epoch(&epoch)),
     }
     for (history, newest) in rows::<(History, Option<Epoch>)>(&db, Table::Authority).take(1) {

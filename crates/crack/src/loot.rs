@@ -21,6 +21,7 @@ use cranny_format::{
     names::EpochKey,
     news::Digest,
     pickup::{Anchor, SealedTicket, Ticket},
+    warden::Warden,
 };
 use cranny_protocol::{letter::Records, proven::Proven};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ pub struct Loot {
     /// The secret in the device's pickup.
     pub(crate) root: Option<Secret>,
     pub(crate) warden: Option<Secret>,
+    /// The later warden keys that it has seen, and the secrets that it could get of them.
+    wardens: Vec<Warden>,
+    pub(crate) later_wardens: Vec<Secret>,
     pub(crate) member_key: Option<MemberKey>,
     pub(crate) content_key: Option<Secret>,
     /// Whether the space may have grants under the names of format 1.
@@ -73,6 +77,8 @@ impl Loot {
         Self {
             root: None,
             warden: None,
+            wardens: Vec::new(),
+            later_wardens: Vec::new(),
             member_key: None,
             content_key: None,
             began_in_format_1: false,
@@ -131,6 +137,7 @@ impl Loot {
     pub(crate) fn learn_epoch(&mut self, epoch: &Epoch) {
         epoch.strata().for_each(|stratum| self.learn_stratum(stratum));
         self.learn_stores(&epoch.stores);
+        epoch.warden.iter().for_each(|warden| add(&mut self.wardens, warden.clone()));
         self.learn_admins(&[&epoch.admins[..], &[epoch.settings.kit.0]].concat(), &BTreeMap::new());
         self.content_key = Some(epoch.settings.content_key.0.clone());
         epoch.roots.iter().for_each(|root| self.learn_enrolment(root));
@@ -256,12 +263,23 @@ impl Loot {
         add(&mut self.invites, invite);
     }
 
-    /// Opens the tickets that the warden secret or the owner's key fits.
+    /// The tickets of the pickups that it could delete.
+    pub fn tickets(&self) -> &[Ticket] {
+        &self.tickets
+    }
+
+    /// Opens the tickets that a warden secret, the device's keys or the owner's key fits.
     pub(crate) fn open_tickets(&mut self) {
+        let own = self.device_keys();
+        let secrets = self.wardens.iter().filter_map(|warden| warden.open(own.as_ref()?).ok());
+        secrets.flatten().for_each(|secret| add(&mut self.later_wardens, secret));
+        let later = self.later_wardens.iter().cloned().map(DeviceKeys::new);
+        let readers = Vec::from_iter(later.chain(own));
         for (device, sealed) in std::mem::take(&mut self.sealed_tickets) {
             let as_admin = self.warden.iter().map(|key| sealed.open_as_admin(device, key));
             let as_owner = self.member_key.iter().map(|key| sealed.open_as_owner(device, key));
-            match as_admin.chain(as_owner).find_map(Result::ok) {
+            let as_reader = readers.iter().map(|keys| sealed.open_as_reader(device, keys));
+            match as_admin.chain(as_owner).chain(as_reader).find_map(Result::ok) {
                 Some(ticket) if self.link_ids.contains(&device) => add(&mut self.links, ticket),
                 Some(ticket) => self.learn_ticket(ticket),
                 None => self.sealed_tickets.push((device, sealed)),

@@ -245,6 +245,7 @@ impl Space {
         let progress = Progress::of(self, &state);
         let result = change(&mut state, &mut update);
         if result.is_ok() && update.standing_changed {
+            state.learn_wardens(&mut update, &self.keys);
             state.reconsider(&mut update);
             self.reach.describe(state.reachable_stores());
         }

@@ -140,6 +140,8 @@ pub enum Table {
     Forgotten,
     /// Document, version: nothing, for one past the history period whose content was found gone.
     Lapsed,
+    /// Link: its id and the devices that have said it has ended, until this one has seen so.
+    LinkHearsay,
 }
 
 /// A database key.

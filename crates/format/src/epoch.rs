@@ -16,6 +16,7 @@ use crate::{
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
+    warden::Warden,
 };
 
 /// An epoch. Ids sort by depth, so an epoch sorts above all its ancestors.
@@ -48,6 +49,8 @@ pub struct Epoch {
     pub strong_credentials: Vec<StrongCredential>,
     /// The space's settings.
     pub settings: Settings,
+    /// The key to which tickets are sealed, if it is no longer the one in the settings.
+    pub warden: Option<Warden>,
 }
 
 /// What is needed to find and open the objects of one epoch.
@@ -86,7 +89,7 @@ pub struct Settings {
     pub space: SpaceId,
     /// The key for content hashes.
     pub content_key: ContentKey,
-    /// The public key to which devices seal their tickets for the admins.
+    /// The public key to which devices seal their tickets for the admins, until one is demoted.
     pub warden: WardenKey,
     /// The recovery kit's public keys.
     pub kit: (Identity, WrapKey),
@@ -194,6 +197,11 @@ impl Epoch {
     /// What its record names it by.
     pub fn hash(&self) -> Hash {
         Hash::of(&encode(self))
+    }
+
+    /// Its admins and the recovery kit.
+    pub fn signers(&self) -> impl Iterator<Item = &Identity> {
+        self.admins.iter().chain([&self.settings.kit.0])
     }
 
     /// The epoch and its ancestors.

@@ -20,6 +20,7 @@ pub mod names;
 pub mod news;
 pub mod parity;
 pub mod pickup;
+pub mod warden;
 
 mod arena;
 mod encoding;

@@ -12,12 +12,17 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::{
     DeviceId, FormatError, SpaceId, StoreId,
     code::Invite,
+    decode, encode,
     enrolment::Profile,
     envelope::{Place, unwrap_with, wrap_with},
-    epoch::StoreSpec,
-    keys::{MemberKey, Secret},
+    epoch::{Epoch, StoreSpec},
+    keys::{DeviceKeys, MemberKey, Secret},
     limits::{HOMES_MAX, LEASE_MAX},
+    warden::Copies,
 };
+
+/// Begins a ticket that is sealed to a later warden key. One under the first begins with the version.
+const UNDER_LATER_WARDEN: u8 = 0x80;
 
 /// All that a device's disk holds of a space in the clear. Without the pickup it opens nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +141,46 @@ impl SealedTicket {
         })
     }
 
-    /// Opens it with the warden secret.
+    /// Seals it to the admins of an epoch and to those after them, but to none that is demoted there.
+    pub fn in_epoch(
+        ticket: &Ticket,
+        device: DeviceId,
+        epoch: &Epoch,
+        owner: &MemberKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, FormatError> {
+        let Some(warden) = &epoch.warden else {
+            return Self::new(ticket, device, &epoch.settings.warden, owner, rng);
+        };
+        let copies = Copies::new(ticket, device, epoch.signers().chain([&warden.identity]), rng);
+        Ok(Self {
+            for_admins: encode(&(UNDER_LATER_WARDEN, copies)).into(),
+            for_owner: owner_place(owner, device).seal(ticket, rng),
+        })
+    }
+
+    /// The admins and the later warden key that it is sealed to. None, if it is under the first key.
+    pub fn readers(&self) -> Vec<DeviceId> {
+        self.copies().map(|copies| copies.readers().collect()).unwrap_or_default()
+    }
+
+    /// Opens it with the keys of one of its [`Self::readers`].
+    pub fn open_as_reader(
+        &self,
+        device: DeviceId,
+        keys: &DeviceKeys,
+    ) -> Result<Ticket, FormatError> {
+        self.copies()?.open::<Ticket>(device, keys)?.checked()
+    }
+
+    fn copies(&self) -> Result<Copies, FormatError> {
+        match &self.for_admins[..] {
+            [UNDER_LATER_WARDEN, copies @ ..] => decode(copies),
+            _ => Err(FormatError::Forged),
+        }
+    }
+
+    /// Opens it with the first warden secret.
     pub fn open_as_admin(&self, device: DeviceId, warden: &Secret) -> Result<Ticket, FormatError> {
         unwrap_with::<X25519HkdfSha256, Ticket>(warden, &device.0, &self.for_admins)?.checked()
     }

@@ -67,6 +67,7 @@ impl Space {
 
             stores: new.stores,
             settings,
+            warden: None,
         };
         if !epoch.is_valid() || new.lease.is_zero() {
             return Err(Error::Invalid(
@@ -135,7 +136,7 @@ pub(super) fn enrolment(
 ) -> Result<Enrolment> {
     let Request { identity, wrap_key, profile, consent, ticket } = request;
     Ok(Enrolment {
-        ticket: SealedTicket::new(&ticket, identity.id(), &epoch.settings.warden, owner, rng)?,
+        ticket: SealedTicket::in_epoch(&ticket, identity.id(), epoch, owner, rng)?,
         lease: ticket.lease,
         identity,
         wrap_key,

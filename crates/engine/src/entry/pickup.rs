@@ -18,7 +18,8 @@ use cranny_format::{
 use crate::{
     Result, Space, Traffic,
     reach::{Cover, Need, Reach},
-    state::State,
+    state::{State, roster::Papers},
+    tables::{self, Table},
     tasks::concurrently,
     upkeep::{
         Next,
@@ -139,7 +140,7 @@ impl Space {
     }
 
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is
-    /// quick again, or a revoked device knows its names.
+    /// quick again, or a revoked device or a demoted admin knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
         let _alone = self.pickup_turn.lock().await;
         self.reach.restate_anchor()?;
@@ -151,7 +152,7 @@ impl Space {
             (state.standing.is_settled(), confidants, exposed, state.roster.devices.len() as u32)
         });
         let rehoused = anchor.ticket.homes != top.stratum.homes;
-        let is_due = rehoused || self.has_outgrown_slow_lease();
+        let is_due = rehoused || self.has_outgrown_slow_lease() || self.is_under_old_warden();
         let spread = match (is_due || !self.reach.discounted().is_empty(), exposed) {
             (true, _) => SPREAD_AFTER_LOSS,
             (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
@@ -199,11 +200,29 @@ impl Space {
             && self.reach.round_trip() * ROUND_TRIPS_PER_LEASE <= self.announced_lease()
     }
 
-    /// Whether the pickup is on stores that are no longer the homes, or has a slow flag that it no
-    /// longer needs, and can be moved now.
+    /// Whether the ticket of the present pickup is sealed to a key that a demoted admin holds.
+    fn is_under_old_warden(&self) -> bool {
+        let Some(warden) = self.top().warden.as_ref().map(|it| it.identity.id()) else {
+            return false;
+        };
+        let present = self.reach.anchor().map(|anchor| anchor.ticket);
+        let papers = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(self.me));
+        papers.ok().flatten().is_some_and(|papers| {
+            let mut sealed = papers.later_tickets.iter().chain([&papers.enrolment.ticket]);
+            let is_safe = |it: &SealedTicket| {
+                it.readers().contains(&warden) && self.open_ticket(self.me, it) == present
+            };
+            present.is_some() && !sealed.any(is_safe)
+        })
+    }
+
+    /// Whether the pickup is on stores that are no longer the homes, has a slow flag that it no
+    /// longer needs or is known to a demoted admin, and can be moved now.
     pub(crate) fn owes_pickup_move(&self) -> bool {
         let (old, new) = (self.reach.anchor().map(|it| it.ticket.homes), &self.top().stratum.homes);
-        let is_due = old.is_some_and(|old| old != *new) || self.has_outgrown_slow_lease();
+        let is_due = old.is_some_and(|old| old != *new)
+            || self.has_outgrown_slow_lease()
+            || self.is_under_old_warden();
         let are_up = new.iter().all(|home| self.reach.trouble(*home).is_none());
         is_due && are_up && self.with(|state| state.standing.is_settled())
     }
@@ -243,13 +262,8 @@ impl Space {
         let anchor =
             make_pickup(&self.reach, self.space, self.keys.root(), &homes, lease, true).await?;
         let owner = self.with(|state| state.local.member_key.clone());
-        let ticket = SealedTicket::new(
-            &anchor.ticket,
-            self.me,
-            &top.settings.warden,
-            &owner,
-            &mut self.rng(),
-        )?;
+        let ticket =
+            SealedTicket::in_epoch(&anchor.ticket, self.me, &top, &owner, &mut self.rng())?;
         self.publish(vec![Fact::Pickup { ticket, lease }]).await?;
         self.clock().sleep_until(self.now() + self.staleness()).await;
         self.reach.heed_notice(&old).await?;

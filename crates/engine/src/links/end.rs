@@ -14,7 +14,7 @@ use crate::{
     LinkStage, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Cover,
-    state::{State, Update},
+    state::{State, Update, links::LinkRow},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -52,13 +52,21 @@ impl Space {
     pub(super) async fn end_links(&self, links: &[Kept]) -> Result<()> {
         let removals = links.iter().map(|kept| async move {
             // Nothing was ever put under a ticket that does not open.
-            if let Some(ticket) = self.link_ticket(kept) {
+            if let Some(ticket) = self.link_ticket(kept)
+                && (!kept.is_reported || kept.row.unswept || self.is_still_there(&ticket).await?)
+            {
                 self.remove_link(&ticket).await?;
             }
-            self.edit_link(kept.id, |row| row.unswept = false).map(|()| kept)
+            self.update(|state, update| {
+                state.links.edit(update, kept.id, |row| row.unswept = false);
+                if kept.is_reported {
+                    state.links.confirm_end(update, kept.id);
+                }
+                Ok(kept)
+            })
         });
         let removed = concurrently(LINKS_AT_ONCE, removals).await;
-        let newly = removed.iter().flatten().filter(|kept| kept.row.stage != LinkStage::Ended);
+        let newly = removed.iter().flatten().filter(|kept| !kept.is_reported);
         let facts: Vec<_> =
             newly.map(|kept| Fact::Unshare { link: kept.id, finished: true }).collect();
         if removed.iter().any(Result::is_ok) {
@@ -75,16 +83,31 @@ impl Space {
         let mut returned = Vec::new();
         for kept in self.kept_where(|row| row.stage == LinkStage::Ended) {
             let ticket = self.link_ticket(&kept).filter(|ticket| ticket.homes.contains(&store));
-            let signs = ticket.map(|ticket| signs(&ticket.link_key())).into_iter().flatten();
-            let looks = signs.map(|name| self.reach.holds(store, name, Traffic::Move));
-            if try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
+            if let Some(ticket) = ticket
+                && self.shows_a_sign(&ticket, &[store]).await?
+            {
                 self.reach.rare("an ended link came back");
                 self.edit_link(kept.id, |row| row.unswept = true)?;
                 self.reach.announce_change();
-                returned.push(kept);
+                returned.push(Kept { row: LinkRow { unswept: true, ..kept.row }, ..kept });
             }
         }
         self.end_links(&returned).await
+    }
+
+    async fn is_still_there(&self, ticket: &Ticket) -> Result<bool> {
+        let is_there = self.shows_a_sign(ticket, &self.reach.existing(&ticket.homes)).await?;
+        is_there.then(|| self.reach.rare("a link that was said to have ended had not"));
+        Ok(is_there)
+    }
+
+    async fn shows_a_sign(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<bool> {
+        let signs = signs(&ticket.link_key());
+        let copies =
+            Vec::from_iter(stores.iter().flat_map(|store| signs.map(|name| (*store, name))));
+        let looks =
+            copies.into_iter().map(|(store, name)| self.reach.holds(store, name, Traffic::Move));
+        Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
     }
 
     async fn remove_link(&self, ticket: &Ticket) -> Result<()> {

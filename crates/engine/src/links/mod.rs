@@ -9,7 +9,10 @@ mod edition;
 mod end;
 mod open;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     DeviceId, DocId, DocPath,
@@ -56,6 +59,8 @@ struct Kept {
     sharer: DeviceId,
     row: LinkRow,
     stage: LinkStage,
+    /// Whether one of its keepers has said that it has ended.
+    is_reported: bool,
 }
 
 impl Space {
@@ -194,7 +199,7 @@ impl Space {
             };
             let owes = match kept.stage {
                 LinkStage::Open => outdated()?,
-                LinkStage::Ending => may_report,
+                LinkStage::Ending => may_report || kept.is_reported,
                 LinkStage::Ended => false,
             };
             if owes || kept.row.unswept {
@@ -206,7 +211,7 @@ impl Space {
 
     /// How long to leave a link to others, so that one keeper acts in the usual case.
     fn turn_to_keep(&self, kept: &Kept) -> Duration {
-        if kept.sharer == self.me || kept.row.unswept || !self.is_resident() {
+        if kept.sharer == self.me || kept.row.unswept || kept.is_reported || !self.is_resident() {
             return Duration::ZERO;
         }
         // Nothing is gained by waiting to end a link, and two that do so at once do no harm.
@@ -216,16 +221,22 @@ impl Space {
 
     /// The links that this device keeps and that may still be stored.
     fn kept_links(&self) -> Vec<Kept> {
-        self.kept_where(|row| row.stage != LinkStage::Ended || row.unswept)
+        let doubted = self.with(|state| BTreeSet::from_iter(state.links.hearsay.keys().copied()));
+        let is_doubted = |(_, shared): &(_, Shared)| doubted.contains(&shared.id);
+        self.kept_where(|row| {
+            row.stage != LinkStage::Ended || row.unswept || row.shared.iter().any(is_doubted)
+        })
     }
 
     fn kept_where(&self, wanted: impl Fn(&LinkRow) -> bool) -> Vec<Kept> {
         self.with(|state| {
             let kept = |(id, row): (&LinkId, &LinkRow)| {
-                let (sharer, shared) =
-                    row.shared.as_ref().filter(|(sharer, _)| state.can_cut(*sharer))?;
-                let stage = state.link_stage(row);
-                Some(Kept { id: *id, doc: shared.doc, sharer: *sharer, row: row.clone(), stage })
+                let (sharer, shared) = row.shared.as_ref().filter(|(sharer, _)| {
+                    state.keeps_links_of(*sharer) || row.unswept && state.can_cut(*sharer)
+                })?;
+                let (stage, is_reported) = (state.link_stage(row), state.has_keepers_word(row));
+                let (id, doc, sharer, row) = (*id, shared.doc, *sharer, row.clone());
+                Some(Kept { id, doc, sharer, row, stage, is_reported })
             };
 
             state.links.all.iter().filter(|(_, row)| wanted(row)).filter_map(kept).collect()
@@ -272,8 +283,8 @@ impl Space {
         let id = ticket.link_signer().id();
         let draft = |state: &State| {
             state.check_writable()?;
-            let (warden, owner) = (&top.settings.warden, &state.local.member_key);
-            let ticket = SealedTicket::new(&ticket, id, warden, owner, &mut rng)?;
+            let owner = &state.local.member_key;
+            let ticket = SealedTicket::in_epoch(&ticket, id, &top, owner, &mut rng)?;
             let mut shared = Shared { id, doc, ticket, postdates: state.revoked_confidants() };
             if !terms.follows_moves {
                 shared.confine(path);

@@ -197,10 +197,7 @@ impl Space {
 
     /// Opens the ticket of a device or of a link, as its owner or as an admin.
     pub(crate) fn open_ticket(&self, id: DeviceId, ticket: &SealedTicket) -> Option<Ticket> {
-        let (warden, owner) =
-            self.with(|state| (state.local.warden.clone(), state.local.member_key.clone()));
-        let as_admin = || ticket.open_as_admin(id, warden.as_ref()?).ok();
-        ticket.open_as_owner(id, &owner).ok().or_else(as_admin)
+        self.with(|state| state.open_ticket(id, ticket, &self.keys))
     }
 
     /// Puts the notice and deletes the shares. Stores that refuse the notice, as full ones do, get

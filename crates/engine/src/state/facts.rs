@@ -110,7 +110,7 @@ impl State {
                 return Ok(());
             }
             Fact::Share(shared) => self.links.add(update, author, shared),
-            Fact::Unshare { link, finished } => self.links.end(update, *link, *finished),
+            Fact::Unshare { link, finished } => self.links.end(update, author, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, &self.completed(job)),
             Fact::Progress { below, moves, pieces } => {
                 self.jobs.edit(update, (*below, *moves), |job| {

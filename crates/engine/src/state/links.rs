@@ -7,6 +7,7 @@ use std::{
 
 use cranny_format::{
     DeviceId, DocId, VersionId,
+    enrolment::Role,
     link::{LinkId, Shared},
 };
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub(crate) struct Links {
     pub all: BTreeMap<LinkId, LinkRow>,
     /// The documents that have had a link.
     pub docs: BTreeSet<DocId>,
+    /// The links that have ended only by others' word, each with those that gave it.
+    pub hearsay: BTreeMap<LinkId, BTreeSet<DeviceId>>,
 }
 
 /// What is known of one link. Its end can arrive before it does.
@@ -45,7 +48,8 @@ impl Links {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let all: BTreeMap<_, LinkRow> =
             tables::values(db, Table::Link.key(())).collect::<Result<_>>()?;
-        Ok(Self { docs: all.values().filter_map(LinkRow::doc).collect(), all })
+        let hearsay = tables::values(db, Table::LinkHearsay.key(())).collect::<Result<_>>()?;
+        Ok(Self { hearsay, docs: all.values().filter_map(LinkRow::doc).collect(), all })
     }
 
     pub fn edit(&mut self, update: &mut Update, id: LinkId, edit: impl FnOnce(&mut LinkRow)) {
@@ -64,9 +68,26 @@ impl Links {
         });
     }
 
-    pub fn end(&mut self, update: &mut Update, id: LinkId, finished: bool) {
+    /// Records a device's word that a link is to end, or has.
+    pub fn end(&mut self, update: &mut Update, author: DeviceId, id: LinkId, finished: bool) {
+        let is_sure = self.all.get(&id).is_some_and(|row| row.stage == LinkStage::Ended)
+            && !self.hearsay.contains_key(&id);
+        if finished && author == update.me {
+            self.confirm_end(update, id);
+        } else if finished && !is_sure {
+            let authors = self.hearsay.entry(id).or_default();
+            authors.insert(author);
+            update.tx.put(Table::LinkHearsay.key(id), &(id, &*authors));
+        }
         let stage = if finished { LinkStage::Ended } else { LinkStage::Ending };
         self.edit(update, id, |row| row.stage = row.stage.max(stage));
+    }
+
+    /// Notes that this device has itself seen that a link is gone.
+    pub fn confirm_end(&mut self, update: &mut Update, id: LinkId) {
+        if self.hearsay.remove(&id).is_some() {
+            update.tx.remove(Table::LinkHearsay.key(id));
+        }
     }
 }
 
@@ -83,9 +104,33 @@ impl State {
         let exposed = || self.standing.revoked.iter().any(|device| self.could_know(*device, row));
         match row.stage {
             LinkStage::Open if row.shared.is_none() || exposed() => LinkStage::Ending,
-            LinkStage::Ended if row.unswept => LinkStage::Ending,
+            LinkStage::Ended if row.unswept || self.doubts_end(row) => LinkStage::Ending,
             stage => stage,
         }
+    }
+
+    /// Whether this device can and should renew and end the links of `sharer`.
+    pub fn keeps_links_of(&self, sharer: DeviceId) -> bool {
+        // A demoted admin has the first warden key, and none that followed.
+        let owner = self.roster.devices.get(&sharer).map(|device| device.member);
+        let is_mine = owner == Some(self.local.member_key.id());
+        self.can_cut(sharer) && (is_mine || self.is_kit() || self.role(self.me) == Role::Admin)
+    }
+
+    /// Whether a device that could have ended a link, and not just any writer, has said that it did.
+    pub fn has_keepers_word(&self, row: &LinkRow) -> bool {
+        let Some((sharer, shared)) = &row.shared else { return false };
+        let is_keeper = |author: &DeviceId| self.is_confidant(*author, *sharer);
+        row.stage == LinkStage::Ended
+            && self.links.hearsay.get(&shared.id).is_none_or(|all| all.iter().any(is_keeper))
+    }
+
+    /// A keeper takes nobody's word for the end of a link. Others cannot look, and take a keeper's.
+    fn doubts_end(&self, row: &LinkRow) -> bool {
+        row.shared.as_ref().is_some_and(|(sharer, shared)| {
+            self.links.hearsay.contains_key(&shared.id)
+                && (self.keeps_links_of(*sharer) || !self.has_keepers_word(row))
+        })
     }
 
     /// Whether a link that `device` could know may have yet to end.
@@ -94,9 +139,11 @@ impl State {
         let mut unread = self.standing.emptied.difference(&self.standing.closed);
         let held = |id| self.epochs.strata.get(id).is_some_and(|it| !it.excluded.contains(&device));
         unread.any(held)
-            || self.links.all.values().any(|row| {
-                (row.stage != LinkStage::Ended || row.unswept) && self.could_know(device, row)
-            })
+            || self
+                .links
+                .all
+                .values()
+                .any(|row| self.could_know(device, row) && self.link_stage(row) != LinkStage::Ended)
     }
 
     fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {

@@ -20,6 +20,8 @@ pub struct Local {
     pub member_key: MemberKey,
     /// For admins, the secret that opens every device's ticket.
     pub warden: Option<Secret>,
+    /// For admins, the secrets that have taken its place, by the ids of their keys.
+    pub later_wardens: BTreeMap<DeviceId, Secret>,
     /// What the sponsor had seen, until this device has read as far.
     pub(crate) floor: Vector,
     /// Whether another running device was found to hold the same keys.
@@ -72,6 +74,7 @@ impl Local {
         Self {
             member_key,
             warden,
+            later_wardens: BTreeMap::new(),
             floor: Vector::new(),
             cloned: false,
             intents: BTreeMap::new(),

@@ -24,6 +24,7 @@ mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
 pub(crate) mod uploads;
+mod wardens;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

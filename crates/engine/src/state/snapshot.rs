@@ -155,7 +155,7 @@ impl State {
             ));
         }
         for (&link, row) in self.links.all.iter().filter(|(_, row)| row.stage != LinkStage::Open) {
-            let finished = row.stage == LinkStage::Ended;
+            let finished = self.link_stage(row) == LinkStage::Ended;
             small.push(by(me, 0, vec![Fact::Unshare { link, finished }]));
         }
         let drops = tables::rows(db, Table::Version.key(())).filter_map(move |row| {

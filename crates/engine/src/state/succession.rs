@@ -167,7 +167,8 @@ impl State {
         // Where the sides describe one thing differently, the one that is continued stands.
         let lasting = next.lasting();
         earlier.sort_by_cached_key(|it| it.lasting() != lasting);
-        let epoch = self.terms(next.roster(), &earlier, (key, parents), &papers)?;
+        let mut epoch = self.terms(next.roster(), &earlier, (key, parents), &papers)?;
+        epoch.warden = self.next_warden((&earlier, &epoch), next.roster(), rng);
         let mut record = next.records().next_back().expect("it was just added").clone();
         if let Change::Rotate(rotation)
         | Change::Reset(_, rotation)
@@ -253,6 +254,7 @@ impl State {
             stores,
             settings,
             stratum,
+            warden: None,
         })
     }
 

@@ -65,6 +65,7 @@ pub(crate) fn convert_database(db: &Arc<dyn Db>, space: SpaceId) -> Result<()> {
     let local = Local {
         member_key: old.member_key,
         warden: old.warden,
+        later_wardens: BTreeMap::new(),
         floor: old.floor,
         cloned: old.cloned,
         intents: old.intents,

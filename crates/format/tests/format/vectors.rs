@@ -23,6 +23,7 @@ use cranny_format::{
     news::{Board, Digest, Ring},
     parity::{Parity, Piece},
     pickup::{Anchor, Notice, SealedTicket, Share},
+    warden::Warden,
 };
 use cranny_protocol::{letter::Message, mailbox::Letter, proven::Proven};
 use data_encoding::HEXLOWER;
@@ -152,6 +153,26 @@ fn anchor_and_ticket() {
     let sealed: SealedTicket = thaw_plain("sealed-ticket", &sealed_ticket());
     assert_eq!(sealed.open_as_admin(laptop().id(), &secret("warden")), Ok(ticket()));
     assert_eq!(sealed.open_as_owner(laptop().id(), &member_key()), Ok(ticket()));
+}
+
+#[test]
+fn later_warden_and_its_ticket() {
+    let (mut epoch, secrets) = (chain::commit().epoch, [secret("second warden")]);
+    let keys = DeviceKeys::new(secrets[0].clone());
+    epoch.warden = Some(Warden::new(keys.identity(), &secrets, &epoch, &mut rng()));
+    let warden: Warden = thaw_plain("2/warden", epoch.warden.as_ref().unwrap());
+    assert_eq!([&admin(), &kit()].map(|it| warden.open(it).unwrap()), [&secrets, &secrets]);
+    assert_eq!(warden.open(&laptop()), Err(FormatError::Forged));
+
+    let device = laptop().id();
+    let sealed = SealedTicket::in_epoch(&ticket(), device, &epoch, &member_key(), &mut rng());
+    let sealed: SealedTicket = thaw_plain("2/sealed-ticket", &sealed.unwrap());
+    for reader in [admin(), kit(), keys] {
+        assert_eq!(sealed.open_as_reader(device, &reader), Ok(ticket()));
+        assert_eq!(sealed.open_as_reader(admin().id(), &reader), Err(FormatError::Forged));
+    }
+    assert_eq!(sealed.open_as_owner(device, &member_key()), Ok(ticket()));
+    assert!(sealed.open_as_admin(device, &secret("warden")).is_err());
 }
 
 #[test]

@@ -67,13 +67,12 @@ impl Forger {
         let (keys, owner, seed) = (DeviceKeys::new(secret()), MemberKey(secret()), secret());
         let (top, own) = (&self.top, self.enrolments.get(&self.stolen)?.clone());
         let ticket = Ticket { seed, homes: top.stratum.homes.clone(), lease: own.lease };
-        let warden = &top.settings.warden;
         let mut joiner = Enrolment {
             identity: keys.identity(),
             wrap_key: keys.wrap_key(),
             consent: Signed::new(&Consent(Some(self.signer.id())), self.space, &keys),
             role: self.power,
-            ticket: SealedTicket::new(&ticket, keys.id(), warden, &owner, &mut self.rng).ok()?,
+            ticket: SealedTicket::in_epoch(&ticket, keys.id(), top, &owner, &mut self.rng).ok()?,
             epoch: top.id(),
             rotations: Default::default(),
             ..own

@@ -4,12 +4,14 @@ mod archives;
 mod cut_offs;
 mod demotions;
 mod epochs;
+mod links;
 mod moves;
 mod pairing_keys;
 mod requests;
 mod sleepers;
 mod store_terms;
 mod uploads;
+mod wardens;
 
 use cranny_crack::{Kind, Loot};
 use cranny_engine::Stage;

@@ -1,0 +1,54 @@
+//! A writer that nobody has revoked says that a link has ended.
+
+use cranny_engine::LinkStage;
+use cranny_format::{enrolment::Role::Writer, link::Link, manifest::Fact};
+use cranny_sim::{Cluster, Node};
+
+use super::{Forger, theft};
+use crate::script::{is_stored, secs, team, until};
+
+async fn share_and_lie(cluster: &Cluster, sharer: &Node, liar: &Node) -> Link {
+    sharer.write("plan", "a source").await.unwrap();
+    let link = sharer.share("plan").await.unwrap();
+    sharer.go_away();
+    liar.start();
+    liar.opened().await.unwrap();
+    let ended = Fact::Unshare { link: link.signer.id(), finished: true };
+    Forger::steal(cluster, liar).await.append(vec![ended], Vec::new()).await;
+    link
+}
+
+fn stage(node: &Node) -> LinkStage {
+    node.space().links()[0].stage
+}
+
+fn is_gone(cluster: &Cluster, link: &Link) -> bool {
+    !link.key.places().any(|place| is_stored(cluster, place.name))
+}
+
+#[test]
+fn the_word_of_a_device_that_cannot_end_a_link_only_asks_for_that() {
+    theft(async |cluster| {
+        let (admin, [sharer, liar, bystander]) = team(cluster, [Writer; 3]).await;
+        admin.go_away();
+        let link = share_and_lie(cluster, &sharer, &liar).await;
+        bystander.sync().await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(stage(&bystander), LinkStage::Ending);
+
+        admin.revive();
+        until(cluster, "the link ends", || stage(&bystander) == LinkStage::Ended).await;
+        assert!(is_gone(cluster, &link));
+    });
+}
+
+#[test]
+fn an_admin_looks_for_itself_when_the_sharer_says_so() {
+    theft(async |cluster| {
+        let (admin, [sharer]) = team(cluster, [Writer]).await;
+        let link = share_and_lie(cluster, &sharer, &sharer).await;
+        admin.sync().await.unwrap();
+        until(cluster, "the link ends", || stage(&admin) == LinkStage::Ended).await;
+        assert!(is_gone(cluster, &link));
+    });
+}
