@@ -312,7 +312,9 @@ impl Space {
         let (walk, former, has_sign) =
             tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
         let Walk { mut commits, warden } = walk?;
-        commits.extend(former.and_then(Result::ok).into_iter().flat_map(|it| it.commits));
+        let former = former.and_then(Result::ok).unwrap_or_default();
+        let warden = warden.or(former.warden);
+        commits.extend(former.commits);
         self.update(|state, update| {
             state.hear_commits(update, commits)?;
             if state.local.warden.is_none() && warden.is_some() {
