@@ -34,8 +34,16 @@ that the run printed, and was not in each case traced further.
 | a changed store address, or head in a closing | 2000257, 2007271 |
 | of two copies that save, one stops | 2004719, and 2100106 with `--against clones` |
 
-Two checks were not seen to fail there. That a stopped copy keeps its files fails only on planted damage,
-in `checkers.rs`. That a copy whose write is lost stops has failed in no run that was traced to a real loss.
+No drawn run failed two of the checks, so the simulator of 998d954 ran scripts for them on that engine.
+
+| check | script | result |
+|---|---|---|
+| a copy whose write is lost stops | Two copies each save once, 0.2 s apart on stale stores. One goes away, and the other restarts. | It fails: the write is gone, and its author runs on. |
+| a stopped copy keeps its files | A copy writes, and the original stops. | It holds, since that engine stops by setting a flag and removes nothing. It fails with the planted deletion of `checkers.rs`. |
+
+The first script passed three times before it failed. Twice the copies wrote unequal numbers of entries, or read each
+other's. Then the write was lost, but the script had settled the cluster beforehand, after which a copy counts as
+a lost device and is not judged. Drawn runs settle only at the end.
 
 ## Sweeps
 

@@ -44,8 +44,20 @@ until it has, or one chance throttle would have moved a home out from under the 
 | no room | `full-stores` | `cut off` took 58 s. 9 files saved just before came 60 to 70 s later, since no relay could put its board. |
 | the kit | `recovery --seed 76757` | The new admin was locked out, as with the library. |
 
-Three checks found nothing there: bytes that nobody wrote, a folder that goes back, and damage after a
-compaction. Only doctored records (`check/tests.rs`) show that they can fail.
+Three checks found nothing in those traces, so each got a trace of its own, of two devices and a few events.
+
+| check | trace | on 2dfd085 | now |
+|---|---|---|---|
+| bytes that nobody wrote | Both devices change one line of `data.json` at once. | It merged the two, on both devices. | holds |
+| damage after a compaction | The admin saves twice a second and compacts, and every answer is 3 s stale. | `cranny check` called eight or more whole files damaged. | holds |
+| a folder that goes back | One file is saved three times. | Holds. With a planted fault, which fetches the first version in place of the third, the check fails. | not run |
+
+We found no way to make that release place an ancestor. It places only live versions, one job at a time for a
+path, and where a parent and its descendant are both live the longer line of edits keeps the name. Its authors
+did see their lines go back, but to a concurrent version, which this check allows and `tests/merging.rs` does not.
+
+A second planted fault had a compaction free live blobs. The final audit failed, and `cranny check` said nothing,
+because it passed over whatever was marked freed. It now names a live file whose blobs are.
 
 **Wrong guesses.** It took five tries to make the old program repeat a put. A `Retry-After` of 60 s was
 past its patience, so it gave up. Then the first 503 went to a get or to a ring of the bell, which
@@ -76,6 +88,14 @@ On the agreed chain, it found four more:
 | `storm-forty --devices 84 --seed 76757` | Forty `cranny revoke` commands beside one `run` starved that device, which read no more news. The library's replay held. |
 
 The cracker had lost format 1 with the chain, so a device stolen before an upgrade had no check until `upgrade`.
+
+Three more came from [the folder](restored-disks.md) and from checks:
+
+| trace | finding |
+|---|---|
+| `lost-disks --seed 90417` | A file that was renamed on a restored disk got its old name back, under `SAFE`. |
+| `full-stores --seed 90417` | A colleague's version waited behind the reader's own save for as long as the stores were full. |
+| `storm-relays --seed 90417` | Six files were late, once, and the record was not kept. Seven more runs of that build and seed held, so the cause is unproven. Saves that wait for new keys could take every place from downloads, which a scripted test showed and which is mended. |
 
 The checker was wrong twice:
 
