@@ -124,7 +124,8 @@ requests makes a seed draw another run.
 | Every store was rolled back while a file's author was away. The devices that had the file put nothing back. | delivery | Each device reads back the two logs that grew last, and mends all if one is short. |
 | An admin was demoted while its request to revoke waited, stated it as a member, and was promoted again. The target was cut off and never revoked. | progress | A new admin states its open requests again. |
 
-[What a thief can sign](signed-lies.md) has the holes that need a forged record.
+[What a thief can sign](signed-lies.md) has the holes that need a forged record, and
+[what a thief can hide](omissions.md) those of the archive.
 
 ## Choices
 
@@ -222,25 +223,9 @@ ranked the third store last on purpose, for lacking its share.
 The [agreed chain](agreed-chain.md) closed the holes that came from admins not agreeing on the next epoch.
 These remain, and none follows from the stores.
 
-- **A device whose papers a thief erased,** and that no remaining admin has read, stays in the chain. It can
-  be given no grant, and is in no list, so nobody can revoke it. The last admin goes on without it after five
-  minutes, and several wait for each other. The way out is to let `revoke` name it. This has no script yet.
-- **A stolen admin's closing** can leave out manifests that no other admin has read, while its heads claim
-  them. Their authors then forget them, and no move knows their uploads. Its logs are measured and
-  deleted, and not read again.
-- **A revoked admin's keys** can sign a manifest for an epoch in which it was an admin, and a second stolen
-  device can carry it. It looks like one that a thief had erased, so it counts.
-- **A stolen admin that is not revoked yet** can say that another's revocation is done. Only its own
-  revocation looks again.
-- **A stolen admin can replace the homes** in two rotations that it shows to one device, and close them.
-  The device reports on the last two sets of homes only, and no longer looks for grants on the first.
-  Looking there until it has reported would not be enough, since the thief can call those destroyed.
-  Found by reading; it has no script.
-- **Terms that a stolen admin eased** are put back only by an admin whose device saw the stricter ones.
 - **A demoted admin keeps the warden key,** which the founding fixes once and for all, and so can still open
   tickets and lock devices out.
-- **A demoted writer that has been off since** can pass changes off as queued ones, and **an upload that the
-  first release reserved** belongs to whoever is read first, until a closing archives it.
+- **An upload that the first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
   that has them is out as well, it writes over them. That takes two failed homes at once.
 - **With honest faults,** at ee34286 and untraced: a
@@ -249,9 +234,6 @@ These remain, and none follows from the stores.
   and `status` says `SAFE` (`lost-disks --seed 90417` with the real program, four runs of four).
 - **A writer's false word that a link has ended** is believed until that writer is revoked.
 - **Needless forks.** The last look takes an outbid admin's unanswered vote for a rival, and a reset follows.
-- **Untraced,** at ee34286: a log entry that a thief's keys open after `done` (`thief`, 9200639), and a fork that is
-  never reset (9200910). On earlier builds, a false `cut off` when a cloned device travels, and cloned admins that
-  fork and never stop.
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 

@@ -54,6 +54,9 @@ impl History {
         self.impersonated.insert(author);
         self.cases.entry(author).or_default().puppets.extend(forgery.puppet.clone());
         for claim in &forgery.rightful {
+            if let Claim::Moved(below) = claim {
+                self.false_moves.push((author, *below));
+            }
             let Claim::Version { version, parents, .. } = claim else {
                 self.signed.push(claim.clone());
                 continue;

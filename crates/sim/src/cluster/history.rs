@@ -12,6 +12,7 @@ use cranny_engine::{Space, VersionRef};
 use cranny_format::{
     DeviceId, DocId, DocPath, MemberId, Name,
     code::Kit,
+    epoch::EpochId,
     keys::DeviceKeys,
     link::{Link, LinkId},
     pickup::Anchor,
@@ -75,6 +76,8 @@ pub(crate) struct History {
     pub forged: BTreeSet<VersionRef>,
     /// What else a thief has signed that its role allowed.
     pub signed: Vec<Claim>,
+    /// The devices whose thieves have said, in role, that the epochs below one are moved.
+    pub false_moves: Vec<(DeviceId, EpochId)>,
     /// What thieves and twins had spoiled when the ledger had this many writes.
     pub harm: Mutex<(usize, Arc<Harm>)>,
     /// How often live keys were tried after `done`, and how often only an excuse covered their gains.

@@ -30,7 +30,7 @@ pub enum Excuse {
     ErasedRecord,
     /// News was late while a thief who had touched the hints was not yet revoked.
     ThiefAtWork,
-    /// A thief signed this very edit, drop or revocation, and the stolen device's role allowed it.
+    /// A thief signed this very edit, drop, revocation or report, and the stolen device's role allowed it.
     SignedInRole,
     /// A copy of the device overwrote or deleted the only record of it.
     TwinOverwrote,

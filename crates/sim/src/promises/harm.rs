@@ -164,20 +164,27 @@ impl Harm {
         missed.map(|(statement, hidden)| (hidden, statement.author)).max_by_key(|it| it.0.until)
     }
 
+    fn lies_in(&self, name: Name, epoch: &Rotation) -> bool {
+        epoch.is_fixture(name)
+            || self.records.entries.iter().any(|it| (it.name, it.epoch) == (name, epoch.id))
+            || self.uploads().any(|blob| epoch.blob(blob) == name)
+    }
+
+    /// Whether a name lies in an epoch that `later` follows.
+    pub(super) fn lies_below(&self, name: Name, later: EpochId) -> bool {
+        let mut epochs = self.records.rotations.iter();
+        epochs.any(|it| self.records.follows(later, it.id) && self.lies_in(name, it))
+    }
+
     /// What hides the epoch that a name lies in.
     pub(super) fn in_lost_epoch(&self, name: Name) -> Option<Excuse> {
-        let is_in = |rotation: &Rotation| {
-            rotation.is_fixture(name)
-                || self.records.entries.iter().any(|it| (it.name, it.epoch) == (name, rotation.id))
-                || self.uploads().any(|blob| rotation.blob(blob) == name)
-        };
         let closings = self.closings();
         let rotations = self.records.rotations.iter();
         // No admin takes up the epoch of an issuer that it cannot find enrolled.
         let unvouched = |it: &Rotation| self.enrolment(it.issuer).filter(|it| it.until == NEVER);
         let cause = |it| self.lost_epoch(it, &closings).or(unvouched(it).map(|it| it.excuse));
         let mut lost = rotations.filter_map(|it| Some((it, cause(it)?)));
-        lost.find(|(rotation, _)| is_in(rotation)).map(|(_, excuse)| excuse)
+        lost.find(|(rotation, _)| self.lies_in(name, rotation)).map(|(_, excuse)| excuse)
     }
 
     /// Whether the way to an epoch is erased or overwritten.

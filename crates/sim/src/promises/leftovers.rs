@@ -59,6 +59,7 @@ pub(super) fn excuse_for(
     } else {
         (copy.is_unrecorded(node, &history))
             .or_else(|| copy.is_by_a_device_let_back_in(&history))
+            .or_else(|| copy.is_called_moved(&history))
             .or_else(|| copy.is_by_the_revoked(&history))
     }
 }
@@ -158,8 +159,26 @@ impl Leftover<'_> {
     /// A device that is cut off runs again if its shares come back, and writes where nobody reads.
     fn is_by_a_device_let_back_in(&self, history: &History) -> Option<Excuse> {
         let device = *history.devices.get(&self.put.request.from)?;
-        history.cases.get(&device)?.cut_off_at.filter(|at| *at < self.put.request.sent_at)?;
+        let Some(case) = history.cases.get(&device).filter(|case| case.cut_off_at.is_some()) else {
+            // It went with its sponsor, and no user asked about it.
+            let hidden =
+                history.harm(self.world).claim(|by, it| by == device && *it == Claim::Pickup);
+            let is_out = history.listed_revoked.contains(&device);
+            return hidden.filter(|it| is_out && it.until > self.put.at).map(|it| it.excuse);
+        };
+        case.cut_off_at.filter(|at| *at < self.put.request.sent_at)?;
         may_have_pickup_back(self.world, history, device)
+    }
+
+    /// Another stolen device has said that its epoch is moved, and is not done itself. Its keys open
+    /// the same, and its own revocation must look.
+    fn is_called_moved(&self, history: &History) -> Option<Excuse> {
+        let harm = history.harm(self.world);
+        let mut lies = history
+            .false_moves
+            .iter()
+            .filter(|(liar, _)| *liar != self.target && history.cases[liar].done_at.is_none());
+        lies.any(|(_, below)| harm.lies_below(self.served.name, *below)).then_some(SignedInRole)
     }
 
     fn is_by_the_revoked(&self, history: &History) -> Option<Excuse> {

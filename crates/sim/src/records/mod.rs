@@ -112,6 +112,8 @@ pub(crate) enum Claim {
     RevokeOwn(DeviceId),
     Pickup,
     Link(LinkId),
+    /// That some of the move out of the epochs below this one is finished.
+    Moved(EpochId),
 }
 
 /// A closing.
@@ -315,6 +317,9 @@ fn claims(fact: &Fact) -> Vec<Claim> {
         Fact::Enrol(joiner) => vec![Claim::Enrol(joiner.identity.id())],
         Fact::Revoke(revocations) => revocations.keys().copied().map(Claim::Revoke).collect(),
         Fact::Pickup { .. } => vec![Claim::Pickup],
+        Fact::Progress { below, moves: true, .. } | Fact::Cleared { below, moves: true } => {
+            vec![Claim::Moved(*below)]
+        }
         Fact::Share(shared) => vec![Claim::Link(shared.id)],
         _ => Vec::new(),
     }

@@ -99,3 +99,13 @@ impl Run {
         demotion.map(|role| (Act::Demote(role), DEMOTION_TIME)).into_iter().chain(acts).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{TRICKS, Trick};
+
+    #[test]
+    fn thieves_draw_from_every_trick() {
+        assert!(Trick::ALL.iter().all(|trick| TRICKS.contains(trick)));
+    }
+}

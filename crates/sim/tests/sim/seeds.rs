@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use cranny_engine::Safeguard;
-use cranny_sim::{Options, Threat, Trick, run_seed, sweep};
+use cranny_format::enrolment::Role;
+use cranny_sim::{Options, Setup, Threat, Trick, run_seed, sweep};
+
+use crate::script::{play, setup, team};
 
 const THREADS: usize = 4;
 
@@ -12,8 +15,24 @@ fn the_first_seeds_keep_every_promise() {
     for (threat, totals) in sweep(0..64, THREADS, &Options::default(), |_, _| {}) {
         assert_eq!(totals.failed, [].into(), "against {threat}");
         assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
-        let tricks = Trick::ALL.iter().filter(|trick| totals.rare.contains_key(trick.told()));
-        assert_eq!(tricks.count(), if threat == Threat::Thief { Trick::ALL.len() } else { 0 });
+        let forged = Trick::ALL.iter().any(|trick| totals.rare.contains_key(trick.told()));
+        assert_eq!(forged, threat == Threat::Thief);
+    }
+}
+
+/// Which tricks a few seeds draw is luck, and changes with every request that the engine makes.
+#[test]
+fn a_stolen_admin_plays_every_trick_and_every_promise_is_kept() {
+    for trick in Trick::ALL {
+        play(Setup { threat: Some(Threat::Thief), ..setup() }, async |cluster| {
+            let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+            admin.write("plan", "a source").await.unwrap();
+            stolen.mark_stolen();
+            stolen.steal_keys();
+            stolen.go_away();
+            assert!(stolen.forge(trick).await.is_some(), "{trick:?} does not apply");
+            admin.revoke_all(&[stolen], Some(0)).await.unwrap();
+        });
     }
 }
 

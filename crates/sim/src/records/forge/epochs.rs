@@ -62,6 +62,8 @@ impl Forger {
         history.records.push(Signed::new(&record, self.space, &self.signer));
         history.signers.insert(self.signer.identity());
         let described = format!("{record:?}, {:?}, stores {:?}", epoch.stratum, epoch.stores);
+        let flagged = |it: &Epoch| it.strata().filter(|stratum| stratum.emptied).count();
+        let moved = (flagged(&epoch) > flagged(&parent)).then_some(Claim::Moved(epoch.id()));
         let mut objects = vec![self.seal(&key.commit(), &Commit { epoch, history })];
         let number = before.rotations().get(&issuer).map_or(1, |count| count + 1);
         let staying = self.enrolments.iter().filter(|(id, _)| before.is_in(**id));
@@ -74,7 +76,8 @@ impl Forger {
         }
         objects.push((parent.stratum.key.bell().name, Ring::superseded(&mut self.rng)));
         let revoked = after.revoked().filter(|id| self.power == Role::Admin && before.is_in(*id));
-        let rightful = revoked.map(Claim::Revoke).collect();
+        let moved = moved.filter(|_| self.power == Role::Admin);
+        let rightful = revoked.map(Claim::Revoke).chain(moved).collect();
         Some(Forgery { detail, record: described, objects, rightful, puppet: None })
     }
 

@@ -1,0 +1,54 @@
+# What a thief can keep out of the archive
+
+## The problem
+
+The agreed chain says who is in. It does not say what the archive holds, and that still rested on the
+closer's word. Sweeps against a thief, and the list of open holes, gave these. Each has a script in
+`crates/sim/tests/sim/forgeries/archives.rs` or `clones.rs` that fails without its fix.
+
+| hole | promise | fix |
+|---|---|---|
+| A stolen admin called an epoch empty while writes lay in it. The honest admin measured those logs and deleted them unread, and the blobs stayed after `done`. | revocation, delivery | The closer reads on in every log that it did not drain itself. |
+| Its closing claimed manifests that its pages lacked. Their authors forgot them, and nobody else ever got them. | delivery | After an admin's revocation, writers and admins compare the archive with what they hold. |
+| It dropped a version and kept the one before. A rewritten archive showed that one as live. | views | The rewrite names a successor that is dropped before it arrives. |
+| An enrolment was erased, and an admin had the papers only from a letter. Joiners could check neither that device's manifests nor a closing that it carried. | delivery | The closing brings the papers. A closing's author is also known as a signer of the chain. |
+| Such papers reached the kit only in its last look, after its grants. Their device never heard of the new admin. | delivery | The kit grants again. |
+| A version under another device's id counted for a reader that had not met that device yet. | views | In format 2, an id must name its signer. |
+| A thief used its device's id for a second document at the same path, and `restore` chose that. | retention | The earlier of the two is restored. |
+| Entries beyond an erased one were carried before the closing, and no job knew their names. | revocation | A carried manifest tells how far its log went. |
+| A copy that had stopped left for a journey, kept its earlier pickups, and said that they were destroyed. | travel | It opens its database all the same. With no pickup left it says that it cannot tell. |
+
+## Options for a closing that lies
+
+| option | why not |
+|---|---|
+| Each author reads the pages that cover it before it forgets a manifest. | Every writer would fetch up to a megabyte at every closing, honest or not. |
+| Each author keeps its manifests until the closer is beyond doubt. | That day never comes, and an importer's database doubles. |
+| The closing carries a digest of each chain. | The thief signs the true digest over false pages. |
+| Compare only if the revoked admin signed a closing that this device read. | A sleeper reads only later closings, which inherit the pages and the heads. |
+
+So each admin's revocation costs every writer one reading of its own pages, after `done` and spread over
+2 s for each device. The comparison ends before the rewrite begins. At first a failed rewrite began it again,
+each time with a later fork, and an admin forwarded and rewrote without end.
+
+## What follows from the stores
+
+| open hole | why it stays | limit |
+|---|---|---|
+| A stolen admin says that another's move is finished. Two of 5,000 seeds drew it. | Its keys open all that the other's did, and can put it back after any check. Asking for the marker or for a closing would catch only this simulator's thief, who changes one thing at a time. | 1 |
+| A revoked admin's keys sign a manifest, and a stolen writer carries it. | It looks like one that was erased, and refusing those loses saved writes. The writer could delete the document and its blobs anyway. | 1 |
+| A demoted writer passes changes off as queued ones. | The same. `undo` takes them back. | 1 |
+| Papers that no remaining device has. | Nothing can name that device's grants or its pickup. It stops and says so. | 1 |
+| A stolen admin eases a store's terms before another admin joins. | Powers to list and undelete are tried again. A bound that is too low is a store that is staler than declared. | 3 |
+| It moves one device to other homes, twice. | Reporting on every former home was drafted. The thief declares them destroyed, and a device that still waited for those would stall after every honest loss. | 3, 4 |
+
+**A commit that lands after `done`** cannot make it false. Its record was decided first, so the closer either
+has it in its chain, and has emptied that epoch, or has met it as a rival or cut its signer off. A device that
+finds the commit finds the closer's grant in the same look, and saves nothing under it. The object itself is
+a put that was on its way, and holds only keys that open nothing any more. This is reasoning, and no seed has
+shown otherwise.
+
+## Wrong guesses
+
+Both false `done` of the sweep before were the checker's. A forged epoch had given a store another id or
+address, and the checker looked for the thief's own put on the store that the id named.
