@@ -16,7 +16,7 @@ use cranny_format::{
     limits::CHUNK_BYTES_MAX,
     link::Edition,
     manifest::{Fact, LogEntry, Manifest},
-    news::{Board, Digest, Ring},
+    news::{Board, Bulletin, Digest, Ring},
     pickup::{Anchor, Ticket},
 };
 use cranny_protocol::letter::Message;
@@ -55,6 +55,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }),
         19 => parse::<former::Grant>(bytes, drop),
         20 => parse::<former::Welcome>(bytes, drop),
+        21 => parse::<Bulletin>(bytes, drop),
         _ => {}
     }
 });

@@ -16,7 +16,7 @@ use cranny_format::{
     keys::DeviceKeys,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
-    news::Board,
+    news::{Board, Bulletin},
     parity::{Parity, Piece},
     pickup::Share,
 };
@@ -211,7 +211,11 @@ impl Walk {
             }
             Target::Log(place) => loot.learn_entry(&place.open::<LogEntry>(bytes)?),
             Target::Board(place) => loot.learn_digest(&place.open::<Board>(bytes)?.digest),
-            Target::Digest(place) => loot.learn_digest(&place.open(bytes)?),
+            Target::Digest(place) => {
+                let digest = place.open::<Bulletin>(bytes.clone()).map(|bulletin| bulletin.digest);
+                // A relay of format 1 put its digest alone.
+                loot.learn_digest(&digest.or_else(|_| place.open(bytes))?);
+            }
             Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
         }
         Ok(())

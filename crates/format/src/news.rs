@@ -61,7 +61,8 @@ pub struct Board {
     pub rang_ago: Option<Duration>,
     /// If the relay is stopping because the space is quiet, the rings that it has covered.
     pub finished: Option<Bells>,
-    /// Its latest digest, which saves most readers a request.
+    /// The number of its latest digest, and the length of every log. A relay of format 1 puts that
+    /// digest's entries here too.
     pub digest: Digest,
 }
 
@@ -70,6 +71,21 @@ impl Board {
     pub fn is_valid(&self) -> bool {
         self.first <= self.digest.number && self.digest.number < u32::MAX / 2
     }
+}
+
+/// What a relay puts in its lane's next slot: a digest, and when to expect another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// Its relay's wall time.
+    pub time: Duration,
+    /// How long until the next is put, unless this is the last.
+    pub next_in: Option<Duration>,
+    /// As on a [`Board`].
+    pub lag: Option<Duration>,
+    /// As on a [`Board`].
+    pub rang_ago: Option<Duration>,
+    /// The news. Format 1 put this alone in the slot.
+    pub digest: Digest,
 }
 
 /// What a relay found since its previous digest.

@@ -105,8 +105,11 @@ impl Space {
     async fn is_anything_left(&self, epoch: &Epoch) -> Result<bool> {
         let (stratum, earlier) = (&epoch.stratum, epoch.ancestors.iter().rev());
         let markers = earlier.take(EARLIER_EPOCHS_MAX).chain([stratum]).map(|it| it.key.marker());
-        let looks = markers.chain([stratum.key.commit()]);
-        let looks = looks.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
+        // Mostly the epoch is only too new to have its marker.
+        if self.shows(&stratum.homes, stratum.key.commit().name, Need::Quorum).await? {
+            return Ok(true);
+        }
+        let looks = markers.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
         Ok(try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true))
     }
 

@@ -112,7 +112,7 @@ pub(crate) struct Lookout {
 }
 
 impl Lookout {
-    pub(super) fn looked_at(&self) -> Option<Duration> {
+    pub fn looked_at(&self) -> Option<Duration> {
         *self.looked_at.lock()
     }
 }

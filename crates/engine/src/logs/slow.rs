@@ -39,6 +39,14 @@ impl Space {
         Ok(())
     }
 
+    /// Makes looks for grants rare in the newest epoch, for a device that is short of requests.
+    pub(crate) async fn take_long_epoch_lease(&self) -> Result<()> {
+        match self.had_slow_flag(self.top().id(), self.now()) {
+            true => Ok(()),
+            false => self.raise_slow_flag().await,
+        }
+    }
+
     /// Whether this device's flag was up in an epoch by a given moment.
     pub(super) fn had_slow_flag(&self, epoch: EpochId, at: Duration) -> bool {
         self.lookout.slow_flags.lock().get(&epoch).is_some_and(|since| *since <= at)

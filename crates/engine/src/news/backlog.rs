@@ -12,7 +12,11 @@ use std::{
 
 use cranny_format::{keys::Identity, manifest::LogEntry, news::Digest};
 
-use super::{pace::DIGEST_PAUSE, relay::size_of, takeover::Strain};
+use super::{
+    pace::{BOARD_PAUSE, CHECK_PAUSE},
+    relay::size_of,
+    takeover::Strain,
+};
 use crate::{
     Result, Space,
     logs::Log,
@@ -134,7 +138,7 @@ impl Space {
         strain: Strain,
     ) -> Result<()> {
         // What is not there after S was erased, or was never true.
-        let (polled, patience) = (self.now(), 2 * self.staleness() + 2 * DIGEST_PAUSE);
+        let (polled, patience) = (self.now(), 2 * self.staleness() + 2 * BOARD_PAUSE + CHECK_PAUSE);
         let is_vain = |since: Duration| since + patience <= polled;
         let (mut tried, mut count) =
             (BTreeSet::new(), (FIRST_LOGS / strain.slowdown().powi(2)).ceil() as usize);

@@ -16,7 +16,14 @@ use crate::{
 impl Space {
     /// Reads the logs of recent writers, and now and then every log. Outside a small space it
     /// reads every log each time, and seldom. Returns the pause to take.
-    pub(super) async fn watch_logs(&self, listener: &mut Listener) -> Result<Duration> {
+    pub(super) async fn watch_logs(
+        &self,
+        listener: &mut Listener,
+        has_listened: bool,
+    ) -> Result<Duration> {
+        if !has_listened {
+            self.listen(listener).await?;
+        }
         let began = self.now();
         let last = listener.watch_until.is_some_and(|until| began >= until);
         let devices = self.with(State::headcount);
@@ -27,10 +34,9 @@ impl Space {
             }
         } else {
             self.hold_epoch().await?;
-            let mut hot = self.hot_logs(listener, HOT_FOR[0]);
-            let drained = self.with(|state| state.drained_epochs(listener.drained));
-            hot.retain(|(epoch, _)| !drained.contains(epoch));
-            self.scan(hot, Need::Peek(self.reach.turn())).await?;
+            let hot = self.hot_logs(&listener.named, HOT_FOR[0], listener.drained);
+            self.scan(hot.into_iter().map(|(log, _)| log).collect(), Need::Peek(self.reach.turn()))
+                .await?;
         }
         Ok(if is_large {
             own_sweep_pause(devices, self.news_delay() + pace::tail(self.reach.mean_latency()) / 2)

@@ -1,24 +1,32 @@
 //! Following the relays.
 //!
 //! A relay can delay news but not forge it: a digest holds entries signed by their authors. The two
-//! lanes are independent, so one relay that omits a writer hides nothing.
+//! lanes are independent. A reader takes its entries from one, and holds them against the other's list
+//! of logs, so one relay that omits a writer hides nothing.
 
 use std::time::Duration;
 
-use cranny_format::news::{Bells, Digest};
+use cranny_format::news::{Bells, Digest, LANES};
 use futures::future::join_all;
+use rand::RngExt;
 
 use super::{
     Listener,
     backlog::Backlog,
-    lane::{Lane, Venues},
-    pace::{self, DIGEST_PAUSE, Route},
-    takeover::Vacancy,
+    lane::{Lane, Posting, Venues},
+    pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE, Route},
+    stream::{BULLETINS_AT_ONCE, EAGER, Effort, SPARING, Series, Stream},
+    takeover::{Strain, Vacancy},
 };
-use crate::{Result, Space, state::State};
+use crate::{Result, Space, Urgency, state::State};
+
+/// A look for grants lasts as long as the slowest of its requests, about this many times their mean.
+const LOOK_ROUND_TRIPS: u32 = 5;
+/// How many of the latest missed bulletins are fetched first. Mostly they hold all that is lacking.
+const MISSED_AT_FIRST: u32 = 3;
 
 impl Space {
-    /// Reads both lanes once, and relays for a term if one is vacant. Returns the pause to take.
+    /// Reads what the lanes have brought, and relays for a term if one is vacant. Returns the pause to take.
     pub(super) async fn follow_relays(&self, listener: &mut Listener) -> Result<Duration> {
         let began = self.now();
         let Some(venues) = self.venues(listener) else { return Ok(DIGEST_PAUSE) };
@@ -26,21 +34,24 @@ impl Space {
         let now = self.now();
         let took = now - listener.due.take().unwrap_or(began).min(began);
         listener.strain.note(took.saturating_sub(self.reach.lease_length() / 2));
+        let had_failed = std::mem::replace(&mut listener.has_failed, read.is_err());
         read?;
 
-        let all_alive = listener.lanes.iter().all(|lane| lane.is_alive(now));
+        let flows = listener.stream.as_ref().is_some_and(Stream::flows);
+        let all_alive =
+            listener.lanes.iter().all(|lane| lane.is_alive(now) || flows && lane.was_heard());
         let bells = if all_alive { Bells::new() } else { self.listen(listener).await? };
         // A joiner that the relays have left short must still look for grants, and take over.
         let mut covered = Ok(());
         if listener.backlog.is_newer_than(began) {
             let proven = |lane: &Lane| match lane.is_settled(&bells) {
                 true => Some(began.saturating_sub(self.staleness())),
-                false => lane.covers(),
+                false => lane.covers,
             };
             if let Some(moment) = listener.lanes.iter().filter_map(proven).max()
                 && (self.is_caught_up() || listener.backlog.is_empty())
             {
-                covered = self.mark_covered(moment);
+                covered = self.note_swept(listener, moment + self.staleness());
             }
         }
         if covered.is_ok()
@@ -48,29 +59,39 @@ impl Space {
             && listener.lanes.iter().all(|lane| lane.is_settled(&bells))
         {
             listener.bells = listener.lanes[0].finished.clone().unwrap_or_default();
-            listener.watch_until = None;
-            return Ok(DIGEST_PAUSE);
+            (listener.watch_until, listener.stream) = (None, None);
+            return Ok(BOARD_PAUSE);
         }
 
-        // A long lease makes this device slow to replace a relay, and must not make it slow to look.
-        let pause = pace::relay_patience(self.staleness()) - DIGEST_PAUSE;
-        let overdue = |lane: &Lane| lane.is_silent(now, pause);
-        if listener.lanes.iter().all(overdue) || !self.with(|state| state.standing.is_clean()) {
-            // The relays may have moved on to a new epoch.
+        if self.may_have_moved_on(listener, now) {
             self.recheck_epoch().await?;
         }
-        let mut due = began + DIGEST_PAUSE;
+        // Under overload, polls that bring no bulletin come more rarely.
+        let pause = if self.is_at_ease(listener.strain) { DIGEST_PAUSE } else { BOARD_PAUSE };
+        let flowing = listener.stream.as_ref().filter(|stream| flows && stream.stalls == 0);
+        let mut due = flowing.map_or(began + pause, |stream| stream.due);
+        let age_max = pace::guarded_age_max(self.reach.mean_latency());
         if self.route() == Route::Guarded {
-            match listener.lanes.iter().filter_map(Lane::on_time_until).max() {
+            let kept = listener.lanes.iter().filter_map(|lane| lane.keeps_up_until);
+            match kept.chain(self.reader.covered().map(|covered| covered + age_max)).max() {
                 Some(until) if now < until => due = due.min(until),
                 _ => self.sweep_for_want_of_relays(listener).await?,
             }
+        }
+        let is_behind = self.reader.covered().is_some_and(|at| at + pace::RECOVERED_AGE_MAX < now);
+        let is_cheap = self.with(State::headcount) <= pace::SWEEPING_DEVICES_MAX;
+        if (had_failed || took > CHECK_PAUSE) && is_behind && is_cheap && !self.is_hard_pressed() {
+            self.sweep_for_want_of_relays(listener).await?;
         }
         let is_any_alive = listener.lanes.iter().any(|lane| lane.is_alive(now));
         for (index, lane) in (0..).zip(&mut listener.lanes) {
             if lane.is_alive(now) || lane.is_settled(&bells) {
                 lane.vacancy = None;
                 due = due.min(lane.alive_until.filter(|until| *until > now).unwrap_or(due));
+                continue;
+            }
+            if !lane.is_known_silent() {
+                due = if flows { due } else { now };
                 continue;
             }
             let draw = || Vacancy::new(now, self.draw_turn(index, is_any_alive));
@@ -85,6 +106,24 @@ impl Space {
             due = due.min(turn);
         }
         covered.map(|()| due.saturating_sub(began))
+    }
+
+    /// Whether the relays may be publishing under keys that this device has yet to look for.
+    fn may_have_moved_on(&self, listener: &Listener, now: Duration) -> bool {
+        // A long lease makes this device slow to replace a relay, and must not make it slow to look.
+        let pause = pace::relay_patience(self.staleness(), Duration::ZERO);
+        let is_silent = listener.lanes.iter().all(|lane| lane.is_silent(now, pause));
+        let flows = listener.stream.as_ref().is_some_and(Stream::flows);
+        let has_stalled = listener.stream.as_ref().is_some_and(|stream| stream.stalls > 0);
+        let (is_clean, has_written) = self.with(|state| {
+            let heard = state.chains.heard.get(&self.me);
+            (state.standing.is_clean(), heard.is_some_and(|at| now < *at + pace::HOT_FOR[1]))
+        });
+        // A writer's saves wait for the new keys. Others hear of them when the bulletins stop.
+        let is_urgent = has_stalled || !is_clean && has_written;
+        let is_due = self.lookout.looked_at().is_none_or(|at| at + BOARD_PAUSE <= now);
+        is_urgent && self.is_at_ease(listener.strain)
+            || is_due && (is_urgent || is_silent || !is_clean && !flows)
     }
 
     /// Reads every log, unless this device has just done so. Under overload it does so more rarely.
@@ -110,46 +149,211 @@ impl Space {
 
     /// Takes in what the relays have published since the previous poll.
     async fn read_lanes(&self, venues: &Venues, listener: &mut Listener) -> Result<()> {
-        let Listener { lanes, backlog, strain, .. } = listener;
         let began = self.now();
         self.reach.hold_lease().await?;
-        // Accepting needs the epoch lease, and should not have to wait for a look after the boards.
-        let lease = self.hold_epoch_for(self.reach.patience());
-        tokio::join!(biased; self.read_both_boards(venues, lanes, backlog), lease).0?;
+        // Accepting needs the epoch lease, and should not have to wait for a look after the bulletins.
+        let margin = self.reach.patience().max(LOOK_ROUND_TRIPS * self.reach.mean_latency());
+        let space = self.clone();
+        self.reach
+            .spawn(Urgency::News.over(async move { drop(space.hold_epoch_for(margin).await) }));
+        let read = self.read_while_flowing(venues, listener).await;
+        // What has come is accepted even if a board could not be read.
+        self.accept_held(&mut listener.backlog).await?;
+        read?;
+        if !listener.stream.as_ref().is_some_and(Stream::flows) {
+            self.read_without_stream(venues, listener, began).await?;
+        }
+        if listener.stream.as_ref().is_some_and(|stream| stream.flows() && stream.has_holes()) {
+            return Ok(());
+        }
+        // Mostly a later bulletin brings what is missing, so a first miss costs no request.
+        let reported =
+            if self.is_caught_up() { began.saturating_sub(DIGEST_PAUSE) } else { Duration::MAX };
+        self.fetch_lacking(&mut listener.backlog, reported, listener.strain).await
+    }
+
+    /// Reads the bulletins that are due and, if those have been coming, the boards that are.
+    async fn read_while_flowing(&self, venues: &Venues, listener: &mut Listener) -> Result<()> {
+        let Listener { lanes, backlog, strain, stream, .. } = listener;
+        let is_revoked = |relay| self.with(|state| state.standing.revoked.contains(&relay));
+        stream.take_if(|it| {
+            it.has_ended || lanes[usize::from(it.series.lane)].relay.is_some_and(is_revoked)
+        });
+        let Some(stream) = stream else { return Ok(()) };
+        let (now, flows, unbroken_from) = (self.now(), stream.flows(), stream.unbroken_from);
+        let (own, check_pause) = (stream.series.lane, pace::check_pause(self.reach.mean_latency()));
+        let reads = (0..).zip(lanes).map(|(index, lane)| (index, lane, None));
+        let mut reads = Vec::from_iter(reads);
+        reads[usize::from(own)].2 = Some(stream);
+        let reads = reads.into_iter().map(async |(index, lane, stream): (u8, &mut Lane, _)| {
+            let is_checked = index != own || !lane.is_listed_up_to(unbroken_from);
+            let mut digests = Vec::new();
+            if let Some(stream) = stream {
+                digests = self.read_bulletins(venues, (stream, lane), *strain).await;
+            }
+            let posting = match flows && is_checked && lane.is_check_due(now, check_pause) {
+                true => self.read_lane(venues, index, lane).await,
+                false => Ok(None),
+            };
+            (index, lane, digests, posting)
+        });
+        let mut result = Ok(());
+        for (index, lane, digests, posting) in join_all(reads).await {
+            // No other bulletin will bring what these only list.
+            self.hold(backlog, digests, now.saturating_sub(BOARD_PAUSE));
+            if lane.parked.as_ref().is_some_and(|(_, since)| *since + check_pause <= now) {
+                self.unpark(backlog, lane);
+            }
+            match posting {
+                Ok(Some(posting)) if index != own && lane.finished.is_none() => {
+                    self.unpark(backlog, lane);
+                    lane.parked = Some((posting.digest, now));
+                }
+                Ok(posting) => self.take_posting(backlog, lane, posting),
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Reads a stream's bulletins, and notes what they say of its lane.
+    async fn read_bulletins(
+        &self,
+        venues: &Venues,
+        (stream, lane): (&mut Stream, &mut Lane),
+        strain: Strain,
+    ) -> Vec<Digest> {
+        let deliveries = self.read_stream(venues, stream, self.effort(strain)).await;
+        if let Some(last) = deliveries.last().filter(|_| stream.stalls == 0) {
+            let behind = self.now().saturating_sub(stream.due);
+            let age_max = self.staleness() + 2 * stream.period + behind;
+            self.note_bulletin(
+                lane,
+                last,
+                (stream.period, age_max),
+                !stream.has_holes() && lane.is_listed_up_to(stream.unbroken_from),
+            );
+        }
+        deliveries.into_iter().map(|delivery| delivery.bulletin.digest).collect()
+    }
+
+    /// Reads both boards, and the bulletins that hold what they list.
+    async fn read_without_stream(
+        &self,
+        venues: &Venues,
+        listener: &mut Listener,
+        began: Duration,
+    ) -> Result<()> {
+        let Listener { lanes, backlog, strain, stream, .. } = listener;
+        lanes.iter_mut().for_each(|lane| self.unpark(backlog, lane));
+        self.read_both_boards(venues, lanes, backlog).await?;
         // A store that was stale once need not be again, and the next poll is far off.
         if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.wall())) {
             self.read_both_boards(venues, lanes, backlog).await?;
         }
-        // Both lanes bring the same entries, so what one's missed digests held is often at hand.
-        let patience = self.reach.lease_length() + strain.grace();
-        for (index, lane) in (0..).zip(lanes) {
-            if self.with(|state| backlog.is_whole(state)) {
-                lane.skip_to_latest();
-            } else {
-                self.accept_held(backlog).await?;
-            }
-            self.hold(backlog, self.read_missed(venues, (index, lane), patience).await);
+        if let Some(new) = self.choose_stream(lanes, stream.as_ref()) {
+            let (lane, now) = (&mut lanes[usize::from(new.series.lane)], self.now());
+            let missed = lane.missed(1, MISSED_AT_FIRST);
+            let missed = if self.with(|state| backlog.is_whole(state)) { 0..0 } else { missed };
+            let missed = self.read_missed(venues, new.series, missed, self.effort(*strain));
+            let latest = self.read_bulletins(venues, (stream.insert(new), lane), *strain);
+            let (latest, missed) = tokio::join!(biased; latest, missed);
+            self.hold(backlog, missed.chain(latest), now);
         }
-        self.accept_held(backlog).await?;
-        // Mostly the other lane brings what is missing, so a first miss costs no request.
-        let reported = if self.is_caught_up() { began } else { Duration::MAX };
-        self.fetch_lacking(backlog, reported, *strain).await
+        stream.take_if(|it| !lanes[usize::from(it.series.lane)].is_alive(self.now()));
+        // Both lanes bring the same entries, so what one's missed bulletins held is often at hand.
+        for (earlier, count) in [(0, MISSED_AT_FIRST), (MISSED_AT_FIRST, BACKLOG_MAX)] {
+            for (index, lane) in (0..).zip(&*lanes) {
+                let numbers = lane.missed(earlier, count);
+                let is_lacking = !numbers.is_empty() && !self.with(|state| backlog.is_whole(state));
+                if let Some(term) = lane.term.filter(|_| is_lacking) {
+                    self.accept_held(backlog).await?;
+                    let (series, mut effort) = (Series { lane: index, term }, self.effort(*strain));
+                    // Older ones are past being stale.
+                    if earlier > 0 {
+                        (effort.tries, effort.is_wide) = (SPARING, false);
+                    }
+                    let digests = self.read_missed(venues, series, numbers, effort).await;
+                    self.hold(backlog, digests, self.now());
+                }
+            }
+        }
+        lanes.iter_mut().for_each(|lane| lane.skip_to(lane.latest));
+        self.accept_held(backlog).await
     }
 
-    /// Reads each lane's board. A digest that arrives is kept even if the other lane's fails.
+    /// A stream to read in place of `old`, if that is not the best to be had.
+    fn choose_stream(&self, lanes: &[Lane], old: Option<&Stream>) -> Option<Stream> {
+        let (now, mut rng) = (self.now(), self.rng());
+        let favourite = old.map_or_else(|| rng.random_range(0..LANES), |it| it.series.lane);
+        let live = (0..).zip(lanes).filter(|(_, lane)| lane.is_publishing(now));
+        let head_start = |index| if index == favourite { BOARD_PAUSE.as_secs() } else { 0 };
+        let (index, lane) =
+            live.max_by_key(|(index, lane)| lane.latest_time.saturating_add(head_start(*index)))?;
+        let series = Series { lane: index, term: lane.term? };
+        // A bulletin that its own board has left far behind is lost.
+        let is_kept = |it: &Stream| {
+            it.series == series
+                && lane.latest < it.next + BULLETINS_AT_ONCE
+                && (it.stalls < 2 || lane.latest <= it.next + 1)
+        };
+        let new = Stream::new(series, lane.epoch, lane.latest, now, rng.random());
+        (!old.is_some_and(is_kept)).then_some(new)
+    }
+
+    /// Reads each lane's board. One that arrives is kept even if the other lane's fails.
     async fn read_both_boards(
         &self,
         venues: &Venues,
         lanes: &mut [Lane],
         backlog: &mut Backlog,
     ) -> Result<()> {
-        let reads = (0..).zip(lanes).map(|(index, lane)| self.read_lane(venues, index, lane));
-        let kept = |read: Result<_>| read.map(|digest| self.hold(backlog, digest));
-        Vec::from_iter(join_all(reads).await.into_iter().map(kept)).into_iter().collect()
+        let reads = (0..).zip(&mut *lanes).map(|(index, lane)| self.read_lane(venues, index, lane));
+        let mut result = Ok(());
+        for (posting, lane) in join_all(reads).await.into_iter().zip(lanes) {
+            result = result.and(posting.map(|it| self.take_posting(backlog, lane, it)));
+        }
+        result
     }
 
-    fn hold(&self, backlog: &mut Backlog, digests: impl IntoIterator<Item = Digest>) {
-        let now = self.now();
-        self.with(|state| digests.into_iter().for_each(|digest| backlog.add(state, digest, now)));
+    fn take_posting(&self, backlog: &mut Backlog, lane: &mut Lane, posting: Option<Posting>) {
+        if let Some(Posting { digest, covers }) = posting {
+            lane.note_listed(&digest);
+            lane.covers = lane.covers.max(covers);
+            self.hold(backlog, [digest], self.now());
+        }
+    }
+
+    /// Wants whatever a list that was kept back has, and the stream has not brought.
+    fn unpark(&self, backlog: &mut Backlog, lane: &mut Lane) {
+        if let Some((digest, since)) = lane.parked.take() {
+            lane.note_listed(&digest);
+            lane.skip_to(digest.number);
+            self.hold(backlog, [digest], since);
+        }
+    }
+
+    /// Whether there is room for requests that only shorten the wait.
+    fn is_at_ease(&self, strain: Strain) -> bool {
+        strain.is_slight() && !self.is_hard_pressed()
+    }
+
+    /// How hard to try for a bulletin. Under overload, repeats would only add to it.
+    fn effort(&self, strain: Strain) -> Effort {
+        let patience = self.reach.lease_length() + strain.grace();
+        let is_far = pace::bulletin_pause(self.reach.mean_latency()) > DIGEST_PAUSE;
+        let is_at_ease = self.is_at_ease(strain);
+        let tries = if is_at_ease && !is_far { EAGER } else { SPARING };
+        Effort { tries, patience, is_wide: is_far && !self.is_hard_pressed() }
+    }
+
+    /// Adds digests to the backlog, as if reported at `since`.
+    fn hold(
+        &self,
+        backlog: &mut Backlog,
+        digests: impl IntoIterator<Item = Digest>,
+        since: Duration,
+    ) {
+        self.with(|state| digests.into_iter().for_each(|digest| backlog.add(state, digest, since)));
     }
 }

@@ -1,26 +1,20 @@
-//! Reading one relay's board and digests.
+//! Reading one relay's board, and the bulletins that this device has missed.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use cranny_format::{
-    Hash,
+    DeviceId, Hash,
     epoch::{EpochId, Stratum},
-    limits::RECORD_BYTES_MAX,
-    news::{Bells, Board, DIGEST_SLOTS, Digest},
+    news::{Bells, Board, Digest},
 };
 use futures::future::try_join_all;
 
 use super::{
-    pace::{self, BACKLOG_MAX, DIGEST_PAUSE},
+    pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE},
+    stream::{BULLETINS_AT_ONCE, Delivery, Effort, Series},
     takeover::Vacancy,
 };
 use crate::{Error, Result, Space, Traffic, reach::Need, tasks::concurrently};
-
-/// How many missed digests are fetched together.
-const DIGESTS_AT_ONCE: usize = 8;
-
-/// How many stores are asked for a missed digest, in each epoch that it may be in.
-const DIGEST_TRIES: usize = 2;
 
 /// Far more than the terms whose boards three stores can serve at one time.
 const TERMS_REMEMBERED: usize = 32;
@@ -34,7 +28,7 @@ pub(super) struct Venues {
 
 impl Venues {
     /// The current epoch, and then the former ones from `lowest` up.
-    fn down_to(&self, lowest: EpochId) -> impl Iterator<Item = &Stratum> {
+    pub fn down_to(&self, lowest: EpochId) -> impl Iterator<Item = &Stratum> {
         let former = self.former.iter().filter(move |stratum| stratum.id >= lowest);
         [&self.current].into_iter().chain(former).map(Arc::as_ref)
     }
@@ -44,19 +38,21 @@ impl Venues {
 #[derive(Default)]
 pub(super) struct Lane {
     /// The epoch of the latest board.
-    epoch: EpochId,
-    /// The relay's term, and the next digest that this device lacks of it.
-    term: Option<Hash>,
+    pub epoch: EpochId,
+    pub relay: Option<DeviceId>,
+    pub term: Option<Hash>,
+    /// The latest board's digest number.
+    pub latest: u32,
+    /// The first of the term's bulletins that this device has neither read nor done without.
     next: u32,
-    /// Whether this device has read a complete digest of the term.
-    anchored: bool,
-    /// Whether the previous poll left a digest unread.
-    is_stuck: bool,
-    /// The latest board's digest number, and whether that digest is complete.
-    latest: u32,
-    latest_is_complete: bool,
-    /// The wall time on the latest board that showed a relay at work.
-    latest_time: u64,
+    /// The number of the latest bulletin that its stream has brought.
+    streamed: Option<u32>,
+    /// The number of the latest board whose list of logs is in the backlog.
+    listed: Option<u32>,
+    /// A list that is kept back while the other lane's bulletins may still bring its entries, and since when.
+    pub parked: Option<(Digest, Duration)>,
+    /// The wall time on the latest board or bulletin that showed a relay at work.
+    pub latest_time: u64,
     /// The terms that were followed before, each with its latest digest number. Stores can be left
     /// with the last boards of different relays, and going back and forth between those is no news.
     earlier: VecDeque<(Hash, u32)>,
@@ -66,10 +62,12 @@ pub(super) struct Lane {
     heard_at: Option<Duration>,
     /// When its relay counts as gone, unless the board changes.
     pub alive_until: Option<Duration>,
-    /// How long before the latest board its relay's latest complete sweep began.
-    lag: Option<Duration>,
-    /// What the latest board proves read, once its digests are.
-    covers: Option<Duration>,
+    /// Whether its relay has read every log once.
+    has_swept: bool,
+    /// The moment before which its relay has reported everything, in what the backlog has taken in.
+    pub covers: Option<Duration>,
+    /// Until then its bulletins show that it keeps up with the logs.
+    pub keeps_up_until: Option<Duration>,
     /// The bell values that a relay covered in full before it stopped.
     pub finished: Option<Bells>,
     /// Set while the lane has no relay and needs one.
@@ -86,15 +84,29 @@ impl Lane {
         self.alive_until.is_some_and(|until| now < until)
     }
 
-    /// When its next board counts as overdue, if its relay is at work and keeps up with the logs.
-    pub fn on_time_until(&self) -> Option<Duration> {
-        let keeps_up = self.lag.is_some_and(|lag| lag <= pace::LAG_MAX);
-        Some(self.heard_at.filter(|_| keeps_up)? + pace::BOARD_OVERDUE)
+    /// Whether its board was new when it was last asked for.
+    pub fn was_heard(&self) -> bool {
+        self.heard_at.is_some() && self.heard_at >= self.asked_at
+    }
+
+    /// Whether its board has been asked for since its relay's time ran out.
+    pub fn is_known_silent(&self) -> bool {
+        self.asked_at.is_some() && self.asked_at >= self.alive_until
+    }
+
+    /// Whether its relay puts bulletins, as far as this device knows.
+    pub fn is_publishing(&self, now: Duration) -> bool {
+        self.is_alive(now) && self.has_swept
+    }
+
+    /// Whether its board is to be read although another lane's bulletins are coming.
+    pub fn is_check_due(&self, now: Duration, pause: Duration) -> bool {
+        !self.is_alive(now) && !self.was_heard() || self.asked_at.is_none_or(|at| at + pause <= now)
     }
 
     /// Whether its relay is at work and, by the wall clock, has put a board since the latest one.
     pub fn is_outdated(&self, now: Duration, wall: u64) -> bool {
-        self.is_alive(now) && wall.saturating_sub(self.latest_time) > DIGEST_PAUSE.as_secs()
+        self.is_alive(now) && wall.saturating_sub(self.latest_time) > BOARD_PAUSE.as_secs()
     }
 
     /// The term and digest number of the latest board.
@@ -102,51 +114,70 @@ impl Lane {
         Some((self.term?, self.latest))
     }
 
-    /// The moment before which the relay has reported everything, if its digests have been read.
-    pub fn covers(&self) -> Option<Duration> {
-        self.covers.filter(|_| self.is_read())
-    }
-
     /// Whether its relay stopped with nothing left to find, given what the bell now says.
     pub fn is_settled(&self, bells: &Bells) -> bool {
         let covered = |finished: &Bells| {
             bells.iter().all(|(store, value)| finished.get(store) == Some(value))
         };
-        self.is_read() && !bells.is_empty() && self.finished.as_ref().is_some_and(covered)
+        self.listed == Some(self.latest)
+            && !bells.is_empty()
+            && self.finished.as_ref().is_some_and(covered)
     }
 
-    /// Passes over the missed digests if the latest one lists every log. The caller has checked
-    /// that it lacks nothing that is listed.
-    pub fn skip_to_latest(&mut self) {
-        if self.latest_is_complete {
-            (self.next, self.anchored, self.is_stuck) = (self.latest + 1, true, false);
+    /// Whether a board has listed all that came before bulletin `number`.
+    pub fn is_listed_up_to(&self, number: u32) -> bool {
+        self.listed.is_some_and(|listed| listed + 1 >= number)
+    }
+
+    /// Notes that a board's digest has gone into the backlog.
+    pub fn note_listed(&mut self, digest: &Digest) {
+        if digest.complete && self.term == Some(digest.term) {
+            self.listed = self.listed.max(Some(digest.number));
         }
     }
 
-    fn is_read(&self) -> bool {
-        self.anchored && self.next > self.latest
+    /// Takes up to `count` of the latest bulletins that have been missed. `earlier` are those taken before.
+    pub fn missed(&self, earlier: u32, count: u32) -> Range<u32> {
+        let end = (self.latest + 1).saturating_sub(earlier);
+        self.next.max(end.saturating_sub(count))..end
     }
 
-    /// Moves past a digest that has been read, if no earlier one is still awaited.
-    fn pass(&mut self, number: u32, complete: bool) {
-        // A missing digest may only be stale, so it is given one more poll before it is skipped.
-        if number == self.next || complete && number > self.next && self.is_stuck {
-            self.next = number.saturating_add(1);
-            self.anchored |= complete;
-        }
+    /// Does without whichever bulletins up to `number` are still unread.
+    pub fn skip_to(&mut self, number: u32) {
+        self.next = self.next.max(number.min(self.latest) + 1);
     }
 }
 
+/// What a lane's board has brought.
+pub(super) struct Posting {
+    pub digest: Digest,
+    /// What it proves read, once its logs are.
+    pub covers: Option<Duration>,
+}
+
+/// When something was put at the earliest, if it is at most `bound` old and is dated `time`. A clock
+/// that is wrong by more than that is passed over.
+pub(super) fn put_after(
+    now: Duration,
+    wall: Duration,
+    time: Duration,
+    bound: Duration,
+) -> Duration {
+    now.saturating_sub(wall.checked_sub(time).map_or(bound, |age| age.min(bound)))
+}
+
 impl Space {
-    /// Reads a lane's board, and returns its digest if that is new.
+    /// Reads a lane's board, and returns what it brings if it is new.
     pub(super) async fn read_lane(
         &self,
         venues: &Venues,
         index: u8,
         lane: &mut Lane,
-    ) -> Result<Option<Digest>> {
+    ) -> Result<Option<Posting>> {
         let (sent, staleness) = (self.now(), self.staleness());
-        let patience = pace::relay_patience(self.news_delay());
+        let patience =
+            pace::relay_patience(self.news_delay(), BOARD_PAUSE).max(CHECK_PAUSE + DIGEST_PAUSE);
+        let check_pause = pace::check_pause(self.reach.mean_latency());
         // One store will do while the relay is on time. Before judging it gone, ask more.
         let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
         let reads = venues.down_to(lane.epoch).map(|stratum| async move {
@@ -166,69 +197,99 @@ impl Space {
         let rank = |(epoch, board): &(EpochId, Board)| (*epoch, board.time, board.digest.number);
         let Some((epoch, board)) = boards.filter(is_news).max_by_key(rank) else { return Ok(None) };
         lane.epoch = epoch;
-        let Board { first, lag, time, rang_ago, finished, digest, .. } = board;
+        let Board { relay, first, lag, time, rang_ago, finished, digest, .. } = board;
         lane.earlier.extend(lane.latest().filter(|(term, _)| *term != digest.term));
         lane.earlier.drain(..lane.earlier.len().saturating_sub(TERMS_REMEMBERED));
         // Another term's board that is no later than one already seen is a leftover, or comes from a
         // slow clock. Only that term's next board shows which.
         let is_leftover = lane.term != Some(digest.term) && time <= lane.latest_time;
         lane.latest_time = if is_leftover { lane.latest_time } else { time };
-        if lane.term.replace(digest.term) != Some(digest.term)
-            || digest.number.saturating_sub(lane.next) > BACKLOG_MAX
-        {
-            lane.next = first.max(digest.number.saturating_sub(BACKLOG_MAX));
-            lane.anchored = false;
+        if lane.term.replace(digest.term) != Some(digest.term) {
+            (lane.next, lane.streamed, lane.listed) = (first, None, None);
         }
-        (lane.latest, lane.latest_is_complete) = (digest.number, digest.complete);
+        lane.next = lane.next.max(digest.number.saturating_sub(BACKLOG_MAX));
+        (lane.relay, lane.latest) = (Some(relay), digest.number);
         // What a relay covered in another epoch says nothing of this one's bell.
         lane.finished = finished.map(|bells| {
             Bells::from_iter(bells.into_iter().filter(|_| epoch == venues.current.id))
         });
-        if digest.number == lane.next {
-            lane.pass(digest.number, digest.complete);
-        }
-        if is_leftover {
-            lane.covers = None;
-            return Ok(Some(digest));
+        // One that went with a bulletin that has been read says nothing more of its relay.
+        if is_leftover || Some(digest.number) <= lane.streamed && lane.finished.is_none() {
+            return Ok(Some(Posting { digest, covers: None }));
         }
         // With no recent look to date the board by, the wall clock gives a hint.
-        let asked_before = asked_before.filter(|at| sent < *at + patience + DIGEST_PAUSE);
+        let asked_before = asked_before.filter(|at| sent < *at + patience + check_pause);
         let recent = asked_before.is_some() || self.wall().abs_diff(time) <= patience.as_secs();
-        let put_after = asked_before
+        let (now, wall) = (self.now(), self.clock().wall());
+        let earliest = asked_before
             .unwrap_or(sent.saturating_sub(patience))
-            .saturating_sub(staleness + DIGEST_PAUSE);
-        lane.heard_at = (recent && lane.finished.is_none()).then(|| self.now());
-        (lane.alive_until, lane.lag) = (lane.heard_at.map(|at| at + patience), lag);
-        lane.covers = lag
-            .filter(|_| recent)
+            .saturating_sub(staleness + BOARD_PAUSE);
+        let put_after = put_after(now, wall, Duration::from_secs(time), now - earliest);
+        lane.heard_at = (recent && lane.finished.is_none()).then_some(now);
+        (lane.alive_until, lane.has_swept) = (lane.heard_at.map(|at| at + patience), lag.is_some());
+        let covers = lag
+            .filter(|_| recent && digest.complete)
             .map(|lag| put_after.saturating_sub(lag).saturating_sub(staleness));
         // Even a board that comes late shows that someone is at work.
         lane.vacancy = None;
-
-        if let Some(ago) = rang_ago.filter(|_| asked_before.is_some() && lane.covers.is_some()) {
-            let rang = Some((epoch, put_after.saturating_sub(ago)));
-            self.news.with(|tidings| tidings.rang = tidings.rang.max(rang));
-        }
-        Ok(Some(digest))
+        // A writer relies on this to put without a ring, so no wall clock may date it.
+        self.note_relays_ring(epoch, earliest, rang_ago.filter(|_| asked_before.is_some()));
+        Ok(Some(Posting { digest, covers }))
     }
 
-    /// Fetches the digests before the board's that this device lacks, waiting `patience` for each.
+    /// Takes a bulletin as a sign of its relay's life. It was put at most `age_max` ago, and `is_whole`
+    /// says that nothing before it is missing from the backlog.
+    pub(super) fn note_bulletin(
+        &self,
+        lane: &mut Lane,
+        delivery: &Delivery,
+        (period, age_max): (Duration, Duration),
+        is_whole: bool,
+    ) {
+        let (bulletin, now) = (&delivery.bulletin, self.now());
+        let number = bulletin.digest.number;
+        if lane.term != Some(bulletin.digest.term) || lane.finished.is_some() {
+            return;
+        }
+        if lane.streamed.replace(number).is_some() {
+            lane.next = lane.next.max(number + 1);
+        }
+        // The one that went with the board is no later a sign than that.
+        if number <= lane.latest {
+            return;
+        }
+        lane.latest_time = bulletin.time.as_secs();
+        let patience = pace::relay_patience(self.news_delay(), period).max(CHECK_PAUSE);
+        (lane.heard_at, lane.alive_until, lane.vacancy) = (Some(now), Some(now + patience), None);
+        let put_after = put_after(now, self.clock().wall(), bulletin.time, age_max);
+        let [age_kept, lag_kept] = pace::keeping_up(self.reach.mean_latency());
+        let keeps_up = bulletin.lag.is_some_and(|lag| lag <= lag_kept);
+        lane.keeps_up_until = keeps_up.then_some(put_after + age_kept);
+        let swept_at = bulletin.lag.filter(|_| is_whole).map(|lag| put_after.saturating_sub(lag));
+        lane.covers = lane.covers.max(swept_at.map(|at| at.saturating_sub(self.staleness())));
+        // A writer relies on this to put without a ring, so both clocks must say that it is recent.
+        let agrees = self.clock().wall().checked_sub(bulletin.time).is_some_and(|it| it <= age_max);
+        let rang_ago = bulletin.rang_ago.filter(|_| agrees);
+        self.note_relays_ring(delivery.epoch, now.saturating_sub(age_max), rang_ago);
+    }
+
+    fn note_relays_ring(&self, epoch: EpochId, put_after: Duration, ago: Option<Duration>) {
+        let rang = ago.map(|ago| (epoch, put_after.saturating_sub(ago)));
+        self.news.with(|tidings| tidings.rang = tidings.rang.max(rang));
+    }
+
+    /// Fetches some bulletins that this device has missed.
     pub(super) async fn read_missed(
         &self,
         venues: &Venues,
-        (index, lane): (u8, &mut Lane),
-        patience: Duration,
-    ) -> Vec<Digest> {
-        let Some(term) = lane.term else { return Vec::new() };
-        let reads = (lane.next..lane.latest)
-            .map(|number| self.read_digest(venues, index, (term, number), patience));
-        let mut digests =
-            Vec::from_iter(concurrently(DIGESTS_AT_ONCE, reads).await.into_iter().flatten());
-        digests.sort_by_key(|digest| digest.number);
-        digests.iter().for_each(|digest| lane.pass(digest.number, digest.complete));
-        lane.pass(lane.latest, lane.latest_is_complete);
-        lane.is_stuck = lane.next <= lane.latest;
-        digests
+        series: Series,
+        numbers: Range<u32>,
+        effort: Effort,
+    ) -> impl Iterator<Item = Digest> + use<> {
+        let reads = numbers
+            .map(|number| self.read_bulletin(venues, EpochId::default(), (series, number), effort));
+        let deliveries = concurrently(BULLETINS_AT_ONCE as usize, reads).await;
+        deliveries.into_iter().flatten().map(|delivery| delivery.bulletin.digest)
     }
 
     /// The boards that the stores show for a lane, less those of revoked relays.
@@ -244,34 +305,5 @@ impl Space {
             self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?.values;
         self.with(|state| boards.retain(|board| !state.standing.revoked.contains(&board.relay)));
         Ok(boards)
-    }
-
-    /// A slot may still show the digest from one lap before, so a second store is tried too. One that
-    /// is silent is passed over: the reader sees no other news while it waits here.
-    async fn read_digest(
-        &self,
-        venues: &Venues,
-        lane: u8,
-        (term, number): (Hash, u32),
-        patience: Duration,
-    ) -> Option<Digest> {
-        for stratum in venues.down_to(EpochId::default()) {
-            let place = stratum.key.digest(lane, number % DIGEST_SLOTS);
-            let ask = async |store| {
-                let bytes = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control);
-                let digest = bytes.await?.and_then(|bytes| place.open::<Digest>(bytes).ok());
-                Ok(digest.filter(|digest| (digest.term, digest.number) == (term, number)))
-            };
-            let mut homes = stratum.homes.clone();
-            for _ in 0..DIGEST_TRIES {
-                let survey = self.reach.survey(&homes, Need::One, &ask);
-                let Some(mut survey) = self.clock().timeout(patience, survey).await else { break };
-                if let Some((_, digest)) = survey.found.pop() {
-                    return Some(digest);
-                }
-                homes.retain(|home| !survey.lacking.contains(home));
-            }
-        }
-        None
     }
 }

@@ -7,11 +7,15 @@
 
 mod backlog;
 mod bell;
+mod cadence;
 mod direct;
 mod follow;
+mod hot;
 mod lane;
 mod pace;
+mod pool;
 mod relay;
+mod stream;
 mod takeover;
 
 use std::{
@@ -32,7 +36,9 @@ pub(crate) use self::pace::wait_for_promise;
 use self::{
     backlog::Backlog,
     lane::Lane,
-    pace::{DIGEST_PAUSE, RING_COVERS, Route},
+    pace::{BOARD_PAUSE, RING_COVERS, Route},
+    pool::Pool,
+    stream::Stream,
     takeover::Strain,
 };
 use crate::{
@@ -53,6 +59,11 @@ pub(crate) struct News {
 impl News {
     pub fn is_relaying(&self) -> bool {
         self.with(|tidings| tidings.relaying)
+    }
+
+    /// Whether a rate limit has this device share its sweeps with the others.
+    pub fn shares_sweeps(&self) -> bool {
+        self.with(|tidings| tidings.shares_sweeps)
     }
 
     /// How often this run has found the bell changed.
@@ -83,6 +94,7 @@ struct Tidings {
     /// When the latest entry that calls for a ring was accepted.
     loud_at: Option<Duration>,
     relaying: bool,
+    shares_sweeps: bool,
 }
 
 struct Recent {
@@ -116,25 +128,30 @@ struct Listener {
     /// When this poll should have begun.
     due: Option<Duration>,
     strain: Strain,
+    /// Whether the latest poll of the relays failed.
+    has_failed: bool,
     /// The least pause between polls that the home stores' rate limits leave room for.
     thrifty_pause: Duration,
     /// The latest shortage that it allows for.
     short_at: Option<Duration>,
     /// How often they had run short by then.
     short_spells: u64,
+    pool: Option<Pool>,
     lanes: [Lane; LANES as usize],
+    stream: Option<Stream>,
     backlog: Backlog,
 }
 
 impl State {
     /// The names of the objects that are overwritten in an epoch. Only a space that was ever large
-    /// has boards and digests.
+    /// has digests, and more than one board.
     pub fn hint_names(&self, stratum: &Stratum) -> Vec<Name> {
         let key = &stratum.key;
         let lanes = 0..if self.headcount_of(stratum.id) > SMALL_SPACE_DEVICES { LANES } else { 0 };
         let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
-        let relayed = lanes.flat_map(|lane| slots(lane).chain([key.board(lane)]));
-        let single = [key.bell(), key.slow_flag(), key.spare_closing()];
+        let board = |lane| (lane != pool::LANE).then(|| key.board(lane));
+        let relayed = lanes.flat_map(|lane| slots(lane).chain(board(lane)));
+        let single = [key.bell(), key.board(pool::LANE), key.slow_flag(), key.spare_closing()];
         let rivals = self.is_former_epoch(stratum.id).then(|| key.former_rivals());
         relayed.chain(single).chain(rivals).map(|place| place.name).collect()
     }
@@ -174,12 +191,20 @@ impl Space {
         self.look_for_spares(listener).await?;
         let (began, rang) = (self.now(), self.news.with(|tidings| tidings.rang_myself));
         let relayed = self.uses_relays();
-        if listener.watch_until.is_none() || !relayed {
+        let was_idle = listener.watch_until.is_none();
+        if was_idle {
             self.listen(listener).await?;
         }
         let pause = match listener.watch_until {
             Some(_) if relayed => self.follow_relays(listener).await?,
-            Some(_) => self.watch_logs(listener).await?,
+            Some(_) if listener.pool.is_some() => {
+                self.share_sweeps(listener).await?.saturating_sub(began)
+            }
+            Some(_) => tokio::select! {
+                biased;
+                pause = self.watch_logs(listener, was_idle) => pause?,
+                () = self.until_pool_is_due() => Duration::ZERO,
+            },
             None => {
                 self.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
@@ -219,8 +244,13 @@ impl Space {
         let short = was_short.then_some(took);
         let pause = pace::thrifty_pause(listener.thrifty_pause, short, self.news_delay());
         listener.thrifty_pause = pause;
+        self.reconsider_pool(listener, self.now() - began);
+        // A shared sweep sets its own pace, unless even that is too much.
+        if listener.pool.is_some() && took < pace::SHARED_POLL_TIME_MAX {
+            return Duration::ZERO;
+        }
         // A follower that came more rarely would need the digests that it had missed.
-        let pause = if self.uses_relays() { pause.min(2 * DIGEST_PAUSE) } else { pause };
+        let pause = if self.uses_relays() { pause.min(2 * BOARD_PAUSE) } else { pause };
         let pause = pause.max(short.map_or(Duration::ZERO, pace::overloaded_pause));
         // Devices that were refused together must not come back together.
         pause - self.clock().jitter(pause / 16)
@@ -229,6 +259,11 @@ impl Space {
     fn route(&self) -> Route {
         let (devices, lease) = (self.with(State::headcount), self.reach.lease_length());
         pace::route(devices, self.staleness(), lease, self.reach.mean_latency())
+    }
+
+    /// Whether requests are so slow or scarce that news must make do with what the promise needs.
+    fn is_hard_pressed(&self) -> bool {
+        self.reach.mean_latency() > pace::SLOW_LATENCY || self.reach.are_homes_short()
     }
 
     fn uses_relays(&self) -> bool {
@@ -256,7 +291,8 @@ impl Space {
         listener.lanes.iter_mut().for_each(|lane| lane.finished = None);
         let open = self.with(|state| state.standing.open.clone());
         // A revoked device can forge the old boards, so they count only while a lease can last there.
-        let drained_at = now + self.with(State::drain_time);
+        let lapse = 2 * self.staleness() + self.with(|state| state.standing.epoch_lease);
+        let drained_at = now + lapse.max(self.with(State::drain_time));
         listener.former.retain(|epoch, _| *epoch != top && open.contains(epoch));
         for epoch in open.iter().filter(|epoch| **epoch != top) {
             listener.former.entry(*epoch).or_insert(drained_at);
@@ -304,12 +340,14 @@ impl Space {
     /// Notes entries that have just been accepted or saved.
     pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
         let (now, relayed) = (self.now(), self.uses_relays() || self.news.is_relaying());
+        let is_shared = !relayed && (self.news.shares_sweeps() || self.reach.are_homes_short());
+        let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { pace::RECENT_FOR };
         self.news.with(|tidings| {
             for Verified { entry, manifest } in entries {
                 if bell::is_loud(manifest) {
                     tidings.loud_at = Some(now);
                 }
-                if relayed {
+                if relayed || is_shared {
                     let entry =
                         (relay::size_of(entry) <= pace::ENTRY_BYTES_MAX).then(|| entry.clone());
                     let (log, position) = ((manifest.epoch, manifest.author), manifest.position);
@@ -317,46 +355,35 @@ impl Space {
                     tidings.recent_count += 1;
                 }
             }
-            let is_old = |recent: &mut Recent| recent.at + pace::RECENT_FOR < now;
+            let is_old = |recent: &mut Recent| recent.at + kept_for < now;
             while tidings.recent.pop_front_if(is_old).is_some() {}
             let excess = tidings.recent.len().saturating_sub(pace::RECENT_ENTRIES_MAX);
             tidings.recent.drain(..excess);
         });
     }
 
-    /// The logs of devices that wrote or rang lately.
-    fn hot_logs(&self, listener: &Listener, within: Duration) -> BTreeSet<Log> {
-        let now = self.now();
-        self.with(|state| {
-            let lately = state
-                .chains
-                .heard
-                .iter()
-                .chain(&listener.named)
-                .filter(|(_, at)| **at + within > now);
-            let known =
-                |device: &DeviceId| *device != self.me && state.roster.devices.contains_key(device);
-            state.logs_of(lately.map(|(device, _)| *device).filter(known))
-        })
-    }
-
     /// Records a sweep of every log that began at `began`, and returns whether it ends the watch.
     fn swept(&self, listener: &mut Listener, began: Duration) -> Result<bool> {
         listener.swept_at = Some(began);
+        self.note_swept(listener, began)?;
+        Ok(listener.watch_until.is_none_or(|until| began >= until))
+    }
+
+    /// Records that this device has all that somebody's sweep from `began` on has found.
+    fn note_swept(&self, listener: &mut Listener, began: Duration) -> Result<()> {
         // Under a rate limit the writers may hold the long epoch lease.
         let longer = if listener.is_thrifty() { SLOW_EPOCH_LEASE } else { Duration::ZERO };
         let drain_time = self.with(State::drain_time) + longer;
         let drained = listener.learned.extract_if(.., |_, at| began >= *at + drain_time);
         listener.drained = drained.map(|(epoch, _)| epoch).max().or(listener.drained);
-        self.mark_covered(began.saturating_sub(self.staleness()))?;
-        Ok(listener.watch_until.is_none_or(|until| began >= until))
+        self.mark_covered(began.saturating_sub(self.staleness()))
     }
 }
 
 impl Listener {
     /// Whether a rate limit is holding the polls back.
     fn is_thrifty(&self) -> bool {
-        self.thrifty_pause > pace::DIRECT_PAUSE
+        self.thrifty_pause > pace::DIRECT_PAUSE || self.pool.is_some()
     }
 
     /// Watches until whatever a ring sent before `now` announces must be visible.

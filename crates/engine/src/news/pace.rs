@@ -18,16 +18,16 @@ pub(super) const DIRECT_PAUSE: Duration = millis(400);
 /// How often every log is read while a watch lasts, by a relay or in a small space.
 pub(super) const SWEEP_PAUSE: Duration = millis(4_000);
 /// How long after writing a device's log is read more often: in a small space, and by a relay.
-pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(8_000)];
+pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(180_000)];
 
-/// How often a relay publishes, and others look.
-pub(super) const DIGEST_PAUSE: Duration = millis(3_000);
+/// How often a relay puts a bulletin, unless requests are slow or scarce.
+pub(super) const DIGEST_PAUSE: Duration = millis(1_500);
+/// How often it puts its board.
+pub(super) const BOARD_PAUSE: Duration = millis(3_000);
+/// The [`check_pause`] on an ordinary link.
+pub(super) const CHECK_PAUSE: Duration = millis(4_200);
 /// How often a relay rings on the writers' behalf. Some stores allow a name one write a second.
 pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
-/// A digest lists the length of every log if there are at most this many, and otherwise every so
-/// many digests do. A follower that has lost a digest then fetches what it held from the logs.
-pub(super) const LOGS_ALWAYS_LISTED: usize = 1024;
-pub(super) const COMPLETE_EVERY: u32 = 3;
 /// The most digests that a follower reads to catch up. It is well below the number of slots.
 pub(super) const BACKLOG_MAX: u32 = 32;
 /// A larger entry is not copied into a digest. Followers fetch it from its log.
@@ -35,6 +35,8 @@ pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 /// A new relay's first digest repeats what it accepted this recently, which others may have missed.
 pub(super) const RECENT_FOR: Duration = millis(15_000);
+/// A shared sweep's board repeats more, since its readers come seldom.
+pub(super) const SHARED_RECENT_FOR: Duration = millis(60_000);
 pub(super) const RECENT_ENTRIES_MAX: usize = 4096;
 
 /// The least time between looks for a spare closing. Only a clone makes one needed.
@@ -66,18 +68,20 @@ const EARLY_SWEEPERS: [f64; 2] = [2.0, 8.0];
 const THRIFTY_POLL_TIME: Duration = millis(12_000);
 /// The most of a poll's time that one run of refusals accounts for.
 pub(super) const SPELL_TIME_MAX: Duration = millis(2_000);
+/// A poll that shares its sweep and still takes this long shows an allowance too small for the promise.
+pub(super) const SHARED_POLL_TIME_MAX: Duration = millis(20_000);
 /// The first pause between polls once a home store has run short of requests.
 const THRIFTY_PAUSE_MIN: Duration = millis(1_500);
 
-/// A device that cannot wait for a takeover sweeps when no board has come for this long, or when the
-/// relays' own sweeps are this old.
-pub(super) const BOARD_OVERDUE: Duration = millis(4_500);
-pub(super) const LAG_MAX: Duration = millis(12_000);
-/// What a write takes to reach that device if the relays die with it, besides 2S and the link.
-const RELAYED_TIME: Duration = millis(6_500);
+/// What a write takes through a relay besides 2S, with the time for a sweep if the relay dies.
+const RELAYED_TIME: Duration = millis(10_500);
+
+/// A device whose polls were held up sweeps if its news is this old. More trouble may be coming, and
+/// the relays have to recover first.
+pub(super) const RECOVERED_AGE_MAX: Duration = millis(18_000);
 
 /// The most staleness, and the lease of the slowest link, under which a takeover keeps the promise.
-const RELAYED_STALENESS_MAX: Duration = millis(3_000);
+pub(super) const RELAYED_STALENESS_MAX: Duration = millis(3_000);
 const RELAYED_LEASE_MAX: Duration = millis(2_500);
 /// Past this [`delay`] nothing keeps it, and relays are the cheaper way to be late. That covers the
 /// long lease which overload brings, when more sweeps would do harm.
@@ -85,11 +89,14 @@ const DIRECT_DELAY_MAX: Duration = millis(25_000);
 /// A sweep takes two gets for each device, so this holds it to the 20 a second of a small space.
 const SWEEP_PAUSE_PER_DEVICE: Duration = millis(100);
 /// With more devices, such sweeps would be too far apart to beat a relay.
-const SWEEPING_DEVICES_MAX: usize = 150;
+pub(super) const SWEEPING_DEVICES_MAX: usize = 150;
 
 /// The waits above allow for a link on which the read lease is this long, and a request takes this.
 const ORDINARY_LEASE: Duration = millis(2_000);
 const ORDINARY_LATENCY: Duration = millis(150);
+
+/// With requests this slow, a link is congested or too long for quick polls to gain anything.
+pub(super) const SLOW_LATENCY: Duration = millis(1_000);
 
 /// How long news may take to show: staleness, and on a slow link the round trips of a whole poll.
 pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
@@ -127,16 +134,46 @@ pub(super) fn route(
     lease: Duration,
     latency: Duration,
 ) -> Route {
+    let link = 8 * latency.saturating_sub(ORDINARY_LATENCY);
     let is_takeover_late = staleness > RELAYED_STALENESS_MAX || lease > RELAYED_LEASE_MAX;
     let can_sweep = devices <= SWEEPING_DEVICES_MAX && delay(staleness, lease) <= DIRECT_DELAY_MAX;
     match is_takeover_late && can_sweep {
         _ if devices <= SMALL_SPACE_DEVICES => Route::Direct,
-        true if 2 * (staleness + tail(latency)) + 4 * lease + RELAYED_TIME > PROMISE => {
+        true if 2 * staleness + link + RELAYED_TIME > PROMISE || latency > SLOW_LATENCY => {
             Route::Direct
         }
         true => Route::Guarded,
         false => Route::Relayed,
     }
+}
+
+/// How old the news of a device that cannot wait for a takeover may grow, before it sweeps.
+pub(super) fn guarded_age_max(latency: Duration) -> Duration {
+    PROMISE - SWEEP_TIME - tail(latency)
+}
+
+/// It leaves the sweep to a relay whose latest bulletin is no older than the first of these, and whose
+/// sweeps lag by no more than the second. Its own would hardly be quicker.
+pub(super) fn keeping_up(latency: Duration) -> [Duration; 2] {
+    [millis(4_500) + tail(latency), millis(8_000) + 3 * tail(latency)]
+}
+
+/// The pause between a relay's bulletins. On a long link, more of them would cost more than they gain.
+pub(super) fn bulletin_pause(latency: Duration) -> Duration {
+    if latency > ORDINARY_LATENCY { BOARD_PAUSE } else { DIGEST_PAUSE }
+}
+
+/// How often a reader holds its bulletins against the other lane's board, which is also how long they
+/// are given to bring what that lists.
+pub(super) fn check_pause(latency: Duration) -> Duration {
+    CHECK_PAUSE + 2 * tail(latency)
+}
+
+/// How long after a bulletin's put a reader asks for it. Many readers spread their requests, each by
+/// its `place` in `0..1`.
+pub(super) fn bulletin_margin(devices: usize, latency: Duration, place: f64) -> Duration {
+    let spread = (Duration::from_micros(250) * devices as u32).min(DIGEST_PAUSE / 2);
+    (millis(50) + latency).min(DIGEST_PAUSE) + spread.mul_f64(place)
 }
 
 /// The least time between one device's sweeps of a space that is not small.
@@ -171,14 +208,14 @@ pub(super) fn own_sweep_pause(devices: usize, delay: Duration) -> Duration {
 /// The pause between polls of the bell after `quiet` without news. It reaches its longest within
 /// five minutes.
 pub(super) fn idle_pause(quiet: Duration, delay: Duration, is_large: bool) -> Duration {
-    let fastest = if is_large { DIGEST_PAUSE } else { DIRECT_PAUSE };
-    let slowest = PROMISE.saturating_sub(delay + WAKING_TIME).max(DIGEST_PAUSE);
+    let fastest = if is_large { BOARD_PAUSE } else { DIRECT_PAUSE };
+    let slowest = PROMISE.saturating_sub(delay + WAKING_TIME).max(BOARD_PAUSE);
     (quiet / 12).clamp(fastest, slowest)
 }
 
-/// How long after a new board was seen the next one must be visible.
-pub(super) fn relay_patience(delay: Duration) -> Duration {
-    delay + DIGEST_PAUSE + millis(1_000)
+/// How long after a board or a bulletin was seen the next must be visible, given the `pause` between them.
+pub(super) fn relay_patience(delay: Duration, pause: Duration) -> Duration {
+    delay + pause + millis(1_000)
 }
 
 /// A device's turn at a vacant lane.
@@ -236,7 +273,8 @@ mod tests {
         let at = |devices, stale| {
             route(devices, Duration::from_secs(stale), ORDINARY_LEASE, ORDINARY_LATENCY)
         };
-        assert_eq!(route(100, millis(7_000), ORDINARY_LEASE, millis(500)), Route::Direct);
+        assert_eq!(route(100, millis(7_000), ORDINARY_LEASE, millis(500)), Route::Guarded);
+        assert_eq!(route(100, millis(7_000), ORDINARY_LEASE, millis(1_500)), Route::Direct);
         assert_eq!([at(16, 0), at(100, 12)], [Route::Direct; 2]);
         assert_eq!([at(17, 5), at(150, 7)], [Route::Guarded; 2]);
         assert_eq!([at(17, 3), at(151, 7)], [Route::Relayed; 2]);

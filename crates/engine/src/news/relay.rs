@@ -6,12 +6,12 @@ use std::{
 };
 
 use cranny_format::{
-    Hash,
+    DeviceId, Hash,
     epoch::EpochId,
     manifest::{LogEntry, Vector},
-    news::{Bells, Board, DIGEST_SLOTS, Digest},
+    news::{Bells, Board, Bulletin, DIGEST_SLOTS, Digest},
 };
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::oneshot;
@@ -19,25 +19,29 @@ use tokio::sync::oneshot;
 use super::{
     Listener,
     pace::{
-        self, COMPLETE_EVERY, DIGEST_BYTES_MAX, DIGEST_PAUSE, HOT_FOR, LOGS_ALWAYS_LISTED,
-        RELAY_RING_PAUSE, Route, SWEEP_PAUSE,
+        self, BACKLOG_MAX, BOARD_PAUSE, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
+        SWEEP_PAUSE,
     },
 };
 use crate::{
-    Error, Result, Space, StoreErrorKind, logs::Log, reach::Need, state::State, tasks::Signal,
+    Error, Result, Space, StoreErrorKind, Traffic, logs::Log, reach::Need, state::State,
+    tasks::Signal,
 };
 
-/// A sweep is spread over this many slices, with a look at recent writers in each.
+/// A sweep is spread over this many slices.
 const SLICES: u32 = 2;
-/// A slice does without that look if the one before has run this far into it.
-const HOT_LATENESS_MAX: Duration = Duration::from_secs(1);
+/// A bulletin is deleted this many numbers later, so that a reader who asks early is sent no bytes.
+const BULLETINS_KEPT: u32 = BACKLOG_MAX + 8;
 /// A relay that has not finished a sweep, or not put a board, for this long leaves the lane to another.
 /// Until then it keeps trying: an outage ends for everyone at once, and a takeover would take longer.
 const OVERDUE: Duration = Duration::from_secs(25);
 const RETRY_PAUSE: Duration = Duration::from_millis(750);
 
+/// The longest that a relay goes without a look for new keys, unless it is hard pressed.
+const LOOK_PAUSE: Duration = Duration::from_millis(2_500);
+
 /// A relay that has published this many digests does not yield to a newcomer.
-const ESTABLISHED_AFTER: u32 = 4;
+const ESTABLISHED_AFTER: u32 = 8;
 /// The pause between looks for a rival: by a newcomer, and by an established relay.
 const RIVAL_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
@@ -54,18 +58,24 @@ struct Term {
 }
 
 /// How far a term has come.
+#[derive(Clone, Copy)]
 struct Progress {
     /// The number of its next digest.
     next: u32,
     /// How many of the recent entries have been published.
     published: u64,
+    /// When the next is to be sent.
+    due: Duration,
 }
 
-/// What the sweeping half of a relay tells the publishing half.
+/// What the sweeping part of a relay tells the others.
 #[derive(Clone, Default)]
-struct Sweeps {
+pub(super) struct Sweeps {
     /// When the latest complete sweep began.
-    began: Option<Duration>,
+    pub began: Option<Duration>,
+    /// As the listener had them by then.
+    pub named: BTreeMap<DeviceId, Duration>,
+    pub drained: Option<EpochId>,
     /// An epoch's bell values that are covered, once there is nothing left to watch for.
     finished: Option<(EpochId, Bells)>,
 }
@@ -105,7 +115,7 @@ impl Space {
             replaced: listener.lanes[usize::from(lane)].latest(),
             began: self.wall(),
             first,
-            progress: Mutex::new(Progress { next: first, published: 0 }),
+            progress: Mutex::new(Progress { next: first, published: 0, due: Duration::ZERO }),
         };
         if !pause.is_zero() {
             let claim =
@@ -119,11 +129,11 @@ impl Space {
         self.reach.rare("a device became a relay");
         let _flag = Relaying::raise(self);
         listener.watch(self.now(), self.staleness());
-        let sweeps = Signal::new(Sweeps::default());
+        let (sweeps, next_put) = (Signal::new(Sweeps::default()), Signal::new(Duration::ZERO));
         let pause = pace::own_sweep_pause(self.with(State::headcount), self.news_delay());
         let may_sweep_alone = listener.swept_at.is_none_or(|at| at + pause <= self.now());
         let publishing = async {
-            let result = self.keep_publishing(&term, &sweeps).await;
+            let result = self.keep_publishing(&term, &sweeps, &next_put).await;
             // Full stores still serve what was saved before, and no other relay can bring it either.
             if result.is_err() && may_sweep_alone {
                 sweeps.wait_for(|sweeps| sweeps.began.is_some()).await;
@@ -135,6 +145,8 @@ impl Space {
             () = self.until_outranked(&term) => Ok(()),
             result = publishing => result,
             error = self.keep_sweeping(listener, &sweeps) => Err(error),
+            never = self.keep_looking() => never,
+            never = self.keep_gathering(lane, &sweeps, &next_put) => never,
         }
     }
 
@@ -152,11 +164,24 @@ impl Space {
         Ok(())
     }
 
+    /// Looks for new keys while a sweep is slow to, so that no bulletin waits for a lease.
+    async fn keep_looking(&self) -> ! {
+        loop {
+            self.clock().sleep(DIGEST_PAUSE / 3).await;
+            let is_due = self.lookout.looked_at().is_none_or(|at| at + LOOK_PAUSE <= self.now());
+            if is_due && !self.is_hard_pressed() {
+                // What fails here fails in the sweep too.
+                let _ = self.recheck_epoch().await;
+            }
+        }
+    }
+
     async fn keep_sweeping(&self, listener: &mut Listener, sweeps: &Signal<Sweeps>) -> Error {
         let (started, mut previous) = (self.now(), None);
         for turn in 0.. {
             let began = self.now();
-            let is_pressed = self.route() == Route::Guarded;
+            let is_pressed =
+                self.route() == Route::Guarded && self.staleness() > pace::RELAYED_STALENESS_MAX;
             // Two peeks in a row are as good as a quorum, at half the requests and twice the wait.
             let is_watching = listener.watch_until.is_some_and(|until| began < until);
             let earlier = previous.filter(|_| is_watching && !is_pressed);
@@ -171,11 +196,14 @@ impl Space {
                         .epoch
                         .filter(|_| ended)
                         .map(|epoch| (epoch, listener.bells.clone()));
-                    sweeps.change(|sweeps| *sweeps = Sweeps { began: Some(proven), finished });
+                    let (named, drained) = (listener.named.clone(), listener.drained);
+                    sweeps.change(|it| {
+                        *it = Sweeps { began: Some(proven), named, drained, finished }
+                    });
                     if ended {
                         break;
                     }
-                    let pause = if is_pressed { DIGEST_PAUSE } else { SWEEP_PAUSE };
+                    let pause = if is_pressed { BOARD_PAUSE } else { SWEEP_PAUSE };
                     self.clock().sleep_until(began + pause).await;
                 }
                 Err(error) if self.now() > sweeps.get().began.unwrap_or(started) + OVERDUE => {
@@ -188,28 +216,17 @@ impl Space {
     }
 
     /// Reads every log once. Peeks are spread out. A quorum sweep is not, since others wait for it.
-    ///
-    /// A scan lasts as long as its longest log takes, which for a busy writer is many round trips.
-    /// So recent writers are read apart from the rest, and no scan waits for another.
     async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
         self.notice_epoch(listener);
         let mut swept = self.with(|state| state.logs_to_sweep(listener.drained));
-        let hot = &swept & &self.hot_logs(listener, HOT_FOR[1]);
-        let cold = &swept - &hot;
+        let all = swept.clone();
         let slices = if need == Need::Quorum { 1 } else { SLICES };
         let starts = Vec::from_iter((0..slices).map(|it| self.now() + SWEEP_PAUSE * it / slices));
-        let read_cold = (0..).zip(&starts).map(async |(slice, start)| {
+        let reads = (0..).zip(&starts).map(async |(slice, start)| {
             self.clock().sleep_until(*start).await;
-            let logs = cold.iter().filter(|log| u32::from(log.1.0[0]) % slices == slice);
+            let logs = all.iter().filter(|log| u32::from(log.1.0[0]) % slices == slice);
             self.scan(logs.copied().collect(), need).await
         });
-        let read_hot = async {
-            for start in starts.iter().filter(|start| self.now() < **start + HOT_LATENESS_MAX) {
-                self.clock().sleep_until(*start).await;
-                self.scan(hot.clone(), need).await?;
-            }
-            Ok(())
-        };
         // Everyone's news of a new epoch's logs waits for this device to find that epoch.
         let look = async {
             let mut result = Ok(());
@@ -222,9 +239,9 @@ impl Space {
             }
             result
         };
-        let (cold, hot, looked) = tokio::join!(biased; join_all(read_cold), read_hot, look);
+        let (read, looked) = tokio::join!(biased; join_all(reads), look);
         let newcomers = self.read_newcomers(listener, &mut swept).await;
-        cold.into_iter().chain([hot, looked, newcomers]).collect()
+        read.into_iter().chain([looked, newcomers]).collect()
     }
 
     /// Adds to a sweep the logs that a new epoch or a new device has brought.
@@ -240,37 +257,64 @@ impl Space {
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
-    async fn keep_publishing(&self, term: &Term, sweeps: &Signal<Sweeps>) -> Result<()> {
-        let mut published_at = self.now();
+    async fn keep_publishing(
+        &self,
+        term: &Term,
+        sweeps: &Signal<Sweeps>,
+        next_put: &Signal<Duration>,
+    ) -> Result<()> {
+        let (mut published_at, mut board_due) = (self.now(), Duration::ZERO);
+        let mut puts = FuturesUnordered::new();
         loop {
-            let (began, latest, before) =
-                (self.now(), sweeps.get(), term.progress.lock().published);
+            let (began, latest) = (self.now(), sweeps.get());
             let (was_swept, is_last) = (latest.began.is_some(), latest.finished.is_some());
-            if let Err(error) = self.publish_board(term, latest).await {
-                if is_refusal(&error) || self.now() > published_at + OVERDUE {
+            let has_board = began + DIGEST_PAUSE / 2 >= board_due || is_last;
+            // Readers ask for a bulletin when it is due, so none waits for the put before it.
+            let outcome = match self.publish_news(term, latest, has_board).await {
+                Ok(put) if is_last => put.await.map(|()| None),
+                outcome => outcome.map(Some),
+            };
+            match outcome {
+                Ok(None) => return Ok(()),
+                Ok(Some(put)) => puts.push(put),
+                Err(error) if is_refusal(&error) || self.now() > published_at + OVERDUE => {
                     return Err(error);
                 }
-                // The next digest repeats these entries, so that nobody need look for this one.
-                term.progress.lock().published = before;
-                self.clock().sleep(RETRY_PAUSE).await;
-                continue;
+                Err(_) => {
+                    self.clock().sleep(RETRY_PAUSE).await;
+                    continue;
+                }
             }
-            if is_last {
-                return Ok(());
-            }
-            published_at = self.now();
-            let first_sweep_done =
-                sweeps.wait_for(|now| now.began.is_some() && !was_swept || now.finished.is_some());
-            tokio::select! {
-                biased;
-                () = self.clock().sleep_until(began + DIGEST_PAUSE) => {}
-                _ = first_sweep_done => {}
+            let (now, due) = (self.now(), term.progress.lock().due);
+            board_due = if has_board { now + BOARD_PAUSE } else { board_due };
+            next_put.change(|at| *at = due);
+            loop {
+                let is_urgent =
+                    |it: &Sweeps| it.began.is_some() && !was_swept || it.finished.is_some();
+                tokio::select! {
+                    biased;
+                    Some(outcome) = puts.next() => match outcome {
+                        Ok(()) => published_at = self.now(),
+                        Err(error) if is_refusal(&error) || self.now() > published_at + OVERDUE => {
+                            return Err(error);
+                        }
+                        Err(_) => board_due = Duration::ZERO,
+                    },
+                    _ = sweeps.wait_for(is_urgent) => break board_due = Duration::ZERO,
+                    () = self.clock().sleep_until(due) => break,
+                }
             }
         }
     }
 
-    /// Puts the term's next digest, in its slot and on the board.
-    async fn publish_board(&self, term: &Term, sweeps: Sweeps) -> Result<()> {
+    /// Begins to put the term's next bulletin, and its board if `has_board`. The future that it
+    /// returns says how that went.
+    async fn publish_news(
+        &self,
+        term: &Term,
+        sweeps: Sweeps,
+        has_board: bool,
+    ) -> Result<impl Future<Output = Result<()>>> {
         let lease = self.hold_epoch().await?;
         let (began, stratum) = (self.now(), &lease.epoch.stratum);
         // A relay that ended just before a rotation stops with none of the new bell covered.
@@ -279,39 +323,54 @@ impl Space {
             .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
         let (rang, loud_at) = self.news.with(|tidings| (tidings.rang, tidings.loud_at));
         let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
-        let digest = self.next_digest(term, finished.is_some());
+        let mut progress = *term.progress.lock();
+        let listed = self.with(|state| state.saved_log_lengths());
+        let digest = self.next_digest(term.id, &mut progress);
         // Entries of a later epoch must not go under this one's keys.
         if self.top().id() != stratum.id {
             return Err(Error::Waiting("the keys changed during a write"));
         }
-        let slot = stratum.key.digest(term.lane, digest.number % DIGEST_SLOTS);
-        let sealed_digest = slot.seal(&digest, &mut self.rng());
+        let period = if self.is_hard_pressed() {
+            BOARD_PAUSE
+        } else {
+            pace::bulletin_pause(self.reach.mean_latency())
+        };
+        *term.progress.lock() = Progress { due: began + period, ..progress };
         // While writers are busy, the relay rings for them all.
         let busy = loud_at.is_some_and(|at| began < at + RELAY_RING_PAUSE) && finished.is_none();
-        let rings = busy && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
-        let board = Board {
-            relay: self.me,
-            first: term.first,
-            time: self.wall(),
-            lag: sweeps.began.map(|at| began.saturating_sub(at)),
-            rang_ago: rang.map(|at| began.saturating_sub(at)),
-            finished,
-            digest,
-        };
-        let place = stratum.key.board(term.lane);
-        let (space, sealed_board) = (self.clone(), place.seal(&board, &mut self.rng()));
-        let (report, outcome) = oneshot::channel();
-        // Only the board is waited for, and not until a time-out: the next may get through at once.
+        let rings = busy && has_board && rang.is_none_or(|at| began >= at + RELAY_RING_PAUSE);
+        let ago = |at: Option<Duration>| at.map(|at| began.saturating_sub(at));
+        let (number, lag, rang_ago) = (digest.number, ago(sweeps.began), ago(rang));
+        let (time, next_in) = (self.clock().wall(), finished.is_none().then_some(period));
+        let slot = |number| stratum.key.digest(term.lane, number % DIGEST_SLOTS);
+        let bulletin = Bulletin { time, next_in, lag, rang_ago, digest };
+        let mut objects = vec![(slot(number).name, slot(number).seal(&bulletin, &mut self.rng()))];
+        if has_board {
+            let (entries, logs) = (Vec::new(), listed.into_iter().collect());
+            let digest = Digest { term: term.id, number, entries, logs, complete: true };
+            let (relay, first, time) = (self.me, term.first, time.as_secs());
+            let board = Board { relay, first, time, lag, rang_ago, finished, digest };
+            let place = stratum.key.board(term.lane);
+            objects.push((place.name, place.seal(&board, &mut self.rng())));
+        }
+        let spent = number.checked_sub(BULLETINS_KEPT).filter(|spent| *spent >= term.first);
+        let spent = spent.filter(|_| !self.reach.are_homes_short()).map(|it| slot(it).name);
+        let (space, (report, outcome)) = (self.clone(), oneshot::channel());
         self.reach.spawn(async move {
+            let puts =
+                objects.into_iter().map(|(name, bytes)| space.put_leased(&lease, name, bytes));
+            let homes = &lease.epoch.stratum.homes;
             let _ = tokio::join!(
                 biased;
-                space.put_leased(&lease, slot.name, sealed_digest),
-                async { report.send(space.put_leased(&lease, place.name, sealed_board).await) },
+                async { report.send(join_all(puts).await.into_iter().collect()) },
                 async { if rings { space.ring(&lease).await } else { Ok(()) } },
+                join_all(spent.map(|name| space.reach.delete_all(homes, name, Traffic::Control))),
             );
         });
-        let outcome = self.clock().timeout(DIGEST_PAUSE + self.reach.patience(), outcome).await;
-        outcome.and_then(Result::ok).unwrap_or(Err(Error::Waiting("the home stores answer slowly")))
+        // Not until a time-out: the next may get through at once.
+        let outcome = self.clock().timeout(BOARD_PAUSE + self.reach.patience(), outcome);
+        let slow = Error::Waiting("the home stores answer slowly");
+        Ok(async { outcome.await.and_then(Result::ok).unwrap_or(Err(slow)) })
     }
 
     /// Returns once the lane shows a rival with a better claim. A newcomer looks often, because many
@@ -319,7 +378,7 @@ impl Space {
     ///
     /// This runs beside the publishing, so that a relay that is slow to publish still gives way.
     async fn until_outranked(&self, term: &Term) {
-        let patience = pace::relay_patience(self.news_delay()).as_secs();
+        let patience = pace::relay_patience(self.news_delay(), BOARD_PAUSE).as_secs();
         loop {
             let established = term.progress.lock().next - term.first > ESTABLISHED_AFTER;
             let outranks = |board: &Board| {
@@ -340,8 +399,7 @@ impl Space {
     }
 
     /// What has been accepted since the term's previous digest.
-    fn next_digest(&self, term: &Term, is_last: bool) -> Digest {
-        let mut progress = term.progress.lock();
+    fn next_digest(&self, term: Hash, progress: &mut Progress) -> Digest {
         let number = progress.next;
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
@@ -365,13 +423,8 @@ impl Space {
             }
             fresh > recent.len()
         });
-        let all = self.with(|state| state.saved_log_lengths());
-        let complete = overflowed
-            || is_last
-            || (number - term.first).is_multiple_of(COMPLETE_EVERY)
-            || all.values().map(Vector::len).sum::<usize>() <= LOGS_ALWAYS_LISTED;
-        let logs = if complete { all } else { logs }.into_iter().collect();
-        Digest { term: term.id, number, entries, logs, complete }
+        let logs = if overflowed { self.with(State::saved_log_lengths) } else { logs };
+        Digest { term, number, entries, logs: logs.into_iter().collect(), complete: overflowed }
     }
 }
 

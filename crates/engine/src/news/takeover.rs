@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::pace::{self, DIGEST_PAUSE, Turn};
+use super::pace::{self, BOARD_PAUSE, Turn};
 use crate::{Space, state::State, status::PROMISE};
 
 /// The most lateness in a device's own polls that counts. A laptop that wakes is hours late.
@@ -68,7 +68,7 @@ impl Vacancy {
     /// have come when the stall ended.
     pub fn still_open(&mut self, now: Duration, strain: Strain) -> Duration {
         let opens = self.since + strain.grace();
-        let watched = now.saturating_sub(self.looked_at.max(opens)).min(2 * DIGEST_PAUSE);
+        let watched = now.saturating_sub(self.looked_at.max(opens)).min(2 * BOARD_PAUSE);
         self.turn.wait = self.turn.wait.saturating_sub(watched.div_f64(strain.slowdown()));
         self.looked_at = now;
         now.max(opens) + self.turn.wait.mul_f64(strain.slowdown())
@@ -80,7 +80,7 @@ impl Space {
     pub(super) fn draw_turn(&self, lane: u8, is_other_alive: bool) -> Turn {
         let (now, devices) = (self.now(), self.with(State::headcount));
         let (covered, woke_it) = self.news.with(|tidings| {
-            let just_rang = tidings.rang_myself.is_some_and(|at| now < at + DIGEST_PAUSE);
+            let just_rang = tidings.rang_myself.is_some_and(|at| now < at + BOARD_PAUSE);
             (
                 self.reader.covered(),
                 just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.me),
@@ -105,7 +105,7 @@ mod tests {
     fn a_turn_comes_on_time_when_polls_do() {
         let mut vacancy = Vacancy::new(Duration::ZERO, TURN);
         for poll in 0..4 {
-            assert_eq!(vacancy.still_open(poll * DIGEST_PAUSE, Strain::default()), WAIT);
+            assert_eq!(vacancy.still_open(poll * BOARD_PAUSE, Strain::default()), WAIT);
         }
     }
 

@@ -24,7 +24,7 @@ use super::{
     survey::Survey,
     thrift::{self, SHORT_FOR},
 };
-use crate::{Error, Result, Runtime, Safeguard, Traffic, tasks::concurrently};
+use crate::{Error, Result, Runtime, Safeguard, Traffic, Urgency, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
 const NOMINAL_LEASE: Duration = Duration::from_secs(2);
@@ -158,13 +158,17 @@ impl Reach {
         }
     }
 
-    /// Renews the lease whenever half of it is gone, until that fails.
+    /// Renews the lease before it runs out, mostly once half of it is gone, until that fails.
     async fn keep_lease(&self) -> Error {
         let mut refused_at = None;
         loop {
             let length = self.lease_length();
             let until = self.lease.lock().until;
-            self.runtime().sleep_until(until.saturating_sub(length / 2)).await;
+            // A poll is soon over, and the next may do with the same lease.
+            let is_poll = Urgency::of(Traffic::Control) == Urgency::News;
+            let ahead =
+                if is_poll { (2 * self.best_round_trip()).max(length / 16) } else { length };
+            self.runtime().sleep_until(until.saturating_sub(ahead.min(length / 2))).await;
             if self.are_homes_short() {
                 self.runtime().sleep_until(until.saturating_sub(length / 16)).await;
                 // Work that can wait makes do with the leases that other work has taken.

@@ -50,6 +50,9 @@ impl Reach {
         traffic: Traffic,
         open: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Found<T>> {
+        if let Some(home) = homes.first() {
+            self.give_way(*home, traffic).await;
+        }
         self.hold_lease().await?;
         let room = Room::default();
         let ask = |store| self.get_record(store, name, traffic, &room);

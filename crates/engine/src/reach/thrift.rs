@@ -16,6 +16,8 @@ pub(super) const SHORT_FOR: Duration = Duration::from_secs(5);
 
 /// The time that each request of a move costs once a store runs short: at first, and at most.
 const SPACINGS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(8)];
+/// The most that it costs to read a control object for such work, which may hold up a save.
+const CONTROL_SPACING_MAX: Duration = Duration::from_millis(600);
 /// It doubles at most this often, so that the requests that were on their way count as one shortage.
 const DOUBLING_PAUSE: Duration = Duration::from_millis(500);
 /// It halves in this time.
@@ -70,8 +72,11 @@ impl Urgency {
 
 /// The longest that the calling task goes without a read lease while requests are scarce.
 pub(super) fn longest_rest() -> Duration {
-    let can_wait = URGENCY.try_with(|work| *work >= Urgency::Move).unwrap_or(false);
-    if can_wait { REST_MAX } else { Duration::ZERO }
+    if can_wait() { REST_MAX } else { Duration::ZERO }
+}
+
+fn can_wait() -> bool {
+    URGENCY.try_with(|work| *work >= Urgency::Move).unwrap_or(false)
 }
 
 /// About how long the calling task stays away after a renewal of the read lease has failed, unless it
@@ -133,9 +138,9 @@ impl Thrift {
     }
 
     /// Takes a turn for a request that can wait, or says how long it is until the next.
-    fn take_turn(&mut self, now: Duration) -> Option<Duration> {
+    fn take_turn(&mut self, now: Duration, spacing_max: Duration) -> Option<Duration> {
         let (began, count) = self.burst;
-        let left = (began + self.spacing(now) * count).saturating_sub(now);
+        let left = (began + self.spacing(now).min(spacing_max) * count).saturating_sub(now);
         self.burst = match left.is_zero() {
             true => (now, 1),
             false if count < BURST => (began, count + 1),
@@ -184,10 +189,13 @@ impl Reach {
     /// would take requests of its own to keep.
     pub(super) async fn give_way(&self, store: StoreId, traffic: Traffic) {
         self.note_shortages(store);
-        let turn = || self.stores.lock().get_mut(&store)?.thrift.take_turn(self.now());
-        while traffic == Traffic::Move
-            && let Some(wait) = turn()
-        {
+        let most = match traffic {
+            Traffic::Move => SPACINGS[1],
+            Traffic::Control if can_wait() => CONTROL_SPACING_MAX,
+            _ => return,
+        };
+        let turn = || self.stores.lock().get_mut(&store)?.thrift.take_turn(self.now(), most);
+        while let Some(wait) = turn() {
             self.runtime().sleep(wait).await;
         }
     }
@@ -202,7 +210,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn turns(thrift: &mut Thrift, now: Duration) -> usize {
-        (0..100).take_while(|_| thrift.take_turn(now).is_none()).count()
+        (0..100).take_while(|_| thrift.take_turn(now, SPACINGS[1]).is_none()).count()
     }
 
     #[test]

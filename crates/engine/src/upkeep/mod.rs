@@ -301,6 +301,9 @@ impl Space {
         let work = async {
             let mut pause = RETRY_PAUSES[0];
             loop {
+                if !matches!(duty, Duty::StateRevocations | Duty::CutOff) {
+                    self.yield_to_cut_offs().await;
+                }
                 let changes = self.reach.changed.get();
                 let result = duty.urgency().over(duty.step(&self)).await;
                 self.note_trouble(duty, result.as_ref().err());

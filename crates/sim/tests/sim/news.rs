@@ -11,7 +11,7 @@ use cranny_format::{
     keys::{DeviceKeys, Secret},
     manifest::{Fact, LogEntry},
     names::EpochKey,
-    news::{Board, DIGEST_SLOTS, Digest, LANES},
+    news::{Board, Bulletin, DIGEST_SLOTS, Digest, LANES},
 };
 use cranny_sim::{
     Action, Cluster, Node, Setup, StoreProfile, Verb, World,
@@ -177,6 +177,105 @@ fn race_21_a_relay_keeps_publishing_and_omits_every_writer() {
             };
             tokio::select! { biased; () = work => {}, () = lie => {} }
             cluster.settle().await;
+        });
+    }
+}
+
+/// Readers take their entries from one lane only, so half of them hear nothing but this relay.
+#[test]
+fn a_relay_whose_bulletins_come_on_time_and_omit_every_writer_hides_nothing() {
+    simulate(21, async |world| {
+        let (cluster, nodes, key) = idle_space(&world, SIZES[1]).await;
+        let lie = async {
+            let (mut rng, pause) = (StdRng::seed_from_u64(21), Duration::from_millis(1_500));
+            for number in 0.. {
+                let board = empty_board(&nodes[0], Hash::default(), number);
+                let (time, digest) = (nodes[0].space().runtime().wall(), board.digest.clone());
+                let bulletin =
+                    Bulletin { time, next_in: Some(pause), lag: board.lag, rang_ago: None, digest };
+                let (place, slot) = (key.board(0), key.digest(0, number % DIGEST_SLOTS));
+                for store in world.stores() {
+                    store.poke(place.name, Some(place.seal(&board, &mut rng)));
+                    store.poke(slot.name, Some(slot.seal(&bulletin, &mut rng)));
+                }
+                world.sleep(pause).await;
+            }
+        };
+        let work = async {
+            keep_busy(&world, &nodes[1..4], 0..30).await;
+            let slots =
+                named(Vec::from_iter((0..DIGEST_SLOTS).map(|slot| key.digest(0, slot).name)));
+            let fooled = world.rule(Action::Watch, slots);
+            nodes[5].write("omitted", "news").await.unwrap();
+            all_see(&world, &nodes, &["omitted"], PROMISE).await;
+            assert!(fooled.caught().len() > 10, "some devices follow the liar");
+        };
+        tokio::select! { biased; () = work => {}, () = lie => {} }
+        cluster.settle().await;
+    });
+}
+
+/// The waits of every reader for a minute's saves by three writers, shortest first, and the requests a
+/// second of the least busy half of the devices.
+async fn waits_and_cost(world: &World, nodes: &[Node]) -> (Vec<Duration>, f64) {
+    keep_busy(world, &nodes[1..4], 0..40).await;
+    let since = mark(world);
+    let waits = (0..60).map(async |round| {
+        world.sleep(Duration::from_millis(1_030) * round).await;
+        let (path, began) = (&format!("timed/{round}"), world.now());
+        nodes[1 + round as usize % 3].write(path, "news").await.unwrap();
+        let sees = nodes[4..].iter().map(async |reader| {
+            while reader.entry(path).is_none() {
+                world.sleep(Duration::from_millis(100)).await;
+            }
+            world.now() - began
+        });
+        join_all(sees).await
+    });
+    let mut waits = join_all(waits).await.concat();
+    let sent = |node: &Node| {
+        let from = node.machine().id();
+        world.with_log(|log| log[since.0..].iter().filter(|it| it.request.from == from).count())
+    };
+    let mut counts = Vec::from_iter(nodes.iter().map(sent));
+    waits.sort();
+    counts.sort();
+    (waits, counts[counts.len() / 2] as f64 / (world.now() - since.1).as_secs_f64())
+}
+
+#[test]
+fn a_busy_large_space_delivers_within_seconds_for_four_requests_a_second() {
+    simulate(1, async |world| {
+        let (_cluster, nodes, _) = idle_space(&world, SIZES[1]).await;
+        let (waits, cost) = waits_and_cost(&world, &nodes).await;
+        let [median, p99] = [50, 99].map(|share| waits[waits.len() * share / 100]);
+        assert!(median < Duration::from_millis(3_500) && p99 < secs(8), "{median:?}, {p99:?}");
+        assert!(cost < 4.0, "{cost:.1} requests a second");
+    });
+}
+
+#[test]
+fn clocks_that_are_hours_apart_cost_a_large_space_little_time() {
+    simulate(1, async |world| {
+        let (_cluster, nodes, _) = idle_space(&world, SIZES[1]).await;
+        let skews = [-7200, 3600, -2, 1, 0].into_iter().cycle();
+        nodes.iter().zip(skews).for_each(|(node, seconds)| node.skew_clock(seconds));
+        let (waits, cost) = waits_and_cost(&world, &nodes).await;
+        assert!(waits.last() < Some(&secs(15)) && cost < 6.0, "{:?}, {cost:.1}", waits.last());
+    });
+}
+
+#[test]
+fn the_death_of_every_relay_holds_a_busy_space_up_for_twelve_seconds_at_most() {
+    for seed in 0..4 {
+        simulate(seed, async |world| {
+            let (_cluster, mut nodes, _) = idle_space(&world, SIZES[1]).await;
+            keep_busy(&world, &nodes[1..4], 0..40).await;
+            let dead = relays(&nodes);
+            dead.iter().for_each(Node::crash);
+            nodes.retain(|node| dead.iter().all(|dead| dead.id() != node.id()));
+            nodes[0].write("news", "").await.unwrap();
+            all_see(&world, &nodes, &["news"], secs(12)).await;
         });
     }
 }

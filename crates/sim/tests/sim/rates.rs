@@ -12,7 +12,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{Connector, Lease, Stage, Store, StoreError, StoreErrorKind, Traffic, Urgency};
 use cranny_format::{Name, enrolment::Role::Writer, epoch::StoreSpec};
-use cranny_sim::{Cluster, Setup, StoreProfile, World, simulate};
+use cranny_sim::{Cluster, Node, Setup, StoreProfile, World, simulate};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 
@@ -20,7 +21,8 @@ use crate::script::*;
 
 /// As in the real client, a refused request is sent again for this long, unless it renews a lease.
 const PATIENCE: Duration = secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The pause that the store asks for with each refusal. It holds for all of a device's requests.
+const RETRY_AFTER: Duration = secs(1);
 
 /// A limit on the requests in each second, over all devices.
 struct Limit {
@@ -35,12 +37,18 @@ struct Limited<T: ?Sized> {
     inner: Arc<T>,
     limit: Arc<Limit>,
     refusals: AtomicU64,
+    resumes_at: Mutex<Duration>,
+}
+
+impl<T: ?Sized> Limited<T> {
+    fn new(inner: Arc<T>, limit: Arc<Limit>) -> Arc<Self> {
+        Arc::new(Self { inner, limit, refusals: AtomicU64::new(0), resumes_at: Mutex::default() })
+    }
 }
 
 impl Connector for Limited<dyn Connector> {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        let (inner, limit) = (self.inner.connect(spec), self.limit.clone());
-        Arc::new(Limited { inner, limit, refusals: AtomicU64::new(0) })
+        Limited::new(self.inner.connect(spec), self.limit.clone())
     }
 }
 
@@ -48,9 +56,22 @@ impl Limited<dyn Store> {
     async fn turn(&self, traffic: Traffic) -> Result<(), StoreError> {
         let Limit { world, per_second, used } = &*self.limit;
         let deadline = world.now() + PATIENCE;
-        let pause =
-            if Urgency::of(traffic) >= Urgency::News { 2 * RETRY_PAUSE } else { RETRY_PAUSE };
+        let hold_off = match Urgency::of(traffic) {
+            Urgency::Lease | Urgency::CutOff => 10,
+            Urgency::Save => 80,
+            Urgency::News | Urgency::Content => 300,
+            Urgency::Move | Urgency::Upkeep => 1500,
+        };
         while world.now() < deadline {
+            let pause = self.resumes_at.lock().saturating_sub(world.now());
+            if traffic == Traffic::Lease && pause > RETRY_AFTER / 4 {
+                break;
+            }
+            if !pause.is_zero() {
+                let more = Duration::from_millis(hold_off);
+                world.sleep(pause + more.mul_f64(world.fork_rng().random_range(0.5..1.5))).await;
+                continue;
+            }
             let (second, before) = (world.now().as_secs(), *used.lock());
             let count = if before.0 == second { before.1 + 1 } else { 1 };
             *used.lock() = (second, count);
@@ -58,10 +79,7 @@ impl Limited<dyn Store> {
                 return Ok(());
             }
             self.refusals.fetch_add(1, Relaxed);
-            if traffic == Traffic::Lease {
-                break;
-            }
-            world.sleep(pause.mul_f64(world.fork_rng().random_range(0.5..1.5))).await;
+            *self.resumes_at.lock() = world.now() + RETRY_AFTER;
         }
         Err(StoreError { kind: StoreErrorKind::Throttled, message: "too many requests".into() })
     }
@@ -101,42 +119,64 @@ impl Store for Limited<dyn Store> {
 }
 
 /// A space on one store, which has no limit yet.
-async fn on_one_store(world: &World) -> (Cluster, Arc<Limit>) {
+async fn on_one_store(world: &World, staleness: Duration) -> (Cluster, Arc<Limit>) {
     let (per_second, used) = (AtomicU32::new(u32::MAX), Mutex::default());
     let limit = Arc::new(Limit { world: world.clone(), per_second, used });
     let shared = limit.clone();
     let adapt = Arc::new(move |env: &mut cranny_engine::Env| {
-        let (inner, limit) = (env.connector.clone(), shared.clone());
-        env.connector = Arc::new(Limited { inner, limit, refusals: AtomicU64::new(0) });
+        env.connector = Limited::new(env.connector.clone(), shared.clone());
     });
-    let profile = StoreProfile { staleness: Duration::ZERO, ..StoreProfile::default() };
+    let profile = StoreProfile { staleness, ..StoreProfile::default() };
     (Cluster::create(world, Setup { stores: 1, profile, adapt, ..setup() }).await, limit)
 }
 
+/// Has a file saved, and returns the longest that any of `readers` then took to fetch it.
+async fn deliver(world: &World, writer: &Node, readers: &[Node], path: String) -> Duration {
+    while writer.write(&path, "news").await.is_err() {}
+    let saved = world.now();
+    let fetch = async |reader: &Node| {
+        assert!(world.until(secs(300), || reader.entry(&path).is_some()).await);
+        while reader.read(&path).await.is_err() {
+            world.sleep(secs(1)).await;
+        }
+    };
+    join_all(readers.iter().filter(|it| it.id() != writer.id()).map(fetch)).await;
+    world.now() - saved
+}
+
+/// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.
 #[test]
 fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
-    simulate(1, async |world| {
-        let (cluster, limit) = on_one_store(&world).await;
-        let (admin, [lost, others @ ..]) = team(&cluster, [Writer; 7]).await;
-        limit.per_second.store(10, Relaxed);
-        world.sleep(secs(60)).await;
-        for (turn, writer) in others.iter().enumerate() {
-            let path = format!("note-{turn}");
-            let saved = tokio::time::timeout(secs(30), writer.write(&path, "news")).await;
-            saved.expect("the save is in time").unwrap();
-            world.sleep(secs(30)).await;
-            assert!(others.iter().all(|reader| reader.entry(&path).is_some()), "{path} was late");
-        }
-        admin.revoke(&lost).await.unwrap();
-        assert!(world.until(secs(15), || admin.stage(&lost) >= Some(Stage::CutOff)).await);
-        admin.reach(&lost, Stage::Done).await;
-    });
+    for seed in 1..=4 {
+        simulate(seed, async |world| {
+            let (cluster, limit) = on_one_store(&world, secs(3)).await;
+            let (admin, [lost, writers @ ..]) = team(&cluster, [Writer; 7]).await;
+            let readers = Vec::from_iter(writers.iter().chain([&admin]).cloned());
+            deliver(&world, &admin, &readers, "before".into()).await;
+            limit.per_second.store(10, Relaxed);
+            let saves = (0..30).zip(writers.iter().cycle()).map(async |(turn, writer)| {
+                world.sleep(secs(5) * turn).await;
+                deliver(&world, writer, &readers, format!("note-{turn}")).await
+            });
+            let cut_off = async {
+                world.sleep(secs(165 + seed)).await;
+                let asked = world.now();
+                admin.revoke(&lost).await.unwrap();
+                admin.reach(&lost, Stage::CutOff).await;
+                world.now() - asked
+            };
+            let (waits, cut_off) = tokio::join!(biased; join_all(saves), cut_off);
+            assert!(waits.iter().all(|wait| *wait <= secs(30)), "seed {seed}: {waits:.0?}");
+            assert!(cut_off <= secs(15), "seed {seed}: cut off after {cut_off:.1?}");
+            admin.reach(&lost, Stage::Done).await;
+        });
+    }
 }
 
 #[test]
 fn news_is_quick_again_once_a_limit_is_lifted() {
     simulate(1, async |world| {
-        let (cluster, limit) = on_one_store(&world).await;
+        let (cluster, limit) = on_one_store(&world, Duration::ZERO).await;
         let (writer, [reader]) = team(&cluster, [Writer]).await;
         for (per_second, within) in [(5, secs(30)), (u32::MAX, secs(30)), (u32::MAX, secs(2))] {
             limit.per_second.store(per_second, Relaxed);

@@ -1,0 +1,115 @@
+//! Reading recent writers' logs more often than the rest. It only ever adds to the sweeps, on which
+//! the promise rests.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{DeviceId, epoch::EpochId, news::LANES};
+use futures::{StreamExt, stream};
+
+use super::{
+    pace::{BOARD_PAUSE, HOT_FOR},
+    relay::Sweeps,
+};
+use crate::{Result, Space, logs::Log, reach::Need, tasks::Signal};
+
+/// The most logs that a relay reads for one bulletin, besides its sweep.
+const HOT_LOGS_MAX: usize = 400;
+/// So many of them, if written this lately, are asked for on a quorum. One stale answer would hold up
+/// every entry behind it.
+const BUSY_LOGS_MAX: usize = 150;
+const BUSY_FOR: Duration = Duration::from_secs(20);
+/// On a slow link, so many of these readings overlap.
+const READINGS_AT_ONCE: usize = 2;
+
+impl Space {
+    /// The logs that may still grow of the devices that wrote or were `named` lately, the latest first.
+    pub(super) fn hot_logs(
+        &self,
+        named: &BTreeMap<DeviceId, Duration>,
+        within: Duration,
+        drained: Option<EpochId>,
+    ) -> Vec<(Log, Duration)> {
+        let now = self.now();
+        self.with(|state| {
+            let mut lately = BTreeMap::new();
+            for (device, at) in state.chains.heard.iter().chain(named) {
+                if *at + within > now
+                    && *device != self.me
+                    && state.roster.devices.contains_key(device)
+                {
+                    let latest = lately.entry(*device).or_insert(*at);
+                    *latest = (*latest).max(*at);
+                }
+            }
+            let drained = state.drained_epochs(drained);
+            let logs = state.logs_of(lately.keys().copied()).into_iter();
+            // A device that has written under the newest keys does not go back.
+            let top = state.standing.top.id();
+            let is_left =
+                |(epoch, device): &Log| *epoch != top && state.chains.cursor(top, *device) > 0;
+            let logs = logs.filter(|log| !drained.contains(&log.0) && !is_left(log));
+            let mut logs = Vec::from_iter(logs.map(|log| (log, lately[&log.1])));
+            logs.sort_by_key(|((epoch, _), at)| Reverse((*epoch, *at)));
+            logs
+        })
+    }
+
+    /// Reads those logs just before each bulletin. `next_put` says when that is.
+    pub(super) async fn keep_gathering(
+        &self,
+        lane: u8,
+        sweeps: &Signal<Sweeps>,
+        next_put: &Signal<Duration>,
+    ) -> ! {
+        let turns = stream::unfold((0, Duration::ZERO), |(turn, served)| async move {
+            let put = next_put.wait_for(|put| *put > served).await;
+            // Time for an entry to be found, confirmed and accepted.
+            let lead = (2 * self.reach.patience()).min(BOARD_PAUSE);
+            self.clock().sleep_until(put.saturating_sub(lead)).await;
+            Some((turn, (turn + 1, put)))
+        });
+        // What fails here is left to the sweep.
+        let gather = |turn| async move { drop(self.gather(lane, turn, sweeps.get()).await) };
+        turns.for_each_concurrent(READINGS_AT_ONCE, gather).await;
+        unreachable!("the turns never end")
+    }
+
+    async fn gather(&self, lane: u8, turn: usize, sweeps: Sweeps) -> Result<()> {
+        if sweeps.began.is_none() || self.is_hard_pressed() {
+            return Ok(());
+        }
+        let (now, mut hot) = (self.now(), self.hot_logs(&sweeps.named, HOT_FOR[1], sweeps.drained));
+        hot.truncate(HOT_LOGS_MAX);
+        let busy = hot.iter().take(BUSY_LOGS_MAX).take_while(|(_, at)| *at + BUSY_FOR > now);
+        let (busy, warm) = hot.split_at(busy.count());
+        let logs = |some: &[(Log, Duration)]| BTreeSet::from_iter(some.iter().map(|(log, _)| *log));
+        let (busy, warm, other) = tokio::join!(
+            biased;
+            self.scan(logs(busy), Need::Quorum),
+            self.scan(logs(warm), Need::Peek(turn)),
+            self.gather_from_lane((lane + 1) % LANES),
+        );
+        busy.and(warm).and(other)
+    }
+
+    /// Reads the logs in which another lane's relay has come further. Otherwise each reader of this
+    /// lane would, once it had seen that relay's board.
+    async fn gather_from_lane(&self, lane: u8) -> Result<()> {
+        let boards = self.read_boards(&self.top().stratum, lane, Need::One).await?;
+        let listed = boards.into_iter().flat_map(|board| board.digest.logs);
+        let listed = listed.flat_map(|(epoch, logs)| {
+            logs.into_iter().map(move |(device, length)| ((epoch, device), length))
+        });
+        let longer = self.with(|state| {
+            let is_longer = |((epoch, device), length): &(Log, u64)| {
+                *device != self.me && *length > state.chains.cursor(*epoch, *device)
+            };
+            listed.filter(is_longer).take(HOT_LOGS_MAX).collect()
+        });
+        self.scan_reported(&longer).await
+    }
+}
