@@ -95,6 +95,11 @@ impl Progress {
     }
 }
 
+/// This device has taken a step that leaves no record on its disk.
+pub(crate) fn step(me: DeviceId, step: &'static str) {
+    info!(?me, "{step}");
+}
+
 /// Nobody can still save below `epoch`.
 pub(crate) fn drained(me: DeviceId, epoch: EpochId) {
     info!(?me, below = epoch.depth, "drained");

@@ -20,6 +20,8 @@ pub(crate) enum Wait {
     Job,
     /// The last revoked device with no grant has been cut off.
     LastSaves,
+    /// A job's markers have been deleted.
+    Markers,
     Pickup,
     /// The keys are due to change.
     Rotation,

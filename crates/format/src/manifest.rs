@@ -148,6 +148,8 @@ pub enum Fact {
     AtWork(Chore),
     /// Records that the admins have decided since the last rotation, oldest first.
     Decided(Vec<Signed<Record>>),
+    /// A helper has deleted these pieces of the move below an epoch, and has yet to read that back.
+    Swept(EpochId, Vec<u16>),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -219,6 +221,7 @@ impl Fact {
             | Self::Share(_)
             | Self::Unshare { .. }
             | Self::Volunteer(_)
+            | Self::Swept(..)
             | Self::Progress { .. } => Role::Writer,
             Self::Copied { .. }
             | Self::Enrol(_)

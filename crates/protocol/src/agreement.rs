@@ -57,6 +57,17 @@ impl<V> Tally<V> {
             (1..).zip(votes).filter(|(count, vote)| vote.round <= count * ROUNDS_PER_VOTE);
         self.votes.extend(allowed.map(|(_, vote)| (sender, vote)));
     }
+
+    /// How many steps the highest ballot has still to finish, if it is not this admin's.
+    pub fn steps_left_to_others(&self, me: DeviceId) -> u32 {
+        let highest = self
+            .votes
+            .iter()
+            .max_by_key(|(sender, vote)| (vote.round, *sender, vote.value.is_some()));
+        highest
+            .filter(|(sender, _)| *sender != me)
+            .map_or(0, |(_, vote)| 1 + u32::from(vote.value.is_none()))
+    }
 }
 
 impl<V: Clone> Ballot<V> {

@@ -1,5 +1,7 @@
 //! Deciding one record: the waits and readings around [`cranny_protocol::agreement`].
 
+use std::time::Duration;
+
 use cranny_format::{Hash, Signed, enrolment::Enrolment};
 use cranny_protocol::{
     agreement::{Ballot, Outcome, Tally},
@@ -11,6 +13,7 @@ use crate::{
     Error, Result, Safeguard, Space,
     reach::Need,
     state::{State, succession::Motion},
+    trace,
 };
 
 const BEING_REVOKED: Error = Error::Waiting("another admin has begun to revoke this device");
@@ -29,10 +32,11 @@ impl Space {
             && !self.with(|it| it.authority.is_forked);
         let mut ballot = match leads {
             true => Ballot::lead(self.me, wish),
-            false => Ballot::open(self.me, &self.read_votes(place).await?),
+            false => Ballot::open(self.me, &self.await_turn(place).await?),
         };
         while self.is_undecided(place) {
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
+            trace::step(self.me, "voted");
             if self.keeps(Safeguard::BallotWait) {
                 self.clock().sleep_until(self.now() + self.staleness()).await;
             }
@@ -51,20 +55,34 @@ impl Space {
                 Outcome::Next(next) => next,
                 Outcome::Outbid => {
                     self.reach.rare("a ballot was outbid");
-                    Ballot::open(self.me, &self.back_off(place).await?)
+                    let patience = 3 * self.step_time() + self.clock().jitter(2 * self.step_time());
+                    Ballot::open(self.me, &self.watch_rival(place, patience).await?)
                 }
             };
         }
         Ok(())
     }
 
-    /// Watches a rival until it has decided, or has had time for two steps and for saying so.
-    async fn back_off(&self, place: Hash) -> Result<Tally<Records>> {
-        let pause = self.reach.lease_length() / 2;
-        let step = self.staleness() + pause;
-        let until = self.now() + 3 * step + self.clock().jitter(2 * step);
+    /// Reads the votes, and lets a ballot that may be under way finish. Outbidding it would cost both
+    /// admins their steps.
+    async fn await_turn(&self, place: Hash) -> Result<Tally<Records>> {
+        let seen = self.read_votes(place).await?;
+        match seen.steps_left_to_others(self.me) {
+            0 => Ok(seen),
+            steps => self.watch_rival(place, steps * self.step_time()).await,
+        }
+    }
+
+    /// About how long one step of a ballot takes.
+    fn step_time(&self) -> Duration {
+        self.staleness() + (self.reach.lease_length() / 2).max(6 * self.reach.mean_latency())
+    }
+
+    /// Reads the votes until a rival has decided, or has had its time.
+    async fn watch_rival(&self, place: Hash, patience: Duration) -> Result<Tally<Records>> {
+        let until = self.now() + patience;
         loop {
-            self.clock().sleep(pause).await;
+            self.clock().sleep(self.reach.lease_length() / 2).await;
             let seen = self.read_votes(place).await?;
             if self.now() >= until || !self.is_undecided(place) {
                 return Ok(seen);

@@ -264,7 +264,7 @@ impl Space {
         });
         // A device whose key does not work has only itself to blame, and must not stop the rest.
         let Some((name, bytes)) = wrapped.await else { return Ok(Vec::new()) };
-        let cover = self.cover_grants(to).await?;
+        let cover = self.cover_grants(to).await?.repeatable();
         let mut rests = Vec::new();
         for homes in places {
             let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };

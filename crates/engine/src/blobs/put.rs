@@ -49,7 +49,7 @@ pub(crate) struct Sealed {
 }
 
 impl Sealed {
-    fn reopen(&self) -> Result<Bytes> {
+    pub fn reopen(&self) -> Result<Bytes> {
         let open = |(rank, sealed): (&usize, &Bytes)| {
             Ok((*rank, self.layout.open(*rank, sealed.clone())?))
         };
@@ -261,7 +261,7 @@ impl Space {
             }
         };
         // A stand-in is tried only while nobody can be deleting this epoch.
-        if !self.landed_in_time(&lease).await? {
+        if !self.is_still_leased(&lease).await? {
             return Err(Error::Waiting("the keys changed during an upload"));
         }
         // A put that failed may have landed all the same.

@@ -238,7 +238,7 @@ impl Space {
         let withheld = Withheld::of(&*self.db, head.hash)?;
         facts.retain(|fact| {
             !(row.late && is_report(fact)
-                || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_))
+                || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_) | Fact::Swept(..))
                 || withheld.contains(fact))
         });
         let needs_proof = !proven.is_empty() && !withheld.iter().any(Fact::is_membership);

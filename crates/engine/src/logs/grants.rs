@@ -31,6 +31,9 @@ use crate::{
 pub(crate) const LEADS_MAX: usize = 20_000;
 pub(crate) const LEADS_AT_ONCE: usize = 32;
 
+/// The shortest epoch lease for puts.
+const PUT_LEASE_MIN: Duration = Duration::from_secs(4);
+
 /// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
 const LOOKS_BEFORE_SLOW: u32 = 3;
 
@@ -68,6 +71,18 @@ type Known<'a> = (SpaceId, Option<&'a Proven>);
 pub(crate) struct EpochLease {
     pub epoch: Arc<Epoch>,
     pub until: Duration,
+    /// A put that is acknowledged before this shows by the end of any drain.
+    sure_until: Duration,
+}
+
+/// The epoch lease for puts of a device with this read lease.
+pub(crate) fn put_lease(read_lease: Duration) -> Duration {
+    PUT_LEASE_MIN.max(2 * read_lease)
+}
+
+/// The part of an epoch lease within which an acknowledgement needs no further look.
+pub(crate) fn sure_part(lease: Duration) -> Duration {
+    lease / 4
 }
 
 /// Follows grants from each lead until none is left. A grant whose commit is gone still names the
@@ -218,18 +233,24 @@ impl State {
 }
 
 impl Space {
-    /// Returns a lease with at least a quarter of its time left, looking for grants if need be.
+    /// Returns a lease for puts with at least a quarter of its time left, looking for grants if need be.
     pub(crate) async fn hold_epoch(&self) -> Result<EpochLease> {
-        self.hold_epoch_for(self.epoch_lease_length() / 4).await
+        let length = self.put_lease_length();
+        self.hold_epoch_of(length, length / 4).await
     }
 
-    /// Returns a valid lease, looking for grants if it has less than `margin` left.
-    pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<EpochLease> {
+    /// Returns once what has been read may be accepted, looking for grants if that is so for less
+    /// than `margin`. A drain does not wait for this lease, and `done` does.
+    pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<()> {
+        self.hold_epoch_of(self.epoch_lease_length(), margin).await.map(drop)
+    }
+
+    async fn hold_epoch_of(&self, length: Duration, margin: Duration) -> Result<EpochLease> {
         for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
             let is_short = self.reach.are_homes_short();
             let margin = if attempt == 0 && !is_short { margin } else { Duration::ZERO };
             if let Some(lease) =
-                self.epoch_lease().filter(|lease| lease.until > self.now() + margin)
+                self.epoch_lease(length).filter(|lease| lease.until > self.now() + margin)
             {
                 return Ok(lease);
             }
@@ -246,7 +267,7 @@ impl Space {
 
     /// Whether the latest look took over a quarter of the lease that it gave.
     fn is_look_slow(&self) -> bool {
-        *self.lookout.look_took.lock() > self.epoch_lease_length() / 4
+        *self.lookout.look_took.lock() > self.put_lease_length() / 4
     }
 
     /// Looks for grants with requests sent from now on.
@@ -261,8 +282,26 @@ impl Space {
     }
 
     /// Whether a put that was sent under `lease`, and has just been acknowledged, is sure to be
-    /// found by whoever closes that epoch.
+    /// found by whoever closes that epoch (I5). A look that is sent afterwards will do, however slow.
     pub(crate) async fn landed_in_time(&self, lease: &EpochLease) -> Result<bool> {
+        let (acknowledged, mut latest) = (self.now(), Some(lease.clone()));
+        while self.keeps(Safeguard::EpochLease) {
+            match latest {
+                Some(it) if it.epoch.id() != lease.epoch.id() => return Ok(false),
+                Some(it) if acknowledged < it.sure_until => break,
+                _ => {}
+            }
+            let is_stale = |it: &EpochLease| it.sure_until <= acknowledged;
+            if self.epoch_lease(self.put_lease_length()).as_ref().is_none_or(is_stale) {
+                self.look_for_grants().await?;
+            }
+            latest = self.epoch_lease(self.put_lease_length());
+        }
+        Ok(true)
+    }
+
+    /// Whether nobody can have begun to delete from the leased epoch.
+    pub(crate) async fn is_still_leased(&self, lease: &EpochLease) -> Result<bool> {
         if self.now() < lease.until || !self.keeps(Safeguard::EpochLease) {
             return Ok(true);
         }
@@ -297,25 +336,29 @@ impl Space {
         put: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.reach.hold_lease().await?;
-        match self.landed_in_time(lease).await? {
+        match self.is_still_leased(lease).await? {
             true => put.await,
             false => Err(KEYS_CHANGED),
         }
     }
 
     /// The lease from the latest look, which may have run out.
-    pub(crate) fn epoch_lease(&self) -> Option<EpochLease> {
+    fn epoch_lease(&self, mut length: Duration) -> Option<EpochLease> {
         // Read in this order, the epoch is at least as new as the look.
         let checked = self.lookout.looked_at()?;
-        let (epoch, mut length) = (self.top(), self.epoch_lease_length());
+        let epoch = self.top();
         if self.had_slow_flag(epoch.id(), checked) {
             length = length.max(SLOW_EPOCH_LEASE);
         }
-        Some(EpochLease { until: checked + length, epoch })
+        Some(EpochLease { until: checked + length, sure_until: checked + sure_part(length), epoch })
     }
 
     fn epoch_lease_length(&self) -> Duration {
-        self.with(|state| state.standing.epoch_lease).max(2 * self.announced_lease())
+        self.with(|state| state.standing.epoch_lease).max(self.put_lease_length())
+    }
+
+    fn put_lease_length(&self) -> Duration {
+        put_lease(self.announced_lease())
     }
 
     async fn look_for_grants(&self) -> Result<()> {

@@ -19,7 +19,7 @@ mod strays;
 mod twins;
 
 pub(crate) use self::{
-    grants::{EpochLease, LEADS_AT_ONCE, LEADS_MAX, Lead, read_commit, walk},
+    grants::{EpochLease, LEADS_AT_ONCE, LEADS_MAX, Lead, put_lease, read_commit, sure_part, walk},
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,

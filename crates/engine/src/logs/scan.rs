@@ -63,7 +63,9 @@ impl Space {
         need: Need,
         sender: mpsc::Sender<Read>,
     ) -> Result<()> {
-        let at_once = (logs.len() / ROUNDS).clamp(LOGS_AT_ONCE[0], LOGS_AT_ONCE[1]);
+        // Only a closing asks every store, and `done` waits for it.
+        let rounds = if need == Need::All { 1 } else { ROUNDS };
+        let at_once = (logs.len() / rounds).clamp(LOGS_AT_ONCE[0], LOGS_AT_ONCE[1]);
         let sender = &sender;
         let read = |log| async move {
             let (entries, may_go_on) = self.read_log(log, lengths.get(&log).copied(), need).await?;
@@ -126,7 +128,7 @@ impl Space {
             if guarded || entries.is_empty() {
                 return self.accept(entries).await;
             }
-            self.hold_epoch().await?;
+            self.hold_epoch_for(Duration::ZERO).await?;
             self.accept_unguarded(entries).await
         };
         let accepted = accepted.await;

@@ -60,7 +60,7 @@ impl Space {
         epochs: BTreeSet<EpochId>,
         waited: Duration,
     ) -> Result<Option<Duration>> {
-        let left = (2 * self.staleness() + SLOW_EPOCH_LEASE).saturating_sub(waited);
+        let left = self.with(|state| state.drain_of(SLOW_EPOCH_LEASE)).saturating_sub(waited);
         if left.is_zero() || !self.keeps(Safeguard::Drain) {
             return Ok(None);
         }

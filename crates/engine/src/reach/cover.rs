@@ -16,6 +16,7 @@ type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
 pub(crate) struct Cover {
     until: Duration,
     renew: Option<Arc<Renewal>>,
+    is_repeatable: bool,
 }
 
 impl Cover {
@@ -24,7 +25,7 @@ impl Cover {
 
     /// Something that is known only until a moment.
     pub const fn until(until: Duration) -> Self {
-        Self { until, renew: None }
+        Self { until, renew: None, is_repeatable: false }
     }
 
     /// Something that is known until a moment, after which `renew` gives a later one or fails.
@@ -32,7 +33,12 @@ impl Cover {
         until: Duration,
         renew: impl Fn() -> F + Send + Sync + 'static,
     ) -> Self {
-        Self { until, renew: Some(Arc::new(move || renew().boxed())) }
+        Self { renew: Some(Arc::new(move || renew().boxed())), ..Self::until(until) }
+    }
+
+    /// Lets a slow put be sent again. The object must do no harm if a copy lands after its deletion.
+    pub fn repeatable(self) -> Self {
+        Self { is_repeatable: true, ..self }
     }
 }
 
@@ -40,6 +46,18 @@ impl Reach {
     /// Puts to one store. Nothing is sent while the read lease or `cover` has run out, and the put
     /// is given up if either cannot be renewed.
     pub async fn put(
+        &self,
+        cover: &Cover,
+        store: StoreId,
+        name: Name,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<()> {
+        let once = || self.put_once(cover, store, name, bytes.clone(), traffic);
+        if cover.is_repeatable { self.promptly(once).await } else { once().await }
+    }
+
+    async fn put_once(
         &self,
         cover: &Cover,
         store: StoreId,

@@ -227,15 +227,26 @@ impl Reach {
         self.lease.lock().round_trips.iter().copied().max().unwrap_or_default()
     }
 
+    /// The quickest renewal in this run.
+    pub fn quickest_round_trip(&self) -> Duration {
+        self.lease.lock().quickest
+    }
+
     /// The quickest of the latest renewals.
     pub fn best_round_trip(&self) -> Duration {
         self.lease.lock().round_trips.iter().copied().min().unwrap_or_default()
     }
 
-    /// How much longer the latest renewal took than the quickest.
+    /// How much longer both of the last two renewals took than the quickest. One alone may be chance.
     pub fn time_queued(&self) -> Duration {
         let lease = self.lease.lock();
-        lease.round_trips.back().map_or(Duration::ZERO, |trip| trip.saturating_sub(lease.quickest))
+        lease
+            .round_trips
+            .iter()
+            .rev()
+            .take(2)
+            .min()
+            .map_or(Duration::ZERO, |trip| trip.saturating_sub(lease.quickest))
     }
 
     /// Lengthens the lease with no help from the space, which cannot be touched without one.

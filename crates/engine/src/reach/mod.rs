@@ -4,6 +4,7 @@ mod cover;
 mod health;
 mod lease;
 mod quorum;
+mod repeat;
 mod survey;
 mod thrift;
 
@@ -216,13 +217,15 @@ impl Reach {
     /// Whether a store serves anything at all under a name.
     pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
         self.give_way(store, traffic).await;
-        self.under_lease(async {
-            match self.send_get(store, name, SMALL_RECORD_BYTES_MAX, traffic).await? {
-                Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(true),
-                result => self.record(store, result).map(|bytes| bytes.is_some()),
-            }
-        })
-        .await
+        let look = || {
+            self.under_lease(async {
+                match self.send_get(store, name, SMALL_RECORD_BYTES_MAX, traffic).await? {
+                    Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(true),
+                    result => self.record(store, result).map(|bytes| bytes.is_some()),
+                }
+            })
+        };
+        self.promptly(look).await
     }
 
     /// Fetches a control object from one store. A large one is asked for again once the caller has
@@ -288,6 +291,16 @@ impl Reach {
         self.give_way(store, traffic).await;
         self.hold_lease().await?;
         self.record(store, self.client(store)?.delete(name, traffic).await)
+    }
+
+    /// Deletes a name that nothing honest will be put under again.
+    pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
+        self.give_way(store, traffic).await;
+        self.promptly(|| async {
+            self.hold_lease().await?;
+            self.record(store, self.client(store)?.delete(name, traffic).await)
+        })
+        .await
     }
 
     pub fn report_tampering(&self, store: StoreId) {

@@ -190,7 +190,9 @@ impl Reach {
                     continue;
                 }
                 hedges += 1;
-                let pause = REPEAT_PAUSE_MIN.max(patience);
+                // With no other store to turn to, the slowest of many such reads holds a whole phase.
+                let pause =
+                    if need == Need::All { patience } else { REPEAT_PAUSE_MIN.max(patience) };
                 if next_call(&calls).is_none() && !is_large() {
                     for (place, call) in calls.iter_mut().enumerate() {
                         let store = call.store;

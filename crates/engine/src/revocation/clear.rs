@@ -1,111 +1,47 @@
-//! Clearing closed epochs: who does which piece of a job, and when the job is done.
+//! Clearing closed epochs: who does which piece of a job.
 
 use std::time::Duration;
 
 use cranny_format::{
     DeviceId,
-    enrolment::Role,
     manifest::{Fact, Job},
 };
 use parking_lot::Mutex;
 
 use super::share::{Crew, owner};
 use crate::{
-    Power, Result, Safeguard, Space, Traffic,
-    logs::Draft,
-    reach::Need,
-    state::{
-        State, Update,
-        doubts::Evidence,
-        jobs::{HELPERS_MAX, JobState},
-    },
-    tasks::try_concurrently,
+    Result, Space,
+    state::{State, jobs::JobState},
     upkeep::Next,
     waits::Wait,
 };
 
-/// Less than this is quicker for one device to move than to share out.
-const BLOBS_WORTH_SHARING: u64 = 200;
 /// How often finished pieces are reported.
 const REPORT_PAUSE: Duration = Duration::from_secs(2);
 /// How often a helper shows that it is alive: in a young job, and in one older than [`LONG_JOB`].
 const HEARTBEATS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const LONG_JOB: Duration = Duration::from_secs(120);
-/// For how many drains' time a volunteer watches for its job, which may wait for an earlier one.
-const DRAINS_WATCHED: u32 = 3;
 /// For how long a job goes on while the keys are due to change.
 const ROTATION_PATIENCE: Duration = Duration::from_secs(15);
-const STORES_AT_ONCE: usize = 64;
 
 impl Space {
-    /// Offers to help with the move that the newest epoch will bring. About [`HELPERS_MAX`] offer.
-    pub(crate) async fn volunteer(&self) -> Result<Next> {
-        let top = self.top();
-        let wanted = self.with(|state| {
-            let odds = HELPERS_MAX as f64 / state.active().count() as f64;
-            top.stratum.receives_moves
-                && state.standing.open.len() > 1
-                && state.role(self.me) >= Role::Writer
-                && state.check_writable().is_ok()
-                && state.totals.blobs >= BLOBS_WORTH_SHARING
-                && self.draw("volunteer", top.id()) < odds
-                && state
-                    .jobs
-                    .volunteers
-                    .get(&top.id())
-                    .is_none_or(|heard| !heard.contains(&self.me))
-        });
-        if wanted && self.is_resident() && self.is_caught_up() {
-            self.publish(vec![Fact::Volunteer(top.id())]).await?;
-        }
-        let Some(starters) = self.awaited_starters() else { return Ok(Next::Idle) };
-        // The job reaches a volunteer seconds sooner this way than through a relay.
-        self.clock().sleep(REPORT_PAUSE / 2).await;
-        let logs = starters.into_iter().map(|admin| (self.top().id(), admin));
-        self.scan(logs.collect(), Need::Peek(self.reach.turn())).await?;
-        Ok(Next::Again)
-    }
-
-    /// The admins that may be about to start a job that this device has offered to help with: the
-    /// one that is finishing the job before it, and the one that closes the newest epoch.
-    fn awaited_starters(&self) -> Option<Vec<DeviceId>> {
-        let (offer, patience, starters) = self.with(|state| {
-            let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
-            let (offer, _) = offers.next_back().filter(|_| state.owes_move())?;
-            let plan = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
-            let admins =
-                plan.map(|(admin, _)| *admin).into_iter().chain([state.standing.top.issuer]);
-            let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
-            Some((*offer, DRAINS_WATCHED * state.drain_time(), others))
-        })?;
-        (!starters.is_empty() && self.waited(Wait::Volunteer, offer) < patience).then_some(starters)
-    }
-
-    /// Does this device's share of the active job. An admin also starts and finishes jobs.
+    /// Does this device's share of the active job. An admin also starts jobs.
     pub(crate) async fn clear(&self) -> Result<Next> {
-        if !self.is_caught_up() || !self.may_clear() {
-            return Ok(Next::Idle);
-        }
         let is_admin = self.with(State::is_acting_admin);
-        let Some((job, progress)) =
-            self.with(|state| state.active_job().map(|(j, p)| (j.clone(), p.clone())))
-        else {
-            return if is_admin { self.start_job().await } else { Ok(Next::Idle) };
+        let Some((job, progress)) = self.job_at_hand() else {
+            return if is_admin && self.may_clear() {
+                self.start_job().await
+            } else {
+                Ok(Next::Idle)
+            };
         };
-        if !is_admin && !job.helpers.contains(&self.me) {
-            return Ok(Next::Idle);
-        }
-        // Only the closing knows every upload and log in those epochs.
-        if !self.with(|state| job.from.iter().all(|epoch| state.standing.closed.contains(epoch))) {
+        if !is_admin && !job.helpers.contains(&self.me) || progress.pieces_left().next().is_none() {
             return Ok(Next::Idle);
         }
         self.settle().await?;
-        if progress.pieces_left().next().is_none() {
-            return if is_admin { self.finish_job(&job, &progress).await } else { Ok(Next::Idle) };
-        }
-        let is_mine = progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me);
+        let leads = is_admin && progress.is_planned_by(self.me);
         let mut pieces = self.my_pieces(&job, &progress);
-        if pieces.is_empty() && is_admin && is_mine {
+        if pieces.is_empty() && leads {
             pieces = self.neglected_pieces(&job, &progress);
         }
         if pieces.is_empty() {
@@ -114,17 +50,7 @@ impl Space {
             if job.helpers.contains(&self.me) {
                 self.report(&job, &Mutex::default(), self.is_heartbeat_due(&job)).await?;
             }
-            // The helpers' reports reach everyone, but sooner this way.
-            if is_admin && is_mine {
-                self.clock().sleep(REPORT_PAUSE / 2).await;
-                self.scan(
-                    self.with(|state| state.logs_of(job.helpers.clone())),
-                    Need::Peek(self.reach.turn()),
-                )
-                .await?;
-                return Ok(Next::Again);
-            }
-            return Ok(Next::After(REPORT_PAUSE));
+            return Ok(Next::After(if leads { self.reach.patience() } else { REPORT_PAUSE }));
         }
         let finished = Mutex::new(Vec::new());
         let result = tokio::select! {
@@ -136,6 +62,17 @@ impl Space {
         result.map(|()| Next::Again)
     }
 
+    /// The active job, if this device can work on it now.
+    pub(super) fn job_at_hand(&self) -> Option<(Job, JobState)> {
+        let at_hand = self.with(|state| {
+            let (job, progress) = state.active_job()?;
+            // Only the closing knows every upload and log in those epochs.
+            let is_closed = job.from.iter().all(|epoch| state.standing.closed.contains(epoch));
+            is_closed.then(|| (job.clone(), progress.clone()))
+        });
+        at_hand.filter(|_| self.may_clear())
+    }
+
     /// Whether this device can save, or is likely to soon. Only a blob's new copy has to wait for a
     /// rotation, and in a stream of revocations one is under way for half the time.
     fn may_clear(&self) -> bool {
@@ -144,12 +81,15 @@ impl Space {
             let is_stuck = is_out || state.authority.is_forked || state.is_abandoned();
             (state.standing.top.id(), state.check_writable().is_ok(), is_stuck)
         });
-        is_writable || !is_stuck && self.wait_left(ROTATION_PATIENCE, Wait::Rotation, top).is_some()
+        let is_patient = || self.wait_left(ROTATION_PATIENCE, Wait::Rotation, top).is_some();
+        self.is_caught_up() && (is_writable || !is_stuck && is_patient())
     }
 
     /// How long a helper may be silent before others take its pieces.
-    fn helper_patience(&self, job: &Job) -> Duration {
-        3 * self.staleness() + 2 * self.heartbeat(job, LONG_JOB / 2)
+    pub(super) fn helper_patience(&self, job: &Job) -> Duration {
+        3 * self.staleness()
+            + 2 * self.heartbeat(job, LONG_JOB / 2)
+            + 16 * self.reach.mean_latency()
     }
 
     /// Readers lengthen their patience before helpers slow their heartbeat.
@@ -201,12 +141,19 @@ impl Space {
     /// heirs can take pieces for finished that this admin never will.
     fn neglected_pieces(&self, job: &Job, progress: &JobState) -> Vec<u16> {
         let (age, idle) = (self.waited(Wait::Job, job.below), self.waited(Wait::Idle, job.below));
-        let is_overdue = idle >= self.helper_patience(job).max(age.saturating_sub(idle));
+        let own_took = age.saturating_sub(idle);
+        let is_overdue = idle >= self.helper_patience(job).max(own_took);
+        // By then a helper has had twice this admin's time to delete, and time to say so.
+        let is_late =
+            age >= 2 * own_took.saturating_sub(self.staleness()) + 4 * self.reach.patience();
         self.with(|state| {
-            let is_orphan = |piece| {
-                owner(&job.helpers, piece).is_some_and(|id| state.standing.revoked.contains(&id))
+            let is_neglected = |piece: &u16| {
+                let owner = owner(&job.helpers, *piece);
+                is_overdue
+                    || is_late && !progress.swept.contains(piece)
+                    || owner.is_some_and(|id| state.standing.revoked.contains(&id))
             };
-            progress.pieces_left().filter(|piece| is_overdue || is_orphan(*piece)).collect()
+            progress.pieces_left().filter(is_neglected).collect()
         })
     }
 
@@ -254,76 +201,5 @@ impl Space {
             return Ok(Next::After(wait));
         }
         self.publish(vec![Fact::Clear(job)]).await.map(|()| Next::Again)
-    }
-
-    /// Deletes the markers last, so that a store restored from any earlier backup shows one.
-    async fn finish_job(&self, job: &Job, progress: &JobState) -> Result<Next> {
-        let is_mine = progress.plan.as_ref().is_some_and(|(admin, _)| *admin == self.me);
-        let turn = if is_mine { 0 } else { 1 + self.with(State::admin_rank) };
-        if let Some(wait) =
-            self.wait_left(self.helper_patience(job) * turn, Wait::FinishJob, job.below)
-        {
-            return Ok(Next::After(wait));
-        }
-        if job.moves {
-            let excluded = self.stratum(job.below).excluded.clone();
-            let is_branched = self.with(|state| state.authority.is_forked);
-            let owes_a_cut = || !self.with(State::cuts_owed).is_disjoint(&excluded);
-            if is_branched || owes_a_cut() {
-                return Ok(Next::Idle);
-            }
-            self.with(|state| state.check_can_cut(state.leavers(job)))?;
-            self.mend_archive().await?;
-            let mut markers = Vec::new();
-            for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-                // A device that had not heard of the closing may have rung the old bell again.
-                let homes = self.reach.existing(&stratum.homes).into_iter();
-                markers.extend(homes.map(|store| (store, stratum.key.bell().name)));
-                let name = stratum.key.marker().name;
-                markers.extend(
-                    self.reach.existing(&stratum.stores).into_iter().map(|store| (store, name)),
-                );
-            }
-            let deletions =
-                markers.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
-            try_concurrently(STORES_AT_ONCE, deletions).await?;
-            tokio::join!(biased; self.wait_out_staleness(job), self.check_hearsay(job)).1?;
-            if owes_a_cut() {
-                return Ok(Next::Idle);
-            }
-            // A closing that has just come out lets the next job do more in one pass. This job
-            // does not depend on it.
-            if self.with(|state| state.standing.open.len() > 1) {
-                let _ = self.look_for_closings().await;
-            }
-            let stores = markers.iter().map(|(store, _)| *store).filter(|_| !excluded.is_empty());
-            let powers = [Power::List, Power::ListOpenly, Power::Undelete];
-            let for_good = self.confirm_powers(stores.collect(), &powers, Traffic::Move);
-            tokio::try_join!(biased; self.confirm_gone(markers, Traffic::Move), for_good)?;
-            self.sweep_if_restored_during(job).await?;
-        }
-        // Any other admin would first have to hear that this job is over, and might then race this one.
-        let draft = |state: &State| {
-            let cleared = Fact::Cleared { below: job.below, moves: job.moves };
-            let next = state.job_after(job).map(Fact::Clear);
-            Ok(Draft::from(Vec::from_iter([cleared].into_iter().chain(next))))
-        };
-        let note_reporters = |state: &mut State, update: &mut Update| {
-            let reports = Evidence::Reports(progress.tallies.keys().copied().collect());
-            let emptied = job.from.iter().filter(|_| job.moves).map(|it| (*it, reports.clone()));
-            state.doubts.edit(update, |doubts| doubts.evidence.extend(emptied));
-            Ok(())
-        };
-        self.publish_with(draft, note_reporters).await?;
-        Ok(Next::Again)
-    }
-
-    /// Waits until nothing that was just deleted from a job's epochs can be served.
-    pub(super) async fn wait_out_staleness(&self, job: &Job) {
-        let bound = self.with(|state| state.staleness_of(job.from.iter().copied()));
-        let staleness = bound.max(self.staleness());
-        if self.keeps(Safeguard::StalenessWait) {
-            self.clock().sleep_until(self.now() + staleness).await;
-        }
     }
 }

@@ -223,7 +223,7 @@ impl Space {
             let mut flight = FuturesUnordered::new();
             for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
                 flight.push(async move {
-                    self.reach.delete(store, name, Traffic::Control).await.map(|()| (store, name))
+                    self.reach.erase(store, name, Traffic::Control).await.map(|()| (store, name))
                 });
             }
             let mut deleted = Vec::new();

@@ -1,15 +1,23 @@
 //! The drain: waiting until nobody can still save in the older epochs, then closing them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId,
     epoch::{Epoch, EpochId},
-    manifest::Chore,
+    manifest::{Chore, Job},
 };
 
+use futures::FutureExt;
+
 use crate::{
-    Result, Safeguard, Space, Traffic, reach::Need, state::State, trace, upkeep::Next, waits::Wait,
+    Result, Safeguard, Space, Traffic,
+    logs::{put_lease, sure_part},
+    reach::Need,
+    state::{State, standing::Standing},
+    trace,
+    upkeep::Next,
+    waits::Wait,
 };
 
 /// How long, beyond 2S, each admin leaves a closing to the one before it in the queue.
@@ -31,11 +39,25 @@ impl State {
         self.open_records().filter(due).cloned().collect()
     }
 
-    /// How long after a commit a write can still be saved under an older epoch, and become visible:
-    /// S for the commit to show, the longest lease, and S for the write to show.
+    /// How long after a commit the older epochs can be closed.
     pub fn drain_time(&self) -> Duration {
-        let leases = self.active().map(|device| 2 * self.roster.devices[&device].lease);
-        2 * self.standing.staleness + leases.fold(self.standing.epoch_lease, Duration::max)
+        self.drain_of(self.longest_put_lease())
+    }
+
+    fn longest_put_lease(&self) -> Duration {
+        let leases = self.active().map(|device| self.roster.devices[&device].lease);
+        put_lease(leases.max().unwrap_or_default())
+    }
+
+    /// How long a device with this lease for puts holds a closing up. The commit shows within S. No
+    /// put is sent a lease later, and the last one that counts as saved has shown after S more (I4, I5).
+    pub fn drain_of(&self, lease: Duration) -> Duration {
+        let Standing { staleness, epoch_lease, open, .. } = &self.standing;
+        // Programs of format 1 save for the whole of a reader's lease.
+        if self.awaits_upgrade() || open.iter().any(|epoch| self.is_former_epoch(*epoch)) {
+            return 2 * *staleness + lease.max(*epoch_lease);
+        }
+        *staleness + lease.max(*staleness + sure_part(lease))
     }
 }
 
@@ -45,9 +67,7 @@ impl Space {
         if !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let drain_time = || {
-            if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
-        };
+
         let (mut ready, mut soonest) = (None, self.take_over().await?);
         for epoch in self.with(State::undrained) {
             let is_noticed = self.waits.has_begun(Wait::Drain, epoch.id());
@@ -55,7 +75,11 @@ impl Space {
             if !is_noticed && !self.spread(&epoch).await? {
                 continue;
             }
-            match self.wait_left(drain_time(), Wait::Drain, epoch.id()).or(last_saves) {
+            match self
+                .wait_left(self.drain_time(), Wait::Drain, epoch.id())
+                .or(last_saves)
+                .or_else(|| self.muster_left(epoch.id()))
+            {
                 Some(wait) => soonest = Some(soonest.map_or(wait, |other| other.min(wait))),
                 None => ready = Some(epoch),
             }
@@ -64,13 +88,24 @@ impl Space {
 
         self.settle().await?;
         let waited = self.waited(Wait::Drain, epoch.id());
-        let slow = self.slow_drain_left(epoch.id(), waited);
-        let (current, slow) = tokio::join!(biased; self.recheck_epoch(), slow);
-        if let Some(left) = current.and(slow)? {
-            return Ok(Next::After(left));
+        let closing =
+            self.at_work(Chore::Closing(epoch.id()), self.close_below(epoch.id(), waited));
+        Ok(closing.await?.map_or(Next::Again, Next::After))
+    }
+
+    /// Waits until no reader can still accept what a revoked device puts in a job's epochs.
+    pub(super) async fn outlast_readers(&self, job: &Job) {
+        if !self.keeps(Safeguard::Drain) {
+            return;
         }
-        let closing = self.close_below(epoch.id(), || waited >= drain_time());
-        self.at_work(Chore::Closing(epoch.id()), closing).await.map(|()| Next::Again)
+        let (staleness, lease) = self.with(|it| (it.standing.staleness, it.standing.epoch_lease));
+        // Whoever closed the epochs had waited out S and the shortest lease for puts.
+        let after_closing = lease.saturating_sub(put_lease(Duration::ZERO));
+        let mut left = self.wait_left(after_closing, Wait::Job, job.below);
+        if self.waits.has_begun(Wait::Drain, job.below) {
+            left = left.min(self.wait_left(staleness + lease, Wait::Drain, job.below));
+        }
+        self.clock().sleep(left.unwrap_or_default()).await;
     }
 
     /// Asks for a rotation of this admin's own if the newest epoch's issuer leaves those below it open.
@@ -103,25 +138,47 @@ impl Space {
         Ok(None)
     }
 
-    /// Reads the logs below an epoch on every home store, and closes them if they have drained.
-    async fn close_below(&self, epoch: EpochId, has_drained: impl Fn() -> bool) -> Result<()> {
+    fn drain_time(&self) -> Duration {
+        if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
+    }
+
+    /// Reads the logs below an epoch on every home store, and closes them if a drain that has `waited`
+    /// is over. Otherwise it may say how much longer that is.
+    async fn close_below(&self, epoch: EpochId, waited: Duration) -> Result<Option<Duration>> {
         self.with(|state| {
             let excluded = state.epochs.strata[&epoch].excluded.iter().copied();
             state.check_can_cut(excluded.filter(|device| !state.is_gone(*device)))
         })?;
-
-        self.look_for_closings().await?;
         let below = self.with(|state| state.epochs.ancestors(epoch));
-        let old_logs = |state: &State| {
+        let old_logs = |state: &State| -> BTreeSet<_> {
             state.open_logs().into_iter().filter(|(id, _)| below.contains(id)).collect()
         };
-        tokio::try_join!(biased; self.scan_all(old_logs, Need::All), self.look_for_rivals(epoch))?;
+        let (first, known) = (self.with(old_logs), self.with(|state| state.roster.devices.len()));
+        trace::step(self.me, "last look");
+        let (slow, ..) = tokio::try_join!(
+            biased;
+            self.slow_drain_left(epoch, waited),
+            self.recheck_epoch(),
+            self.look_for_closings(),
+            self.scan(first.clone(), Need::All),
+            self.look_for_rivals(epoch),
+            self.hear_volunteers(epoch).map(Ok),
+        )?;
+        if slow.is_some() {
+            return Ok(slow);
+        }
+        // What was read may have told of more devices.
+        self.scan_all(|state| &old_logs(state) - &first, Need::All).await?;
+        if self.with(|state| state.roster.devices.len()) > known {
+            self.look_for_rivals(epoch).await?;
+        }
         // The looks may have shown a fork, or a device with a longer lease.
-        if has_drained() && self.with(State::undrained).iter().any(|other| other.id() == epoch) {
+        let is_undrained = self.with(State::undrained).iter().any(|other| other.id() == epoch);
+        if waited >= self.drain_time() && is_undrained {
             trace::drained(self.me, epoch);
             self.write_closing(epoch).await?;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// How long until the last write must show of each revoked device that has no grant of `epoch`.
@@ -139,9 +196,9 @@ impl Space {
             uncut.retain(|id| !state.cut_reaches(*id, |cut| cut.quorum));
             // The drain waits out the leases of the remaining devices only.
             let follows = |id: &DeviceId| {
-                let lease = state.roster.devices.get(id).map(|device| 2 * device.lease);
+                let lease = state.roster.devices.get(id).map(|device| put_lease(device.lease));
                 !epoch.stratum.excluded.contains(id)
-                    && lease.is_some_and(|it| it <= state.standing.epoch_lease)
+                    && lease.is_some_and(|it| it <= state.longest_put_lease())
             };
             let mut all = self.revoker.stragglers.lock();
             all.retain(|id, _| state.standing.open.contains(id));
@@ -160,7 +217,20 @@ impl Space {
     /// it: that one's issuer may be deleting this commit.
     async fn spread(&self, epoch: &Epoch) -> Result<bool> {
         self.settle().await?;
-        let deadline = self.now() + GRANT_PATIENCE;
+        let own = self.with(|state| state.authority.own.clone());
+        if own.roster().epoch() != epoch.id() {
+            return Ok(false);
+        }
+        let (commit, grants) = (self.put_commit(&own, true), self.spread_grants());
+        let (decisions, signs) = (self.spread_decisions(), self.spread_stop_signs());
+        tokio::try_join!(biased; commit, grants, decisions, signs)?;
+        trace::step(self.me, "drain began");
+        Ok(true)
+    }
+
+    /// Gives the last copies of the grants time to land, and puts them all again if they do not.
+    async fn spread_grants(&self) -> Result<()> {
+        let deadline = self.now() + GRANT_PATIENCE.max(8 * self.reach.patience());
         let is_granted = |state: &State| {
             state.authority.roster().rotations().get(&self.me)
                 <= Some(&state.authority.notes.granted)
@@ -172,12 +242,6 @@ impl Space {
             }
             self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
         }
-        let own = self.with(|state| state.authority.own.clone());
-        if own.roster().epoch() != epoch.id() {
-            return Ok(false);
-        }
-        let (commit, grants) = (self.put_commit(&own, true), self.complete_grants(false));
-        let (decisions, signs) = (self.spread_decisions(), self.spread_stop_signs());
-        tokio::try_join!(biased; commit, grants, decisions, signs).map(|_| true)
+        self.complete_grants(false).await
     }
 }

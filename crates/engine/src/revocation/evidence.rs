@@ -10,8 +10,8 @@ use cranny_protocol::revocation::{Evidence, Keys, Part, Target};
 use crate::{Awaited, Blocker, Error, Revocation, Space, state::State, upkeep::Duty};
 
 /// The duties that carry a revocation on after the cut-off, in that order.
-const LATER_STEPS: [Duty; 5] =
-    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
+const LATER_STEPS: [Duty; 6] =
+    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Volunteer, Duty::Links];
 
 impl State {
     /// Whether every epoch whose key `device` could obtain is empty.

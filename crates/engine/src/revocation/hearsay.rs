@@ -21,27 +21,26 @@ use crate::{
 
 const LOOKS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 16;
+const EPOCHS_AT_ONCE: usize = 4;
 /// Logs are archived long before they are this long, and a thief must not keep an admin walking.
 const UNLISTED_ENTRIES_MAX: u64 = 10_000;
 
 impl Space {
     /// Moves and deletes whatever a job's leavers have falsely said to be gone.
     pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
-        let (doubted, follows_an_admin) =
-            self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
-        if follows_an_admin {
-            let answering = self.ask_destroyed_stores().await?;
+        if self.with(|state| state.follows_an_admin(job)) {
+            let answering = &self.ask_destroyed_stores().await?;
             let emptied = self.with(|state| state.standing.emptied.clone());
-            for epoch in emptied.iter().chain(&job.from) {
+            let checks = emptied.iter().chain(&job.from).map(|epoch| async move {
                 let (stratum, mut stores) = (self.stratum(*epoch), answering.clone());
-                let may_be_cut_short = doubted.contains(epoch) || job.from.contains(epoch);
-                if may_be_cut_short && self.measure_logs(&stratum).await? {
+                if job.from.contains(epoch) && self.measure_logs(&stratum).await? {
                     stores.extend(&stratum.homes);
                 }
-                self.sweep_leftovers(&stratum, &stores, job).await?;
-            }
+                self.sweep_leftovers(&stratum, &stores, job).await
+            });
+            try_concurrently(EPOCHS_AT_ONCE, checks).await?;
             for store in answering {
-                self.withdraw_cuts_undone_by(store).await?;
+                self.withdraw_cuts_undone_by(*store).await?;
             }
         }
         // Any writer can say that a link has ended.
@@ -51,7 +50,20 @@ impl Space {
                 self.sweep_links(store).await?;
             }
         }
+        self.check_emptied(job).await
+    }
+
+    /// The part of [`Self::check_hearsay`] that is about earlier jobs. It can be done during the drain.
+    pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
+        let (doubted, follows_an_admin) =
+            self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
+        if follows_an_admin && !doubted.is_empty() {
+            self.ask_destroyed_stores().await?;
+        }
         for stratum in doubted.into_iter().map(|epoch| self.stratum(epoch)) {
+            if follows_an_admin {
+                self.measure_logs(&stratum).await?;
+            }
             self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), job).await?;
             self.update(|state, update| {
                 state.doubts.edit(update, |it| it.evidence.insert(stratum.id, Evidence::Seen));
@@ -132,13 +144,12 @@ impl Space {
         let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
             let names = self.names_on(stratum, store)?.into_iter();
             let looks = names.map(|name| self.reach.holds(store, name, Traffic::Move));
-            let served = try_concurrently(LOOKS_AT_ONCE / 4, looks).await?;
-            Ok(served.contains(&true).then_some(store))
+            if try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true) {
+                self.reach.rare("an epoch was not as empty as reported");
+                self.sweep_again(stratum, store, &job.from).await?;
+            }
+            Ok(())
         });
-        for store in try_concurrently(STORES_AT_ONCE, looks).await?.into_iter().flatten() {
-            self.reach.rare("an epoch was not as empty as reported");
-            self.sweep_again(stratum, store, &job.from).await?;
-        }
-        Ok(())
+        try_concurrently(STORES_AT_ONCE, looks).await.map(drop)
     }
 }

@@ -17,6 +17,10 @@ const FIRST_REQUESTS: f64 = 512.0;
 const REQUESTS: [f64; 2] = [9.0, 1024.0];
 /// So many bytes count as one more request.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
+/// A store is kept busy by the rate of requests, and not by how many are on their way. So one counts
+/// in full on a link whose quickest round trip is this or less, and for less on a longer one.
+const FULL_WEIGHT_TRIP: Duration = Duration::from_millis(4);
+const WEIGHT_MIN: f64 = 1.0 / 16.0;
 /// The permits that stand for a helper's whole share, however wide it is.
 const PERMITS: u32 = 1 << 20;
 
@@ -25,6 +29,10 @@ pub(super) struct Leeway {
     permits: Semaphore,
     /// Held by the first in the queue, so that the others are weighed when their turn comes.
     share: Mutex<Share>,
+    /// What a small request counts for.
+    weight: f64,
+    /// How long renewals seem to queue on this link by chance.
+    spread: Duration,
 }
 
 struct Share {
@@ -51,16 +59,27 @@ impl Share {
 }
 
 impl Leeway {
-    pub fn new(helpers: usize, now: Duration) -> Self {
-        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, now);
-        Self { permits: Semaphore::new(PERMITS as usize), share: Mutex::new(share) }
+    pub fn new(helpers: usize, reach: &Reach) -> Self {
+        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, reach.now());
+        let quickest = reach.quickest_round_trip().max(FULL_WEIGHT_TRIP);
+        Self {
+            permits: Semaphore::new(PERMITS as usize),
+            share: Mutex::new(share),
+            weight: FULL_WEIGHT_TRIP.div_duration_f64(quickest).max(WEIGHT_MIN),
+            spread: reach.mean_latency().min(quickest.saturating_mul(6)).saturating_sub(quickest),
+        }
     }
 
     /// Waits for room for work that has this many requests and bytes on their way at a time.
     pub async fn admit(&self, reach: &Reach, requests: u64, bytes: u64) -> SemaphorePermit<'_> {
         let mut share = self.share.lock().await;
-        share.judge(reach.now(), reach.time_queued(), reach.lease_length());
-        let part = (requests as f64 + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
+        share.judge(
+            reach.now(),
+            reach.time_queued().saturating_sub(self.spread),
+            reach.lease_length(),
+        );
+        let part =
+            (requests as f64 * self.weight + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
         let room = self.permits.acquire_many((part.min(1.0) * f64::from(PERMITS)) as u32).await;
         room.expect("it is never closed")
     }

@@ -1,9 +1,11 @@
 //! Revocation, layer by layer: the request, the cut-off, the rotation, the drain and the move.
 
 mod clear;
+mod crew;
 mod cut_off;
 mod drain;
 mod evidence;
+mod finish;
 mod hearsay;
 mod leeway;
 mod pieces;

@@ -6,13 +6,14 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use cranny_format::{
     Hash, Name, StoreId,
     document::BlobId,
     encode,
     epoch::{EpochId, Stratum},
     layout::{Layout, Scheme},
-    manifest::{JOB_PIECES, Job, Vector},
+    manifest::{Fact, JOB_PIECES, Job, Vector},
 };
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -22,13 +23,14 @@ use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::Recipes,
-    content::Window,
+    content::{Window, offload},
     state::{
         State,
         jobs::JobState,
         uploads::{self, UploadRow},
     },
     tables::{self, Table},
+    trace,
 };
 
 /// The most objects that one device works on at once.
@@ -83,6 +85,7 @@ impl Space {
         finished: &Mutex<Vec<u16>>,
     ) -> Result<()> {
         // If the closing is this device's own, the logs must not go before the stores have it.
+        trace::step(self.me, "pieces begun");
         self.flush().await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
@@ -90,11 +93,11 @@ impl Space {
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
         let (window, rebuilt) = (self.freight.budget.for_move(), Mutex::default());
-        let leeway = Leeway::new(job.helpers.len(), self.now());
+        let leeway = Leeway::new(job.helpers.len(), &self.reach);
         let (space, job) = (self.clone(), job.clone());
         let round = &Arc::new(Round { space, job, recipes, window, leeway, rebuilt });
 
-        let slots = &Semaphore::new(OBJECTS_AT_ONCE);
+        let (slots, count) = (&Semaphore::new(OBJECTS_AT_ONCE), queue.len());
         let cleared = stream::iter(queue).map(|(piece, tasks)| async move {
             let work = stream::iter(tasks).map(|task| async move {
                 let _slot = slots.acquire().await;
@@ -105,12 +108,30 @@ impl Space {
             (piece, results.into_iter().collect::<Result<Vec<Deleted>>>())
         });
         let at_once = (2 * OBJECTS_AT_ONCE / per_piece.max(1)).max(2);
-        let confirmed =
-            cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| async move {
-                round.confirm(piece, deleted).await.map(|()| finished.lock().push(piece))
-            });
+        let mut swept = Vec::new();
+        let confirmed = cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| {
+            swept.extend(deleted.is_ok().then_some(piece));
+            let all = (swept.len() == count).then(|| std::mem::take(&mut swept));
+            async move {
+                let told = self.report_swept(&round.job, all);
+                let confirmed = tokio::join!(biased; round.confirm(piece, deleted), told).0;
+                confirmed.map(|()| finished.lock().push(piece))
+            }
+        });
         let results: Vec<_> = confirmed.buffer_unordered(JOB_PIECES.into()).boxed().collect().await;
         results.into_iter().collect()
+    }
+
+    /// Tells the job's admin that these pieces are deleted. If that fails, the markers only go later.
+    async fn report_swept(&self, job: &Job, pieces: Option<Vec<u16>>) {
+        let Some(pieces) = pieces.filter(|_| job.moves) else { return };
+        trace::step(self.me, "pieces deleted");
+        if self.with(|state| progress(state, job).is_some_and(|it| it.is_planned_by(self.me))) {
+            self.state.lock().jobs.note_swept(job.below, &pieces);
+            self.reach.wake_duties();
+        } else {
+            let _ = self.publish(vec![Fact::Swept(job.below, pieces)]).await;
+        }
     }
 
     /// How to make these pieces' blobs from local files, in one batch for each piece.
@@ -234,7 +255,9 @@ impl Round {
         };
         let mut deleted = Deleted::new();
         for (name, stores) in sites {
-            space.reach.delete_all(&stores, name, Traffic::Move).await?;
+            let deletions =
+                stores.iter().map(|store| space.reach.erase(*store, name, Traffic::Move));
+            futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
             deleted.extend(stores.into_iter().map(|store| (store, name)));
         }
         Ok(deleted)
@@ -291,21 +314,32 @@ impl Round {
             }
         };
         let moved = plain.len() as u64;
-        let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
-        let target = &lease.epoch.stratum;
-        let above = space.with(|state| state.epochs.ancestors(target.id));
-        if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
-            return Err(KEYS_CHANGED);
-        }
-        let sealed = space.seal_blob(&lease, blob, plain).await;
-        if !space.spread_blob(&lease, sealed, Traffic::Move).await? {
-            return Err(KEYS_CHANGED);
-        }
+        self.put_above(from, blob, plain).await?;
         if is_local {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
         Ok(())
+    }
+
+    /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
+    async fn put_above(&self, from: &[EpochId], blob: BlobId, mut plain: Bytes) -> Result<()> {
+        let space = &self.space;
+        loop {
+            let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
+            let target = &lease.epoch.stratum;
+            let above = space.with(|state| state.epochs.ancestors(target.id));
+            if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
+                return Err(KEYS_CHANGED);
+            }
+            let sealed = space.seal_blob(&lease, blob, plain).await;
+            match space.spread_blob(&lease, sealed.clone(), Traffic::Move).await {
+                Ok(true) => return Ok(()),
+                Ok(false) | Err(Error::Waiting(_)) if space.top().id() != target.id => {}
+                outcome => return outcome.and(Err(KEYS_CHANGED)),
+            }
+            plain = offload(&space.runtime(), move || sealed.reopen()).await?;
+        }
     }
 
     /// Reads a piece's deletions back.

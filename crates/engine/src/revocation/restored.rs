@@ -131,14 +131,15 @@ impl Space {
             let begun = state.local.resurfaced.iter().filter(|(epoch, _)| job.from.contains(epoch));
             restored.extend(begun.map(|(_, store)| *store));
         });
-        for store in self.reach.existing(&Vec::from_iter(restored)) {
-            self.reach.rare("a store was restored during a move");
-            for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-                self.sweep_again(&stratum, store, &job.from).await?;
-            }
-            self.sweep_if_restored(store, Search::Markers).await?;
-        }
-        Ok(())
+        let sweeps =
+            self.reach.existing(&Vec::from_iter(restored)).into_iter().map(|store| async move {
+                self.reach.rare("a store was restored during a move");
+                for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+                    self.sweep_again(&stratum, store, &job.from).await?;
+                }
+                self.sweep_if_restored(store, Search::Markers).await
+            });
+        try_concurrently(REQUESTS_AT_ONCE, sweeps).await.map(drop)
     }
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs

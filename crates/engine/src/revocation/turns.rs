@@ -40,6 +40,12 @@ impl Signs {
     }
 }
 
+/// A number in `0..1` that is fixed for a kind of work, an epoch and a device.
+pub(crate) fn draw(work: &'static str, epoch: EpochId, device: DeviceId) -> f64 {
+    let hash = Hash::of(&encode(&(work, epoch, device))).0;
+    f64::from(u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]])) / 2f64.powi(32)
+}
+
 impl State {
     /// This admin's place in the queue to act, from 0. The issuer of the newest epoch goes first,
     /// and the others step in one by one if it does not.
@@ -64,8 +70,10 @@ impl State {
         let sponsors = self.admissions_due().into_iter().flat_map(|admission| admission.sponsors);
         let publisher = self.authority.own.chain.chain().records().next_back().map(|it| it.signer);
         let publisher = publisher.filter(|_| {
-            self.authority.notes.published < self.authority.own.chain.len()
-                || self.close_due().is_some()
+            // What it has left to do is no reason to race an admin that is revoking.
+            (self.authority.notes.published < self.authority.own.chain.len()
+                || self.close_due().is_some())
+                && !self.standing.revoked.iter().any(is_unmet)
         });
         let mut askers = BTreeSet::from_iter(
             requests.map(|(author, _)| author).chain(sponsors).chain(publisher),
@@ -172,10 +180,9 @@ impl Space {
         turn.is_some()
     }
 
-    /// A number in `0..1` that is fixed for this device, `work` and `epoch`.
+    /// This device's [`draw`].
     pub(crate) fn draw(&self, work: &'static str, epoch: EpochId) -> f64 {
-        let hash = Hash::of(&encode(&(work, epoch, self.me))).0;
-        f64::from(u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]])) / 2f64.powi(32)
+        draw(work, epoch, self.me)
     }
 
     /// How long to leave a task to others when any number of devices may be about to do it. Each

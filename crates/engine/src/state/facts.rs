@@ -99,6 +99,10 @@ impl State {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());
             }
+            Fact::Swept(below, pieces) => {
+                self.jobs.all.entry((*below, true)).and_modify(|job| job.swept.extend(pieces));
+                return Ok(());
+            }
             Fact::AtWork(chore) => {
                 self.jobs.signs.note(author, *chore, update.now);
                 return Ok(());

@@ -48,12 +48,21 @@ pub(crate) struct JobState {
     /// When this run first heard of the plan, with the pieces finished by then.
     #[serde(skip)]
     pub noticed: (Duration, usize),
+    /// The pieces that this run has heard to be deleted, read back or not, and who first said so.
+    #[serde(skip)]
+    pub swept: BTreeSet<u16>,
 }
 
 impl Jobs {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let all = tables::values(db, Table::Job.key(())).collect::<Result<_>>()?;
         Ok(Self { all, ..Self::default() })
+    }
+
+    pub fn note_swept(&mut self, below: EpochId, pieces: &[u16]) {
+        if let Some(job) = self.all.get_mut(&(below, true)) {
+            job.swept.extend(pieces);
+        }
     }
 
     /// The epochs below which a job of this kind has finished.
@@ -85,6 +94,10 @@ impl Jobs {
 }
 
 impl JobState {
+    pub fn is_planned_by(&self, admin: DeviceId) -> bool {
+        self.plan.as_ref().is_some_and(|(planner, _)| *planner == admin)
+    }
+
     pub fn pieces_left(&self) -> impl Iterator<Item = u16> + '_ {
         (0..JOB_PIECES).filter(|piece| !self.finished.contains(piece))
     }
@@ -146,9 +159,13 @@ impl State {
         let mut from = Vec::from_iter(&self.epochs.ancestors(below) - emptied);
         let moves = from.iter().any(|epoch| must_move(&self.epochs.strata[epoch], target));
         from.retain(|epoch| moves || !purged.contains(epoch));
-        // Those that offered for this very job are watching for it.
-        let volunteers =
-            self.jobs.volunteers.range(below..).chain(self.jobs.volunteers.range(..below).rev());
+        // Those that offered for an earlier job have stopped watching, and would start late.
+        let since = from.get(1).unwrap_or(&below);
+        let volunteers = self
+            .jobs
+            .volunteers
+            .range(below..)
+            .chain(self.jobs.volunteers.range(*since.min(&below)..below).rev());
         let mut asked = BTreeSet::from([self.me]);
         let others = volunteers.flat_map(|(_, all)| all).copied();
         let others = others.filter(|id| !self.standing.revoked.contains(id) && asked.insert(*id));

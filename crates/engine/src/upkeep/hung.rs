@@ -14,7 +14,7 @@ const FIRST_AGE: Duration = Duration::from_secs(30);
 const LAST_AGE: Duration = Duration::from_secs(16 * 60);
 const DELETIONS_AT_ONCE: usize = 32;
 
-/// The puts of this run that may still land. Its connections end with it, so no disk keeps these.
+/// The puts of this run that may still land. Their litter stays on record, so the next run deletes them once more.
 #[derive(Default)]
 pub(crate) struct HungPuts(Mutex<BTreeMap<(Name, Vec<StoreId>), HungPut>>);
 
@@ -24,6 +24,22 @@ struct HungPut {
     failed_at: Duration,
     /// The age at which its name is next due.
     age: Duration,
+    /// Whether the litter has deleted its name.
+    is_swept: bool,
+}
+
+impl HungPuts {
+    /// Whether a name has been deleted once, and is left to these sweeps for the rest of this run.
+    pub(super) fn is_swept(&self, name: Name) -> bool {
+        self.0.lock().iter().any(|((other, _), put)| *other == name && put.is_swept)
+    }
+
+    /// Notes that a name has been deleted, and returns whether a put of it may still land.
+    pub(super) fn note_swept(&self, name: Name) -> bool {
+        let mut puts = self.0.lock();
+        let puts = puts.iter_mut().filter(|((other, _), _)| *other == name);
+        puts.map(|(_, put)| put.is_swept = true).count() > 0
+    }
 }
 
 impl Space {
@@ -31,7 +47,8 @@ impl Space {
     pub(crate) fn note_failed_put(&self, lease: &EpochLease, name: Name, stores: Vec<StoreId>) {
         let failed_at = self.now();
         if failed_at >= lease.until {
-            let put = HungPut { epoch: lease.epoch.id(), failed_at, age: FIRST_AGE };
+            let put =
+                HungPut { epoch: lease.epoch.id(), failed_at, age: FIRST_AGE, is_swept: false };
             self.hung_puts.0.lock().insert((name, stores), put);
             self.reach.wake_duties();
         }

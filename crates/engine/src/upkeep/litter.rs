@@ -81,7 +81,7 @@ impl Space {
         name: Name,
         stores: Vec<StoreId>,
     ) -> Result<()> {
-        if self.landed_in_time(lease).await == Ok(true) {
+        if self.is_still_leased(lease).await == Ok(true) {
             return Ok(());
         }
         self.update(|_, update| {
@@ -185,16 +185,23 @@ impl Space {
                     waits_for_save |= state.chains.saved < sequence;
                     state.chains.saved >= sequence
                 }
-                When::Emptied(epoch) => state.standing.emptied.contains(&epoch),
+                When::Emptied(epoch) => {
+                    state.standing.emptied.contains(&epoch) && !self.hung_puts.is_swept(litter.name)
+                }
             });
         });
         let deletions = due.into_iter().map(|(litter, times)| async move {
             let deleted = self.reach.delete_all(&litter.stores, litter.name, Traffic::Move).await;
-            deleted.map(|()| (Table::Litter.key(litter.name), times))
+            let may_land = |()| {
+                matches!(litter.when, When::Emptied(_)) && self.hung_puts.note_swept(litter.name)
+            };
+            deleted
+                .map(may_land)
+                .map(|may_land| (!may_land).then(|| (Table::Litter.key(litter.name), times)))
         });
         let results = concurrently(DELETIONS_AT_ONCE, deletions).await;
         self.update(|_, update| {
-            for (key, times) in results.iter().flatten() {
+            for (key, times) in results.iter().flatten().flatten() {
                 // One that was recorded again meanwhile may have landed after the deletion.
                 if update.tx.get::<Row>(key)?.is_some_and(|(_, now)| now == *times) {
                     update.tx.remove(key.clone());

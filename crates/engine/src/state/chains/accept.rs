@@ -281,6 +281,7 @@ pub(crate) fn is_report(fact: &Fact) -> bool {
     matches!(
         fact,
         Fact::Progress { .. }
+            | Fact::Swept(..)
             | Fact::Cleared { .. }
             | Fact::Clear(_)
             | Fact::Unshare { finished: true, .. }

@@ -311,6 +311,7 @@ fn r12_a_second_target_holds_the_key_that_data_is_moving_to() {
         admin.revoke(&second).await.unwrap();
         deletions.release();
         admin.reach(&first, Stage::Done).await;
+        admin.reach(&second, Stage::CutOff).await;
         assert_eq!(admin.stage(&second), Some(Stage::CutOff));
         assert_eq!(haul(cluster, second.steal_keys().unwrap()).await.documents.len(), 1);
         admin.reach(&second, Stage::Done).await;

@@ -1,0 +1,122 @@
+//! Finding the devices that share a move.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{DeviceId, enrolment::Role, epoch::EpochId, manifest::Fact};
+
+use super::turns::draw;
+use crate::{
+    Result, Space,
+    reach::Need,
+    state::{State, jobs::HELPERS_MAX},
+    upkeep::Next,
+    waits::Wait,
+};
+
+/// Less than this is quicker for one device to move than to share out.
+const BLOBS_WORTH_SHARING: u64 = 200;
+/// For how long a volunteer watches for its job, which may wait for an earlier one.
+const WATCH_TIME: Duration = Duration::from_secs(180);
+/// A move of more than this for each helper is worth waiting for idle devices to wake.
+const BYTES_WORTH_WAITING: u64 = 2 << 30;
+/// Every idle device has heard of a new epoch by then.
+const WAKING_TIME: Duration = Duration::from_secs(25);
+
+impl State {
+    /// Whether a device is among the [`HELPERS_MAX`] or so that offer to move what lies below an epoch.
+    fn is_drawn_to_help(&self, device: DeviceId, epoch: EpochId) -> bool {
+        let devices = self.roster.devices.len().saturating_sub(self.standing.revoked.len());
+        let odds = HELPERS_MAX as f64 / devices as f64;
+        self.totals.blobs >= BLOBS_WORTH_SHARING
+            && self.epochs.strata[&epoch].receives_moves
+            && draw("volunteer", epoch, device) < odds
+            && self.role(device) >= Role::Writer
+    }
+
+    fn has_offered(&self, device: DeviceId, epoch: EpochId) -> bool {
+        self.jobs.volunteers.get(&epoch).is_some_and(|heard| heard.contains(&device))
+    }
+
+    /// The devices whose offers may still come.
+    fn awaited_volunteers(&self, epoch: EpochId) -> Vec<DeviceId> {
+        let is_awaited = |id: &DeviceId| {
+            *id != self.me && self.is_drawn_to_help(*id, epoch) && !self.has_offered(*id, epoch)
+        };
+        self.active().filter(is_awaited).collect()
+    }
+}
+
+impl Space {
+    /// Offers to help with the move that the newest epoch will bring, and watches for its job.
+    pub(crate) async fn volunteer(&self) -> Result<Next> {
+        let top = self.top().id();
+        let is_wanted = self.with(|state| {
+            state.standing.open.len() > 1
+                && state.is_drawn_to_help(self.me, top)
+                && !state.has_offered(self.me, top)
+                && state.check_writable().is_ok()
+        });
+        if is_wanted && self.is_resident() && self.is_caught_up() {
+            self.publish(vec![Fact::Volunteer(top)]).await?;
+        }
+        let awaited = [self.awaited_starters(), self.awaited_finisher().map(|admin| vec![admin])];
+        let admins = BTreeSet::from_iter(awaited.into_iter().flatten().flatten());
+        if admins.is_empty() || self.reach.are_homes_short() {
+            return self.finish_job().await;
+        }
+        // Their word comes seconds sooner this way than through a relay.
+        let logs = admins.into_iter().map(|admin| (self.top().id(), admin));
+        let pause = self.clock().sleep(self.reach.patience());
+        tokio::join!(biased; self.scan(logs.collect(), Need::Quorum), pause).0?;
+        Ok(Next::Again)
+    }
+
+    /// The admins that may be about to start a job that this device has offered to help with: the
+    /// one that is finishing the job before it, or else the one that closes the newest epoch.
+    fn awaited_starters(&self) -> Option<Vec<DeviceId>> {
+        let (offer, starters) = self.with(|state| {
+            let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
+            let (offer, _) = offers.next_back()?;
+            let plan = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
+            let is_to_come = plan.is_none_or(|(_, job)| job.below < *offer)
+                && state.live_epochs().any(|epoch| epoch < *offer);
+            let admins =
+                plan.map(|(admin, _)| *admin).into_iter().chain([state.standing.top.issuer]);
+            let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
+            is_to_come.then_some((*offer, others))
+        })?;
+        let is_patient = self.waited(Wait::Volunteer, offer) < WATCH_TIME;
+        (!starters.is_empty() && is_patient).then_some(starters)
+    }
+
+    /// The other admin whose job a revocation that this device's user asked for is waiting on.
+    fn awaited_finisher(&self) -> Option<DeviceId> {
+        let (admin, below) = self.with(|state| {
+            let (admin, job) = state.active_job()?.1.plan.as_ref()?;
+            let leavers = &state.standing.top.stratum.excluded
+                - &state.epochs.strata[job.from.first()?].excluded;
+            let is_asked = leavers.iter().any(|id| state.local.intents.contains_key(id));
+            (is_asked && state.is_large() && *admin != self.me).then_some((*admin, job.below))
+        })?;
+        (self.waited(Wait::Markers, below) < WATCH_TIME).then_some(admin)
+    }
+
+    /// Reads the offers that no relay has brought yet. One that is slow to come is done without.
+    pub(super) async fn hear_volunteers(&self, epoch: EpochId) {
+        let awaited = self.with(|state| state.awaited_volunteers(epoch));
+        let logs = awaited.into_iter().map(|device| (epoch, device));
+        self.clock()
+            .timeout(2 * self.reach.patience(), self.scan(logs.collect(), Need::Quorum))
+            .await;
+    }
+
+    /// How much longer a large move is worth putting off for more volunteers.
+    pub(super) fn muster_left(&self, epoch: EpochId) -> Option<Duration> {
+        let is_short = self.with(|state| {
+            let crew = 1 + state.jobs.volunteers.get(&epoch).map_or(0, |it| it.len() as u64);
+            state.totals.bytes > crew * BYTES_WORTH_WAITING
+                && state.awaited_volunteers(epoch).len() as u64 > crew / 4
+        });
+        self.wait_left(WAKING_TIME, Wait::Drain, epoch).filter(|_| is_short)
+    }
+}

@@ -1,0 +1,183 @@
+//! Finishing a job: what its admin sees for itself before it says that the epochs are empty (I8).
+//!
+//! It begins once the helpers have deleted every piece, so that its read-backs and theirs share one
+//! wait of S. The markers go after all else, so a store restored from any earlier backup shows one.
+
+use cranny_format::{
+    Name, StoreId,
+    manifest::{Fact, Job},
+};
+
+use super::share::owner;
+use crate::{
+    Power, Result, Safeguard, Space, Traffic,
+    logs::Draft,
+    reach::Need,
+    state::{State, Update, doubts::Evidence, jobs::JobState},
+    tasks::try_concurrently,
+    trace,
+    upkeep::Next,
+    waits::Wait,
+};
+
+const STORES_AT_ONCE: usize = 64;
+
+impl Space {
+    /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
+    pub(crate) async fn finish_job(&self) -> Result<Next> {
+        let at_hand = self.job_at_hand().filter(|_| self.with(State::is_acting_admin));
+        let Some((job, progress)) = at_hand else {
+            return self.check_ahead().await.map(|()| Next::Idle);
+        };
+        self.settle().await?;
+        if !progress.is_planned_by(self.me) {
+            if progress.pieces_left().next().is_some() {
+                return Ok(Next::Idle);
+            }
+            let turn = self.helper_patience(&job) * (1 + self.with(State::admin_rank));
+            if let Some(wait) = self.wait_left(turn, Wait::FinishJob, job.below) {
+                return Ok(Next::After(wait));
+            }
+        } else if progress.pieces_left().any(|it| !job.moves || !progress.swept.contains(&it)) {
+            return self.hear_helpers(&job).await.map(|()| Next::Again);
+        }
+        if job.moves {
+            if self.with(|state| state.authority.is_forked) || self.owes_a_cut(&job) {
+                return Ok(Next::Idle);
+            }
+            self.with(|state| state.check_can_cut(state.leavers(&job)))?;
+            let reports = self.hear_last_reports(&job);
+            let (examined, is_reported) = tokio::join!(biased; self.examine(&job), reports);
+            examined?;
+            if !is_reported || self.owes_a_cut(&job) {
+                return Ok(Next::Again);
+            }
+            self.outlast_readers(&job).await;
+        }
+        self.publish_cleared(&job).await.map(|()| Next::Again)
+    }
+
+    /// Looks at what those who are leaving have said of earlier jobs, while their own is still to come.
+    async fn check_ahead(&self) -> Result<()> {
+        let coming = self.with(|state| {
+            let below = state.undrained().last().filter(|_| state.check_writable().is_ok())?.id();
+            state.next_job(below).filter(|job| job.moves)
+        });
+        match coming.filter(|_| self.is_caught_up() && !self.reach.are_homes_short()) {
+            Some(job) => self.check_emptied(&job).await,
+            None => Ok(()),
+        }
+    }
+
+    fn owes_a_cut(&self, job: &Job) -> bool {
+        !self.with(State::cuts_owed).is_disjoint(&self.stratum(job.below).excluded)
+    }
+
+    fn progress_of(&self, job: &Job) -> JobState {
+        self.with(|state| state.jobs.all.get(&(job.below, job.moves)).cloned().unwrap_or_default())
+    }
+
+    /// Reads the logs of the helpers that have pieces left, which is sooner than through a relay.
+    async fn hear_helpers(&self, job: &Job) -> Result<()> {
+        let progress = self.progress_of(job);
+        let helpers = progress.pieces_left().filter_map(|piece| owner(&job.helpers, piece));
+        let logs = Vec::from_iter(helpers.map(|helper| (self.top().id(), helper)));
+        let logs = logs.into_iter().filter(|(_, helper)| *helper != self.me);
+        // A long job is not made shorter by asking often.
+        let pause = self.reach.patience() / 2 + self.waited(Wait::Job, job.below) / 64;
+        let pause = self.clock().sleep(pause.min(self.reach.lease_length()));
+        tokio::join!(biased; self.scan(logs.collect(), Need::Quorum), pause).0
+    }
+
+    /// Returns whether every piece is read back before a helper would count as silent.
+    async fn hear_last_reports(&self, job: &Job) -> bool {
+        let deadline = self.now() + self.helper_patience(job);
+        loop {
+            let progress = self.progress_of(job);
+            if progress.pieces_left().next().is_none() {
+                return true;
+            } else if progress.cleared || self.now() >= deadline {
+                return false;
+            }
+            // What fails here is tried again, and the relays bring it too.
+            let _ = self.hear_helpers(job).await;
+        }
+    }
+
+    /// Deletes the markers, and looks for whatever would make the helpers' word false.
+    async fn examine(&self, job: &Job) -> Result<()> {
+        let markers = self.markers(job);
+        let stores = markers.iter().map(|(store, _)| *store);
+        let stores = stores.filter(|_| !self.stratum(job.below).excluded.is_empty()).collect();
+        let powers = [Power::List, Power::ListOpenly, Power::Undelete];
+        let read_back = async {
+            let erase =
+                |(store, name): &(StoreId, Name)| self.reach.erase(*store, *name, Traffic::Move);
+            try_concurrently(STORES_AT_ONCE, markers.iter().map(erase)).await?;
+            trace::step(self.me, "markers deleted");
+            let for_good = self.confirm_powers(stores, &powers, Traffic::Move);
+            tokio::try_join!(biased; for_good, self.read_markers_back(job, markers))
+        };
+        // A closing that has just come out lets the next job do more in one pass. This job does not
+        // depend on it.
+        let closings = async {
+            if self.with(|state| state.standing.open.len() > 1) {
+                self.wait_out_staleness(job).await;
+                let _ = self.look_for_closings().await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; read_back, self.mend_archive(), self.check_hearsay(job), closings)?;
+        trace::step(self.me, "examined");
+        Ok(())
+    }
+
+    async fn read_markers_back(&self, job: &Job, markers: Vec<(StoreId, Name)>) -> Result<()> {
+        self.wait_out_staleness(job).await;
+        let (gone, restored) =
+            (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
+        // A marker that came back, and is deleted again, may be from a restore since that look.
+        if tokio::try_join!(biased; gone, restored)?.0 {
+            self.wait_out_staleness(job).await;
+            self.sweep_if_restored_during(job).await?;
+        }
+        Ok(())
+    }
+
+    /// Any other admin would first have to hear that this job is over, and might then race this one.
+    /// So the same manifest starts the next.
+    async fn publish_cleared(&self, job: &Job) -> Result<()> {
+        let draft = |state: &State| {
+            let cleared = Fact::Cleared { below: job.below, moves: job.moves };
+            let next = state.job_after(job).map(Fact::Clear);
+            Ok(Draft::from(Vec::from_iter([cleared].into_iter().chain(next))))
+        };
+        let JobState { tallies, .. } = self.progress_of(job);
+        let note_reporters = |state: &mut State, update: &mut Update| {
+            let reports = Evidence::Reports(tallies.into_keys().collect());
+            let emptied = job.from.iter().filter(|_| job.moves).map(|it| (*it, reports.clone()));
+            state.doubts.edit(update, |doubts| doubts.evidence.extend(emptied));
+            Ok(())
+        };
+        self.publish_with(draft, note_reporters).await
+    }
+
+    /// Every marker, and every bell: a device that had not heard of the closing may have rung one again.
+    fn markers(&self, job: &Job) -> Vec<(StoreId, Name)> {
+        let mut markers = Vec::new();
+        for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+            let (bell, marker) = (stratum.key.bell().name, stratum.key.marker().name);
+            markers.extend(self.reach.existing(&stratum.homes).into_iter().map(|it| (it, bell)));
+            markers.extend(self.reach.existing(&stratum.stores).into_iter().map(|it| (it, marker)));
+        }
+        markers
+    }
+
+    /// Waits until nothing that was just deleted from a job's epochs can be served.
+    pub(super) async fn wait_out_staleness(&self, job: &Job) {
+        let bound = self.with(|state| state.staleness_of(job.from.iter().copied()));
+        if self.keeps(Safeguard::StalenessWait) {
+            self.clock().sleep_until(self.now() + bound.max(self.staleness())).await;
+        }
+    }
+}
