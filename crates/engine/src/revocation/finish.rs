@@ -3,6 +3,8 @@
 //! It begins once the helpers have deleted every piece, so that its read-backs and theirs share one
 //! wait of S. The markers go after all else, so a store restored from any earlier backup shows one.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use cranny_format::{
     Name, StoreId,
     manifest::{Fact, Job},
@@ -21,6 +23,8 @@ use crate::{
 };
 
 const STORES_AT_ONCE: usize = 64;
+/// Asking after a whole crew then takes about 150 requests a second.
+const PAUSE_PER_HELPER: Duration = Duration::from_millis(12);
 
 impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
@@ -82,11 +86,11 @@ impl Space {
         let progress = self.progress_of(job);
         let helpers = progress.pieces_left().filter_map(|piece| owner(&job.helpers, piece));
         let logs = Vec::from_iter(helpers.map(|helper| (self.top().id(), helper)));
-        let logs = logs.into_iter().filter(|(_, helper)| *helper != self.me);
+        let logs = BTreeSet::from_iter(logs.into_iter().filter(|(_, helper)| *helper != self.me));
         // A long job is not made shorter by asking often.
-        let pause = self.reach.patience() / 2 + self.waited(Wait::Job, job.below) / 64;
-        let pause = self.clock().sleep(pause.min(self.reach.lease_length()));
-        tokio::join!(biased; self.scan(logs.collect(), Need::Quorum), pause).0
+        let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * logs.len() as u32) + self.waited(Wait::Job, job.below) / 32;
+        let pause = self.clock().sleep(pause.min(2 * self.reach.lease_length()));
+        tokio::join!(biased; self.scan(logs, Need::Quorum), pause).0
     }
 
     /// Returns whether every piece is read back before a helper would count as silent.
