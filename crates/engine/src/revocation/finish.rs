@@ -26,13 +26,18 @@ const STORES_AT_ONCE: usize = 64;
 /// Asking after a whole crew then takes about 150 requests a second.
 const PAUSE_PER_HELPER: Duration = Duration::from_millis(12);
 
+impl JobState {
+    /// Whether the job's admin may begin to finish it.
+    fn is_swept(&self, moves: bool) -> bool {
+        self.pieces_left().all(|piece| moves && self.swept.contains(&piece))
+    }
+}
+
 impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
     pub(crate) async fn finish_job(&self) -> Result<Next> {
         let at_hand = self.job_at_hand().filter(|_| self.with(State::is_acting_admin));
-        let Some((job, progress)) = at_hand else {
-            return self.check_ahead().await.map(|()| Next::Idle);
-        };
+        let Some((job, progress)) = at_hand else { return Ok(Next::Idle) };
         self.settle().await?;
         if !progress.is_planned_by(self.me) {
             if progress.pieces_left().next().is_some() {
@@ -42,8 +47,11 @@ impl Space {
             if let Some(wait) = self.wait_left(turn, Wait::FinishJob, job.below) {
                 return Ok(Next::After(wait));
             }
-        } else if progress.pieces_left().any(|it| !job.moves || !progress.swept.contains(&it)) {
-            return self.hear_helpers(&job).await.map(|()| Next::Again);
+        } else if !progress.is_swept(job.moves) {
+            // What earlier jobs have left does not depend on this one.
+            let earlier = async { if job.moves { self.check_emptied(&job).await } else { Ok(()) } };
+            let (earlier, heard) = tokio::join!(biased; earlier, self.hear_until_swept(&job));
+            return earlier.and(heard).map(|()| Next::Again);
         }
         if job.moves {
             if self.with(|state| state.authority.is_forked) || self.owes_a_cut(&job) {
@@ -61,17 +69,6 @@ impl Space {
         self.publish_cleared(&job).await.map(|()| Next::Again)
     }
 
-    /// Looks at what those who are leaving have said of earlier jobs, while their own is still to come.
-    async fn check_ahead(&self) -> Result<()> {
-        let coming = self.with(|state| {
-            let below = state.undrained().last().filter(|_| state.check_writable().is_ok())?.id();
-            state.next_job(below).filter(|job| job.moves)
-        });
-        match coming.filter(|_| self.is_caught_up() && !self.reach.are_homes_short()) {
-            Some(job) => self.check_emptied(&job).await,
-            None => Ok(()),
-        }
-    }
 
     fn owes_a_cut(&self, job: &Job) -> bool {
         !self.with(State::cuts_owed).is_disjoint(&self.stratum(job.below).excluded)
@@ -91,6 +88,14 @@ impl Space {
         let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * logs.len() as u32) + self.waited(Wait::Job, job.below) / 32;
         let pause = self.clock().sleep(pause.min(2 * self.reach.lease_length()));
         tokio::join!(biased; self.scan(logs, Need::Quorum), pause).0
+    }
+
+    async fn hear_until_swept(&self, job: &Job) -> Result<()> {
+        let is_at_work = |(active, progress): (Job, JobState)| active == *job && !progress.is_swept(job.moves);
+        while self.job_at_hand().is_some_and(is_at_work) {
+            self.hear_helpers(job).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether every piece is read back before a helper would count as silent.
