@@ -20,8 +20,6 @@ pub(crate) enum Wait {
     Job,
     /// The last revoked device with no grant has been cut off.
     LastSaves,
-    /// A job's markers have been deleted.
-    Markers,
     Pickup,
     /// The keys are due to change.
     Rotation,

@@ -62,7 +62,7 @@ impl Space {
         let awaited = [self.awaited_starters(), self.awaited_finisher().map(|admin| vec![admin])];
         let admins = BTreeSet::from_iter(awaited.into_iter().flatten().flatten());
         if admins.is_empty() || self.reach.are_homes_short() {
-            return self.finish_job().await;
+            return Ok(Next::Idle);
         }
         // Their word comes seconds sooner this way than through a relay.
         let logs = admins.into_iter().map(|admin| (self.top().id(), admin));
@@ -98,7 +98,7 @@ impl Space {
             let is_asked = leavers.iter().any(|id| state.local.intents.contains_key(id));
             (is_asked && state.is_large() && *admin != self.me).then_some((*admin, job.below))
         })?;
-        (self.waited(Wait::Markers, below) < WATCH_TIME).then_some(admin)
+        (self.waited(Wait::Job, below) < WATCH_TIME).then_some(admin)
     }
 
     /// Reads the offers that no relay has brought yet. One that is slow to come is done without.

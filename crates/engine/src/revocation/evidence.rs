@@ -11,7 +11,7 @@ use crate::{Awaited, Blocker, Error, Revocation, Space, state::State, upkeep::Du
 
 /// The duties that carry a revocation on after the cut-off, in that order.
 const LATER_STEPS: [Duty; 6] =
-    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Volunteer, Duty::Links];
+    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::FinishJob, Duty::Links];
 
 impl State {
     /// Whether every epoch whose key `device` could obtain is empty.

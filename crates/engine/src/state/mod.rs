@@ -118,8 +118,9 @@ impl State {
         self.authority.presume(&self.epochs, &self.roster);
         let Self { authority, epochs, roster, archive, jobs, local, .. } = &*self;
         let standing = Standing::of(authority, epochs, roster, archive, jobs, local);
-        // No closing will hold what was read in a branch that is shunned.
-        self.chains.unchecked |= standing.shunned != self.standing.shunned;
+        // No closing will hold what was read in a branch that is shunned, and one from the other side of
+        // a fork counts only after the reset.
+        self.chains.unchecked |= standing.shunned != self.standing.shunned || standing.closed != self.standing.closed;
         self.note_shunned(update, &standing.shunned - &self.standing.shunned);
 
         let before = std::mem::replace(&mut self.standing, standing).top;

@@ -35,6 +35,7 @@ pub(crate) enum Duty {
     Archive,
     Volunteer,
     Clear,
+    FinishJob,
     Forward,
     Report,
     Audit,
@@ -88,7 +89,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 26] = [
+    const ALL: [Self; 27] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -100,6 +101,7 @@ impl Duty {
         Self::Archive,
         Self::Volunteer,
         Self::Clear,
+        Self::FinishJob,
         Self::Forward,
         Self::Report,
         Self::Audit,
@@ -126,7 +128,7 @@ impl Duty {
                 Urgency::Save
             }
             Self::News | Self::Report => Urgency::News,
-            Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
+            Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear | Self::FinishJob => {
                 Urgency::Move
             }
             Self::Audit
@@ -149,7 +151,7 @@ impl Duty {
             Self::Admit
                 | Self::Drain
                 | Self::Volunteer
-                | Self::Clear
+                | Self::Clear | Self::FinishJob
                 | Self::Report
                 | Self::Compact
         );
@@ -168,6 +170,7 @@ impl Duty {
             Self::Archive => Box::pin(space.check_concurrent_closings()),
             Self::Volunteer => Box::pin(space.volunteer()),
             Self::Clear => Box::pin(space.clear()),
+            Self::FinishJob => Box::pin(space.finish_job()),
             Self::Forward => Box::pin(space.forward()),
             Self::Report => {
                 Box::pin(async { space.part_from_removed_admins().await.map(|()| Next::Idle) })
