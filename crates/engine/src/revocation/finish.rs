@@ -69,7 +69,6 @@ impl Space {
         self.publish_cleared(&job).await.map(|()| Next::Again)
     }
 
-
     fn owes_a_cut(&self, job: &Job) -> bool {
         !self.with(State::cuts_owed).is_disjoint(&self.stratum(job.below).excluded)
     }
@@ -85,13 +84,15 @@ impl Space {
         let logs = Vec::from_iter(helpers.map(|helper| (self.top().id(), helper)));
         let logs = BTreeSet::from_iter(logs.into_iter().filter(|(_, helper)| *helper != self.me));
         // A long job is not made shorter by asking often.
-        let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * logs.len() as u32) + self.waited(Wait::Job, job.below) / 32;
+        let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * logs.len() as u32)
+            + self.waited(Wait::Job, job.below) / 32;
         let pause = self.clock().sleep(pause.min(2 * self.reach.lease_length()));
         tokio::join!(biased; self.scan(logs, Need::Quorum), pause).0
     }
 
     async fn hear_until_swept(&self, job: &Job) -> Result<()> {
-        let is_at_work = |(active, progress): (Job, JobState)| active == *job && !progress.is_swept(job.moves);
+        let is_at_work =
+            |(active, progress): (Job, JobState)| active == *job && !progress.is_swept(job.moves);
         while self.job_at_hand().is_some_and(is_at_work) {
             self.hear_helpers(job).await?;
         }

@@ -128,9 +128,12 @@ impl Duty {
                 Urgency::Save
             }
             Self::News | Self::Report => Urgency::News,
-            Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear | Self::FinishJob => {
-                Urgency::Move
-            }
+            Self::Credentials
+            | Self::Drain
+            | Self::Archive
+            | Self::Volunteer
+            | Self::Clear
+            | Self::FinishJob => Urgency::Move,
             Self::Audit
             | Self::Trail
             | Self::Litter
@@ -151,7 +154,8 @@ impl Duty {
             Self::Admit
                 | Self::Drain
                 | Self::Volunteer
-                | Self::Clear | Self::FinishJob
+                | Self::Clear
+                | Self::FinishJob
                 | Self::Report
                 | Self::Compact
         );
