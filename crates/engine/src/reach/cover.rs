@@ -54,7 +54,7 @@ impl Reach {
         traffic: Traffic,
     ) -> Result<()> {
         let once = || self.put_once(cover, store, name, bytes.clone(), traffic);
-        if cover.is_repeatable { self.promptly(once).await } else { once().await }
+        if cover.is_repeatable { self.promptly(store, once).await } else { once().await }
     }
 
     async fn put_once(

@@ -230,7 +230,7 @@ impl Reach {
                 }
             })
         };
-        self.promptly(look).await
+        self.promptly(store, look).await
     }
 
     /// Fetches a control object from one store. A large one is asked for again once the caller has
@@ -301,7 +301,7 @@ impl Reach {
     /// Deletes a name that nothing honest will be put under again.
     pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
-        self.promptly(|| async {
+        self.promptly(store, || async {
             self.hold_lease().await?;
             self.record(store, self.client(store)?.delete(name, traffic).await)
         })

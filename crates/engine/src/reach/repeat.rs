@@ -1,32 +1,43 @@
 //! Sending a small request again while it is slow, so that the slowest of many does not hold a phase.
 
+use cranny_format::StoreId;
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::Reach;
 use crate::Result;
 
 /// The most copies of one request.
-const COPIES_MAX: u32 = 3;
+const COPIES_MAX: usize = 3;
 
 impl Reach {
-    /// The first outcome of `request`. A copy that is given up may still take effect later, so that
-    /// must do no harm.
+    /// The first outcome of `request` to a store. A copy that is given up may still take effect later,
+    /// so that must do no harm.
     pub async fn promptly<T, F: Future<Output = Result<T>>>(
         &self,
+        store: StoreId,
         request: impl Fn() -> F,
     ) -> Result<T> {
-        let mut flight = FuturesUnordered::from_iter([request()]);
-        for copies in 1..COPIES_MAX {
-            if let Some(outcome) =
-                self.runtime().timeout(self.patience() * copies, flight.next()).await
-            {
-                return outcome.expect("a copy is on its way");
+        let (first, mut flight) = (self.now(), FuturesUnordered::from_iter([request()]));
+        let mut latest = first;
+        loop {
+            let outcome = match flight.len() < COPIES_MAX {
+                true => self.runtime().timeout(self.patience(), flight.next()).await,
+                false => Some(flight.next().await),
+            };
+            if let Some(outcome) = outcome.flatten() {
+                return outcome.inspect(|_| self.with_health(store, |it| it.note_answer(first)));
             }
-            // Where requests queue, more of them only lengthen the queue.
-            if self.time_queued() < self.lease_length() / 2 {
+            // Where requests queue, none overtakes another, and more would only lengthen the queue.
+            // The last of a phase has none after it, and goes by the device's own renewals.
+            let since = latest + (self.now() - latest) / 2;
+            let is_overtaken = self.with_health(store, |health| health.has_overtaken(since));
+            if is_overtaken
+                || self.time_queued() < self.mean_latency().min(self.lease_length() / 8)
+                    && !self.is_short(store)
+            {
+                latest = self.now();
                 flight.push(request());
             }
         }
-        flight.next().await.expect("a copy is on its way")
     }
 }
