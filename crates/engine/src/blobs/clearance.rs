@@ -21,6 +21,11 @@ pub(crate) struct Clearance {
 }
 
 impl Clearance {
+    /// For an archive. It says nothing that the logs have not, so it waits for no revocation.
+    pub fn of_archive(asked_at: Duration) -> Self {
+        Self { asked_at, leaving: BTreeSet::new() }
+    }
+
     /// Whether the write may be stored now.
     pub fn check(&self, state: &State, now: Duration) -> Result<()> {
         let overtakes = now < self.asked_at + OVERTAKES_FOR

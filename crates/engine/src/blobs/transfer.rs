@@ -51,6 +51,13 @@ impl Transfer {
         Self::of_archive(space, &[])
     }
 
+    /// For writing an archive's pages.
+    pub fn to_archive(space: &Space) -> Self {
+        let mut transfer = Self::new(space);
+        transfer.clearance = Clearance::of_archive(space.now());
+        transfer
+    }
+
     pub fn of_archive(space: &Space, uploads: &[Upload]) -> Self {
         let (reserved, blobs_put, large, lane, latest_row) = Default::default();
         let (space, described) = (space.clone(), uploads.to_vec());

@@ -52,10 +52,8 @@ impl Space {
         while let Some((hash, closing)) = self.with(|state| state.archive.next_unread(&unreadable))
         {
             let surpassed = self.with(|state| state.standing.closed.contains(&closing.below));
-            let read = match surpassed && self.with(|state| state.has_archived(&closing)) {
-                true => Err(Error::Missing),
-                false => self.read_pages(&closing).await,
-            };
+            // Even one that reaches no further may hold a side of a fork that nobody has noticed.
+            let read = self.read_pages(&closing).await;
             // Pages that make no sense are as good as gone, and must not stop a reader for ever.
             let read =
                 read.map_err(|it| if let Error::Format(_) = it { Error::Missing } else { it });
@@ -319,7 +317,7 @@ impl<'a> LayerWriter<'a> {
         let (records, covers, pages, layers) = Default::default();
         Self {
             space,
-            transfer: Transfer::new(space),
+            transfer: Transfer::to_archive(space),
             records,
             covers,
             carriers: Vec::new(),
