@@ -31,6 +31,11 @@ const OVERLAY_BYTES_MAX: usize = 56 << 20;
 /// tree, so a bulk load must fold seldom.
 const BATCHES_PER_FOLD: usize = 24;
 
+/// While writes keep coming it may also hold this share of the file, up to this size. Otherwise the
+/// bytes written for each row would grow with the tree.
+const FILE_BYTES_PER_OVERLAY_BYTE: usize = 2;
+const BUSY_OVERLAY_BYTES_MAX: usize = 12 << 20;
+
 /// A batch of fewer rows is not worth asking whether they lie together.
 const DIRECT_ROWS_MIN: usize = 1024;
 
@@ -77,7 +82,8 @@ impl Database {
     pub fn settle(&self) -> Result<(), DiskError> {
         let mut open = self.lock()?;
         open.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
-        let allowance = open.allowance();
+        let is_quiet = open.largest_batch_bytes == 0;
+        let allowance = if is_quiet { OVERLAY_BYTES_MIN } else { open.allowance() };
         open.fold_past(allowance)?;
         open.tables.save_filter()
     }
@@ -179,7 +185,8 @@ impl Open {
     /// How large the overlay may grow before it is folded.
     fn allowance(&self) -> usize {
         let allowance = self.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
-        allowance.clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
+        let share = (self.tables.bytes / FILE_BYTES_PER_OVERLAY_BYTE).min(BUSY_OVERLAY_BYTES_MAX);
+        allowance.max(share).clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
     }
 }
 

@@ -52,6 +52,12 @@ const CACHED_PAGES: (i64, i64) = (128, 8192);
 const PAIRS_SAMPLED: usize = 32;
 const PAIRS_PARTED_MAX: usize = 2;
 
+/// A batch of this size or more is compressed in the journal. Its rows repeat the same few ids.
+const PACKED_BYTES_MIN: usize = 2 * PAGE_BYTES;
+
+/// How a compressed batch begins. In a plain one this would announce a key longer than any.
+const PACKED_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+
 /// The tree of rows and the journal of batches that it does not hold yet.
 pub(super) struct Tables {
     connection: Connection,
@@ -62,6 +68,8 @@ pub(super) struct Tables {
     /// Whether SQLite is set to sync each commit.
     syncing: bool,
     log_pages: i64,
+    /// The size of the file after the latest fold.
+    pub(super) bytes: usize,
 }
 
 impl Tables {
@@ -93,10 +101,8 @@ impl Tables {
         let is_filter_saved = filter.is_some() || is_new;
         let filter = filter.map_or_else(|| make_filter(&connection, 0), Ok).map_err(explain)?;
         let gaps = Gaps::default();
-        let tables =
-            Self { connection, filter, is_filter_saved, gaps, syncing: false, log_pages: 0 };
-        tables.size_cache().map_err(explain)?;
-        Ok(tables)
+        let bytes = size_cache(&connection).map_err(explain)?;
+        Ok(Self { connection, filter, is_filter_saved, gaps, syncing: false, log_pages: 0, bytes })
     }
 
     /// Hands over each batch of the journal, oldest first.
@@ -104,10 +110,13 @@ impl Tables {
         let query = self.connection.prepare("SELECT batch FROM journal ORDER BY id");
         let mut query = query.map_err(explain)?;
         for bytes in query.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(explain)? {
+            let damaged = |error| DiskError(format!("the database's journal is damaged: {error}"));
+            let mut bytes = bytes.map_err(explain)?;
+            if bytes.starts_with(&PACKED_MAGIC) {
+                bytes = zstd::decode_all(&bytes[..]).map_err(|error| damaged(error.to_string()))?;
+            }
             let rows: Vec<(Bytes, Option<Bytes>)> =
-                decode(&bytes.map_err(explain)?).map_err(|error| {
-                    DiskError(format!("the database's journal is damaged: {error}"))
-                })?;
+                decode(&bytes).map_err(|error| damaged(error.to_string()))?;
             apply(
                 rows.into_iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect(),
             );
@@ -171,7 +180,11 @@ impl Tables {
         self.set_syncing(durable)?;
         let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
         let insert = self.connection.prepare_cached("INSERT INTO journal (batch) VALUES (?)");
-        let bytes = encode(&rows.collect::<Vec<_>>());
+        let mut bytes = encode(&rows.collect::<Vec<_>>());
+        if bytes.len() >= PACKED_BYTES_MIN {
+            // Ids and hashes do not shrink, so the levels that only look for repeats do as well.
+            bytes = zstd::bulk::compress(&bytes, -1).unwrap_or(bytes);
+        }
         insert.and_then(|mut insert| insert.execute([&bytes])).map(drop).map_err(explain)
     }
 
@@ -210,7 +223,8 @@ impl Tables {
         }
         write_rows(&transaction, changes).map_err(explain)?;
         // Nothing may fail after the commit, since an error means that no batch was applied.
-        self.size_cache().and_then(|()| transaction.commit()).map_err(explain)
+        self.bytes = size_cache(&transaction).map_err(explain)?;
+        transaction.commit().map_err(explain)
     }
 
     /// Stores the filter, which is too large to write with every batch.
@@ -241,13 +255,13 @@ impl Tables {
         };
         Ok(value)
     }
+}
 
-    fn size_cache(&self) -> rusqlite::Result<()> {
-        let pages: i64 =
-            self.connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
-        let cached = (pages / PAGES_PER_CACHED_PAGE).clamp(CACHED_PAGES.0, CACHED_PAGES.1);
-        self.connection.pragma_update(None, "cache_size", cached)
-    }
+/// Fits the cache to the file, and returns the file's size.
+fn size_cache(connection: &Connection) -> rusqlite::Result<usize> {
+    let pages: i64 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    let cached = (pages / PAGES_PER_CACHED_PAGE).clamp(CACHED_PAGES.0, CACHED_PAGES.1);
+    connection.pragma_update(None, "cache_size", cached).map(|()| pages as usize * PAGE_BYTES)
 }
 
 /// Adds the changes' keys, and says whether the filter changed. If the fold then fails, the filter
