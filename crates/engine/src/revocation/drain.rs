@@ -61,8 +61,13 @@ impl State {
     }
 
     fn longest_put_lease(&self) -> Duration {
-        let leases = self.active().map(|device| self.roster.devices[&device].lease);
-        put_lease(leases.max().unwrap_or_default())
+        let mut longest = Duration::ZERO;
+        for (id, device) in &self.roster.devices {
+            if device.lease > longest && !self.standing.revoked.contains(id) {
+                longest = device.lease;
+            }
+        }
+        put_lease(longest)
     }
 
     /// How long a device with this lease for puts holds a closing up. The commit shows within S. No

@@ -29,6 +29,9 @@ use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
 
+/// With more, looks for grants weigh on the home stores, and a move outlasts a longer lease anyway.
+const CROWD_DEVICES: usize = 500;
+
 /// Why nothing is written while no chain stands in for all the others.
 pub(crate) const FORKED: Error = Obstacle::Forked.error();
 
@@ -137,7 +140,7 @@ fn epoch_lease(roster: &Roster) -> Duration {
     let admins = roster.devices.values().filter(|device| device.first_role == Role::Admin).count();
     Duration::from_secs(match (roster.devices.len(), admins) {
         (..=SMALL_SPACE_DEVICES, _) => 4,
-        (_, ..=6) => 8,
+        (..=CROWD_DEVICES, ..=6) => 8,
         _ => 16,
     })
 }
