@@ -151,6 +151,8 @@ pub enum Fact {
     /// The papers of a device whose sponsor's manifest is lost. The chain names them by hash, so they
     /// rest on nobody's word, and they ask for no entry.
     Papers(Box<Enrolment>),
+    /// A helper has deleted these pieces of the move below an epoch, and has yet to read that back.
+    Swept(EpochId, Vec<u16>),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -222,6 +224,7 @@ impl Fact {
             | Self::Share(_)
             | Self::Unshare { .. }
             | Self::Volunteer(_)
+            | Self::Swept(..)
             | Self::Progress { .. } => Role::Writer,
             Self::Copied { .. }
             | Self::Enrol(_)
