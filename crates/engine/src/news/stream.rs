@@ -125,6 +125,8 @@ impl Space {
         let series = stream.series;
         let lowest = if stream.has_holes() { EpochId::default() } else { stream.epoch };
         effort.tries = if stream.stalls < 2 { effort.tries } else { SPARING };
+        // After a pause this device does not know which stores answer, and has much to wait for.
+        effort.is_wide |= late > 4 * stream.period && stream.stalls == 0 && !self.is_hard_pressed();
         let reads = (stream.holes.keys().copied().chain(stream.next..end))
             .map(|number| self.read_bulletin(venues, lowest, (series, number), effort));
         let deliveries = Vec::from_iter(join_all(reads).await.into_iter().flatten());
