@@ -1,6 +1,10 @@
 //! Manifests: the signed, numbered statements from which all shared state is computed.
 
-use std::{collections::BTreeMap, mem::discriminant, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +157,8 @@ pub enum Fact {
     Papers(Box<Enrolment>),
     /// A helper has deleted these pieces of the move below an epoch, and has yet to read that back.
     Swept(EpochId, Vec<u16>),
+    /// On whose word these epochs are called empty, and for which pieces.
+    Vouched(Vec<EpochId>, BTreeMap<DeviceId, BTreeSet<u16>>),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -213,9 +219,11 @@ impl Fact {
     pub fn role_needed(&self) -> Role {
         match self {
             // Nothing undoes these, so a stolen writer must not be able to state them.
-            Self::Clear(_) | Self::Cleared { .. } | Self::Drop { .. } | Self::Freed { .. } => {
-                Role::Admin
-            }
+            Self::Clear(_)
+            | Self::Cleared { .. }
+            | Self::Vouched(..)
+            | Self::Drop { .. }
+            | Self::Freed { .. } => Role::Admin,
             Self::AtWork(_) | Self::Decided(_) => Role::Admin,
             Self::Version(_)
             | Self::Reserve { .. }

@@ -15,7 +15,7 @@ use crate::{
     Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
-    state::{State, Update, doubts::Evidence, jobs::JobState},
+    state::{State, jobs::JobState},
     tasks::try_concurrently,
     trace,
     upkeep::Next,
@@ -157,19 +157,14 @@ impl Space {
     /// Any other admin would first have to hear that this job is over, and might then race this one.
     /// So the same manifest starts the next.
     async fn publish_cleared(&self, job: &Job) -> Result<()> {
+        let vouched =
+            job.moves.then(|| Fact::Vouched(job.from.clone(), self.progress_of(job).vouchers()));
         let draft = |state: &State| {
             let cleared = Fact::Cleared { below: job.below, moves: job.moves };
             let next = state.job_after(job).map(Fact::Clear);
-            Ok(Draft::from(Vec::from_iter([cleared].into_iter().chain(next))))
+            Ok(Draft::from(Vec::from_iter(vouched.into_iter().chain([cleared]).chain(next))))
         };
-        let JobState { tallies, .. } = self.progress_of(job);
-        let note_reporters = |state: &mut State, update: &mut Update| {
-            let reports = Evidence::Reports(tallies.into_keys().collect());
-            let emptied = job.from.iter().filter(|_| job.moves).map(|it| (*it, reports.clone()));
-            state.doubts.edit(update, |doubts| doubts.evidence.extend(emptied));
-            Ok(())
-        };
-        self.publish_with(draft, note_reporters).await
+        self.publish_with(draft, |_, _| Ok(())).await
     }
 
     /// Every marker, and every bell: a device that had not heard of the closing may have rung one again.

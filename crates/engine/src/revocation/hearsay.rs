@@ -1,20 +1,20 @@
 //! Looking for oneself. `done` must rest on nothing that only its target vouched for: that a piece
 //! was moved, that an epoch is empty, where a log ends, that a link has ended or that a store is destroyed.
 //!
-//! An admin looks at each emptied epoch once at most, and only at one that a leaver had a say in.
+//! An admin looks at each piece of an emptied epoch once at most, and only at one that a leaver had a say in.
 
 use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Name, StoreId,
     enrolment::Role,
-    epoch::{StoreSpec, StoreState, Stratum},
+    epoch::{EpochId, StoreSpec, StoreState, Stratum},
     manifest::{Job, Vector},
 };
 
 use crate::{
     Result, Space, Traffic,
-    state::{doubts::Evidence, facts::raise},
+    state::{doubts::all_pieces, facts::raise},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
@@ -36,7 +36,7 @@ impl Space {
                 if job.from.contains(epoch) && self.measure_logs(&stratum).await? {
                     stores.extend(&stratum.homes);
                 }
-                self.sweep_leftovers(&stratum, &stores, job).await
+                self.sweep_leftovers(&stratum, (&stores, &all_pieces()), &job.from).await
             });
             try_concurrently(EPOCHS_AT_ONCE, checks).await?;
             for store in answering {
@@ -53,24 +53,37 @@ impl Space {
         self.check_emptied(job).await
     }
 
-    /// The part of [`Self::check_hearsay`] that is about earlier jobs. It can be done during the drain.
+    /// The part of [`Self::check_hearsay`] that is about earlier jobs. It need not wait for the move.
     pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
         let (doubted, follows_an_admin) =
             self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
         if follows_an_admin && !doubted.is_empty() {
             self.ask_destroyed_stores().await?;
         }
-        for stratum in doubted.into_iter().map(|epoch| self.stratum(epoch)) {
+        let checks = doubted.into_iter().map(|(epoch, pieces)| async move {
             if follows_an_admin {
-                self.measure_logs(&stratum).await?;
+                self.measure_logs(&self.stratum(epoch)).await?;
             }
-            self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), job).await?;
-            self.update(|state, update| {
-                state.doubts.edit(update, |it| it.evidence.insert(stratum.id, Evidence::Seen));
-                Ok(())
-            })?;
-        }
-        Ok(())
+            self.look_at_pieces(epoch, pieces, &job.from).await
+        });
+        try_concurrently(EPOCHS_AT_ONCE, checks).await.map(drop)
+    }
+
+    /// Asks for every name in these pieces of an emptied epoch, so that nobody's word for them is
+    /// needed again.
+    async fn look_at_pieces(
+        &self,
+        epoch: EpochId,
+        pieces: BTreeSet<u16>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let stratum = self.stratum(epoch);
+        let stores = stratum.stores.iter().copied().collect();
+        self.sweep_leftovers(&stratum, (&stores, &pieces), leaving).await?;
+        self.update(|state, update| {
+            state.doubts.edit(update, |doubts| doubts.note_seen(epoch, &pieces));
+            Ok(())
+        })
     }
 
     /// Finds the stores that answer although another admin has declared them destroyed. For the rest
@@ -132,21 +145,29 @@ impl Space {
         Ok(end)
     }
 
-    /// Asks stores for every name of an epoch, and sweeps each that serves one.
+    /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
+    /// are the epochs that an unfinished job is emptying.
     async fn sweep_leftovers(
         &self,
         stratum: &Stratum,
-        stores: &BTreeSet<StoreId>,
-        job: &Job,
+        (stores, pieces): (&BTreeSet<StoreId>, &BTreeSet<u16>),
+        leaving: &[EpochId],
     ) -> Result<()> {
-        let mut stores = Vec::from_iter(stores.iter().copied());
-        stores.retain(|store| stratum.stores.contains(store));
-        let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
-            let names = self.names_on(stratum, store)?.into_iter();
-            let looks = names.map(|name| self.reach.holds(store, name, Traffic::Move));
-            if try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true) {
+        let stores = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let mut names = self.names_by_store(stratum, |piece| pieces.contains(&piece))?;
+        names.retain(|store, _| stores.contains(store));
+        let looks = names.into_iter().map(|(store, names)| async move {
+            let reach = self.reach.clone();
+            let serves_one = async move {
+                let looks = names.into_iter().map(|name| reach.holds(store, name, Traffic::Move));
+                Ok(try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true))
+            };
+            if self.reach.apart(serves_one).await? {
                 self.reach.rare("an epoch was not as empty as reported");
-                self.sweep_again(stratum, store, &job.from).await?;
+                self.sweep_again(stratum, store, leaving).await?;
             }
             Ok(())
         });

@@ -70,7 +70,7 @@ struct Round {
     rebuilt: Mutex<BTreeSet<u16>>,
 }
 
-fn piece_of(key: &impl serde::Serialize) -> u16 {
+pub(super) fn piece_of(key: &impl serde::Serialize) -> u16 {
     let hash = Hash::of(&encode(key)).0;
     u16::from_le_bytes([hash[0], hash[1]]) % JOB_PIECES
 }
@@ -127,7 +127,7 @@ impl Space {
         let Some(pieces) = pieces.filter(|_| job.moves) else { return };
         trace::step(self.me, "pieces deleted");
         if self.with(|state| progress(state, job).is_some_and(|it| it.is_planned_by(self.me))) {
-            self.state.lock().jobs.note_swept(job.below, &pieces);
+            self.state.lock().jobs.note_swept(job.below, self.me, &pieces);
             self.reach.wake_duties();
         } else {
             let _ = self.publish(vec![Fact::Swept(job.below, pieces)]).await;

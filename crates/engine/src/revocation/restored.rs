@@ -1,6 +1,6 @@
 //! Stores that a backup has given deleted objects back: noticing one, and sweeping it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     Name, StoreId,
@@ -9,6 +9,7 @@ use cranny_format::{
     pickup::read_quorum,
 };
 
+use super::pieces::piece_of;
 use crate::{
     Result, Space, Traffic,
     state::{State, uploads},
@@ -171,19 +172,28 @@ impl Space {
     }
 
     /// Every name that an epoch may have had on a store, but for its marker.
-    pub(super) fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
-        let mut names = Vec::new();
-        if stratum.homes.contains(&store) {
-            names = self.log_names(stratum)?;
-            names.extend(stratum.key.commits().map(|it| it.name));
-        }
+    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
+        Ok(self.names_by_store(stratum, |_| true)?.remove(&store).unwrap_or_default())
+    }
+
+    /// The same for every store, and for some pieces of the epoch's move.
+    pub(super) fn names_by_store(
+        &self,
+        stratum: &Stratum,
+        is_wanted: impl Fn(u16) -> bool,
+    ) -> Result<BTreeMap<StoreId, Vec<Name>>> {
+        let mut control = self.log_names(stratum)?;
+        control.extend(stratum.key.commits().map(|it| it.name));
+        control.retain(|name| is_wanted(piece_of(name)));
+        let mut names =
+            BTreeMap::from_iter(stratum.homes.iter().map(|home| (*home, control.clone())));
         for row in uploads::stored(&self.db) {
             let row = row?;
             if self.with(|state| state.may_have_tried(&row, stratum.id)) {
-                let sites = row.blobs().map(|blob| self.blob_sites(stratum, blob));
-                names.extend(
-                    sites.filter(|(_, stores)| stores.contains(&store)).map(|(name, _)| name),
-                );
+                for blob in row.blobs().filter(|blob| is_wanted(piece_of(blob))) {
+                    let (name, stores) = self.blob_sites(stratum, blob);
+                    stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
+                }
             }
         }
         Ok(names)

@@ -6,7 +6,7 @@ use cranny_format::{
     DeviceId, StoreId,
     enrolment::{Enrolment, Role},
     epoch::{EpochId, StoreSpec, StoreState},
-    manifest::Job,
+    manifest::{JOB_PIECES, Job},
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,13 +48,26 @@ pub(crate) struct Doubts {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Evidence {
-    /// It finished the move, of which these devices reported pieces.
-    Reports(BTreeSet<DeviceId>),
+    /// An admin finished the move, of which these devices reported these pieces.
+    Reports(BTreeMap<DeviceId, BTreeSet<u16>>),
     /// It has asked the stores for every name.
     Seen,
 }
 
+pub(crate) fn all_pieces() -> BTreeSet<u16> {
+    (0..JOB_PIECES).collect()
+}
+
 impl Doubts {
+    /// Notes that this admin has asked the stores for every name in these pieces of an epoch.
+    pub fn note_seen(&mut self, epoch: EpochId, pieces: &BTreeSet<u16>) {
+        if *pieces == all_pieces() {
+            self.evidence.insert(epoch, Evidence::Seen);
+        } else if let Some(Evidence::Reports(by)) = self.evidence.get_mut(&epoch) {
+            by.values_mut().for_each(|vouched| vouched.retain(|piece| !pieces.contains(piece)));
+        }
+    }
+
     pub fn load(db: &dyn Db) -> Result<Self> {
         Ok(tables::get(db, &Table::Doubts.key(()))?.unwrap_or_default())
     }
@@ -106,16 +119,44 @@ impl State {
         self.leavers(job).into_iter().any(|device| self.ever_was(device, Role::Admin))
     }
 
-    /// The epochs that may count as empty only because one of a job's leavers said so.
-    pub fn empty_by_hearsay(&self, job: &Job) -> Vec<EpochId> {
+    /// Has an admin remember on whose word some epochs are empty. Two such lists add up.
+    pub(super) fn note_vouchers(
+        &mut self,
+        update: &mut Update,
+        epochs: &[EpochId],
+        vouchers: &BTreeMap<DeviceId, BTreeSet<u16>>,
+    ) {
+        if self.role(self.me) < Role::Admin {
+            return;
+        }
+        for epoch in epochs.iter().filter(|epoch| self.epochs.strata.contains_key(epoch)) {
+            self.doubts.edit(update, |doubts| {
+                let evidence =
+                    doubts.evidence.entry(*epoch).or_insert(Evidence::Reports(BTreeMap::new()));
+                if let Evidence::Reports(by) = evidence {
+                    vouchers
+                        .iter()
+                        .for_each(|(device, pieces)| by.entry(*device).or_default().extend(pieces));
+                }
+            });
+        }
+    }
+
+    /// The epochs that may count as empty only because one of a job's leavers said so, with the pieces
+    /// that are in doubt. An admin could have said anything.
+    pub fn empty_by_hearsay(&self, job: &Job) -> Vec<(EpochId, BTreeSet<u16>)> {
         let (leavers, any_admin) = (self.leavers(job), self.follows_an_admin(job));
         let any_writer = leavers.iter().any(|device| self.ever_was(*device, Role::Writer));
-        let is_doubted = |epoch: &EpochId| match self.doubts.evidence.get(epoch) {
-            Some(Evidence::Seen) => false,
-            Some(Evidence::Reports(by)) => any_admin || !by.is_disjoint(&leavers),
-            None => any_writer,
+        let doubted = |epoch: &EpochId| match self.doubts.evidence.get(epoch) {
+            Some(Evidence::Seen) => BTreeSet::new(),
+            Some(Evidence::Reports(by)) if !any_admin => {
+                leavers.iter().filter_map(|device| by.get(device)).flatten().copied().collect()
+            }
+            _ if any_writer => all_pieces(),
+            _ => BTreeSet::new(),
         };
-        self.standing.emptied.iter().copied().filter(is_doubted).collect()
+        let all = self.standing.emptied.iter().map(|epoch| (*epoch, doubted(epoch)));
+        all.filter(|(_, pieces)| !pieces.is_empty()).collect()
     }
 
     /// The stores that are destroyed by another admin's word.

@@ -106,7 +106,7 @@ impl State {
                 return Ok(());
             }
             Fact::Swept(below, pieces) => {
-                self.jobs.all.entry((*below, true)).and_modify(|job| job.swept.extend(pieces));
+                self.jobs.note_swept(*below, author, pieces);
                 return Ok(());
             }
             Fact::AtWork(chore) => {
@@ -117,11 +117,9 @@ impl State {
             Fact::Unshare { link, finished } => self.links.end(update, author, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, &self.completed(job)),
             Fact::Progress { below, moves, pieces } => {
-                self.jobs.edit(update, (*below, *moves), |job| {
-                    job.finished.extend(pieces);
-                    *job.tallies.entry(origin.author).or_default() += pieces.len();
-                });
+                self.jobs.edit(update, (*below, *moves), |job| job.note_finished(author, pieces));
             }
+            Fact::Vouched(epochs, vouchers) => self.note_vouchers(update, epochs, vouchers),
             Fact::Cleared { below, moves } => {
                 self.jobs.edit(update, (*below, *moves), |job| job.cleared = true);
             }

@@ -48,9 +48,12 @@ pub(crate) struct JobState {
     /// When this run first heard of the plan, with the pieces finished by then.
     #[serde(skip)]
     pub noticed: (Duration, usize),
-    /// The pieces that this run has heard to be deleted, read back or not, and who first said so.
+    /// The pieces that this run has heard to be deleted, read back or not.
     #[serde(skip)]
     pub swept: BTreeSet<u16>,
+    /// Which of them each device has reported in this run.
+    #[serde(skip)]
+    reported: BTreeMap<DeviceId, BTreeSet<u16>>,
 }
 
 impl Jobs {
@@ -59,9 +62,10 @@ impl Jobs {
         Ok(Self { all, ..Self::default() })
     }
 
-    pub fn note_swept(&mut self, below: EpochId, pieces: &[u16]) {
+    pub fn note_swept(&mut self, below: EpochId, helper: DeviceId, pieces: &[u16]) {
         if let Some(job) = self.all.get_mut(&(below, true)) {
             job.swept.extend(pieces);
+            job.reported.entry(helper).or_default().extend(pieces);
         }
     }
 
@@ -94,6 +98,22 @@ impl Jobs {
 }
 
 impl JobState {
+    pub fn note_finished(&mut self, helper: DeviceId, pieces: &[u16]) {
+        self.finished.extend(pieces);
+        *self.tallies.entry(helper).or_default() += pieces.len();
+        self.reported.entry(helper).or_default().extend(pieces);
+    }
+
+    /// The pieces that may rest on each helper's word. A restart forgets which those were.
+    pub fn vouchers(&self) -> BTreeMap<DeviceId, BTreeSet<u16>> {
+        let heard = BTreeSet::from_iter(self.reported.values().flatten().copied());
+        let mut vouchers = self.reported.clone();
+        for helper in self.tallies.keys() {
+            vouchers.entry(*helper).or_default().extend(self.finished.difference(&heard));
+        }
+        vouchers
+    }
+
     pub fn is_planned_by(&self, admin: DeviceId) -> bool {
         self.plan.as_ref().is_some_and(|(planner, _)| *planner == admin)
     }
