@@ -19,7 +19,7 @@ use crate::{
     Check, Error, Result, Space, Traffic, VersionRef,
     revocation::Search,
     state::{State, chains::Verified, uploads},
-    tables::Table,
+    tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -195,7 +195,32 @@ impl Space {
         if repair {
             check.repaired += self.restore_blobs(&mut lost).await?;
         }
-        Ok(Check { damaged: self.note_damage(&lost)?, ..check })
+        let mut damaged = self.note_damage(&lost)?;
+        if store.is_none() {
+            damaged.extend(self.wrongly_freed()?);
+        }
+        Ok(Check { damaged, ..check })
+    }
+
+    /// The live versions with a blob that an admin has freed, as only a stolen one would.
+    fn wrongly_freed(&self) -> Result<Vec<(DocPath, VersionRef)>> {
+        let mut freed = BTreeSet::new();
+        for row in tables::values::<uploads::UploadRow>(&self.db, Table::Upload.key(())) {
+            let row = row?;
+            freed.extend(row.blobs().filter(|blob| row.freed.contains_key(&blob.index)));
+        }
+        let mut damaged = Vec::new();
+        for row in self.version_rows(Table::Version.key(())).take_while(|_| !freed.is_empty()) {
+            let (version, row) = row?;
+            let content = row.content().filter(|_| row.is_live());
+            let blobs = content.into_iter().flat_map(|it| &it.chunks).flat_map(Chunk::blobs);
+            let gone = Vec::from_iter(blobs.filter(|blob| freed.contains(blob)));
+            self.claims.note_damaged(gone.iter().map(|blob| blob.upload));
+            damaged.extend(
+                row.path().filter(|_| !gone.is_empty()).map(|path| (path.clone(), version)),
+            );
+        }
+        Ok(damaged)
     }
 
     fn kept_blobs(&self, is_asked_for: impl Fn(&BlobId) -> bool) -> Result<Vec<KeptBlob>> {

@@ -113,6 +113,8 @@ fn blobs_that_a_stolen_admin_calls_long_freed_are_deleted() {
         forger.append(vec![freed], Vec::new()).await;
         revoke_stolen(&admin, &stolen).await;
         assert_eq!(readable(cluster, &forger.loot).await, []);
+        let check = admin.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!(Vec::from_iter(check.damaged.iter().map(|(path, _)| path.as_str())), ["plan"]);
     });
 }
 
