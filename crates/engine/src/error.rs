@@ -25,7 +25,7 @@ pub enum Error {
     #[error("this device has been revoked")]
     Revoked,
     /// The home stores no longer hold this device's keys, and no notice says why.
-    #[error("the home stores no longer hold this device's keys")]
+    #[error("the stores no longer hold this device's keys")]
     PickupLost,
     /// Another running device holds the same keys.
     #[error("a copy of this device's disk is in use elsewhere")]

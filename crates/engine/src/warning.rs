@@ -20,11 +20,11 @@ pub enum Warning {
     #[error("{0}")]
     Trouble(Error),
     /// The stores have not been read within the time that is promised.
-    #[error("others' changes may arrive late: the stores are slow, stale or unreachable")]
+    #[error("others' changes may arrive late: the stores are slow, out of date or unreachable")]
     LateNews,
     /// The end of this device's log is gone from the stores.
     #[error(
-        "the home stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device"
+        "the stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device"
     )]
     StoresWentBack,
     /// No store has some content.

@@ -252,7 +252,7 @@ impl Verdict {
 impl fmt::Display for Blocker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::CutOff => "the device's keys to be gone from the home stores",
+            Self::CutOff => "the device's keys to be gone from the stores",
             Self::AdminsWord => "an admin's device to confirm the cut-off, which may hold already",
             Self::Fork => "an admin's device to sync, because two admins changed the keys without knowing of each other; if the two have revoked each other, for a third admin's `cranny revoke` or the recovery kit",
             Self::NoAdmin => "the recovery kit, because no admin's device is left",
@@ -262,7 +262,7 @@ impl fmt::Display for Blocker {
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost",
-            Self::LastShares => "every home store to confirm the deletion of the device's keys",
+            Self::LastShares => "every store to confirm the deletion of the device's keys",
             Self::Credential(Credential { store, can_undelete, remedy, .. }) => {
                 let power = if *can_undelete { "undelete" } else { "list" };
                 let wish = match remedy {

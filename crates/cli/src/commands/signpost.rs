@@ -9,8 +9,8 @@ use crate::{codes, context::Context};
 
 /// Print a code that keeps the recovery kit working. Keep it with the kit
 ///
-/// A command that changes a home store or its credential prints one itself, and `cranny status` says
-/// when another is due. It holds the home stores' credentials and no key to any document.
+/// A command that changes where keys are kept, or a credential, prints one itself, and `cranny status` says
+/// when another is due. It holds those stores' credentials and no key to any document.
 #[derive(clap::Args)]
 pub struct Args {
     /// The space

@@ -80,7 +80,7 @@ fn travel_saves_then_removes_everything_and_pairing_brings_it_back() {
     assert!(!holds_text(&laptop.home(), "news") && !holds_text(&laptop.home(), "127.0.0.1"));
     assert_eq!(
         remnant.json("status")[0]["trouble"],
-        "the home stores no longer hold this device's keys"
+        "the stores no longer hold this device's keys"
     );
 
     // The laptop is still in the roster, and could neither let the desk back in nor act as admin.

@@ -71,7 +71,7 @@ impl Space {
         };
         if !epoch.is_valid() || new.lease.is_zero() {
             return Err(Error::Invalid(
-                "the lease must be above 0 and at most 2 minutes, and the staleness at most 7 days"
+                "--lease must be above 0 and at most 2 minutes, and --staleness at most 7 days"
                     .into(),
             ));
         }

@@ -217,7 +217,7 @@ impl Space {
             }
             self.look_for_grants().await?;
         }
-        Err(Error::Waiting("the home stores answer too slowly to confirm the current keys"))
+        Err(Error::Waiting("the stores answer too slowly to confirm the current keys"))
     }
 
     /// Whether the latest look took over a quarter of the lease that it gave.

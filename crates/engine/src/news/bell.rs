@@ -131,9 +131,7 @@ impl Space {
             self.reach.hold_lease().await?;
             // After a pause the epoch may be empty, and must stay so.
             if self.now() > looked + self.with(State::drain_time) {
-                return Err(Error::Waiting(
-                    "the home stores answer too slowly to announce new keys",
-                ));
+                return Err(Error::Waiting("the stores answer too slowly to announce new keys"));
             }
             if self.with(|state| state.is_unclosed(stratum.id)) {
                 self.update(|_, update| {

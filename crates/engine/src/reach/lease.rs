@@ -211,7 +211,7 @@ impl Reach {
                 return Ok(());
             }
         }
-        Err(Error::Waiting("the home stores answer too slowly to be used"))
+        Err(Error::Waiting("the stores answer too slowly to be used"))
     }
 
     /// Whether renewals leave too little of each lease to work in, and a longer one can be had.

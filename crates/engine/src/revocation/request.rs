@@ -90,7 +90,7 @@ impl Space {
                 return Err(Error::Invalid("a space needs at least one store; add another first".into()));
             }
             if stores[&spec.id].state != spec.state || spec.staleness > WAIT_MAX {
-                return Err(Error::Invalid("that store was removed for good, or its staleness is over 7 days; use another path on it".into()));
+                return Err(Error::Invalid("that store was removed for good, or its answers may be over 7 days old; use another path on it".into()));
             }
             if spec.state == StoreState::Destroyed {
                 state.doubts.edit(update, |doubts| {

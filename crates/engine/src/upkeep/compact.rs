@@ -438,7 +438,7 @@ impl State {
         }
         // Another compactor may have dropped a version because it saw a later one reuse its chunks.
         if !self.chains.covers(others_saw) || !self.archive.unread.is_empty() {
-            return Err(Error::Waiting("some manifests are not visible yet"));
+            return Err(Error::Waiting("some of the other devices' changes are not visible yet"));
         }
         Ok(())
     }

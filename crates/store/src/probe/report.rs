@@ -79,7 +79,7 @@ impl Report {
         match (self.spec.can_undelete, self.spec.can_list) {
             (true, _) => {
                 "Its credential can bring back deleted objects. A revocation is `done` only once you \
-                 cancel the lost device's credential, and if this is a home store, `cut off` waits \
+                 cancel the lost device's credential, and if this store holds devices' keys, `cut off` waits \
                  for that too."
             }
             (false, true) => {

@@ -79,7 +79,7 @@ async fn set_up(stage: &mut Stage, narrator: &Narrator) -> Result<Newsroom> {
     let urls = (0..STORES).map(|index| stage.start_store(index)).collect::<Result<Vec<_>>>()?;
     let staleness = humantime::format_duration(STALENESS).to_string();
     narrator.say(&format!(
-        "{STORES} stores offer only put, get and delete. They are slow, and up to {staleness} stale."
+        "{STORES} stores offer only put, get and delete. They are slow, and up to {staleness} out of date."
     ));
 
     let desk = stage.add_device("desk", "Ana").await?;

@@ -96,17 +96,22 @@ pub async fn list(args: List, cx: &Context) -> Result<()> {
         cx.explain(format!("{folder}:"));
         for store in space.stores() {
             let status = in_use.iter().find(|status| status.url == store.url);
-            let role = match (store.state, status) {
-                (StoreState::Destroyed, _) => "destroyed",
-                (StoreState::Retired, None) => "removed",
-                (StoreState::Retired, Some(_)) => "draining",
-                (StoreState::Active, Some(status)) if status.home => "home",
-                (StoreState::Active, _) => "content",
+            let (role, job) = match (store.state, status) {
+                (StoreState::Destroyed, _) => ("destroyed", "destroyed"),
+                (StoreState::Retired, None) => ("removed", "removed"),
+                (StoreState::Retired, Some(_)) => ("draining", "being emptied"),
+                (StoreState::Active, Some(status)) if status.home => {
+                    ("home", "holds keys and files")
+                }
+                (StoreState::Active, _) => ("content", "holds files"),
             };
             let trouble = status.and_then(|status| status.trouble.as_ref());
             let is_own = own.contains_key(&store.url);
             let notes = [
-                Some(format!("{role}, staleness {}", humantime::format_duration(store.staleness))),
+                Some(format!(
+                    "{job}, answers may be {} old",
+                    humantime::format_duration(store.staleness)
+                )),
                 store.can_list.then(|| "can list".to_owned()),
                 store.can_undelete.then(|| "can undelete".to_owned()),
                 is_own.then(|| "own credential".to_owned()),

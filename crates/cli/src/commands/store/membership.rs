@@ -24,7 +24,7 @@ pub struct Add {
 
 /// Move everything off a store, and stop using it
 ///
-/// If it was a home store, run `cranny store destroyed` once it is wiped or gone for good.
+/// If it held devices' keys, run `cranny store destroyed` once it is wiped or gone for good.
 #[derive(clap::Args)]
 pub struct Remove {
     /// The space
@@ -61,7 +61,9 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     announce(&spec, "added", "is part of the space.", cx);
     if session.staleness() > staleness_before {
         let bound = humantime::format_duration(session.staleness());
-        cx.explain(format!("It is the stalest, so every sync and cut-off now waits {bound}."));
+        cx.explain(format!(
+            "Its answers may be the oldest, so every sync and cut-off now waits {bound}."
+        ));
     }
     Ok(())
 }
@@ -83,8 +85,8 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     announce(&store, "removed", "holds none of the space's documents now.", cx);
     if was_home {
         cx.warn(format!(
-            "It was a home store. Keep it running until every device has synced once: a device \
-             finds its keys only while most of its old home stores answer. {}",
+            "It held the devices' keys. Keep it running until every device has synced once: a device \
+             finds its keys only while most of the stores that held them answer. {}",
             last_step(&session, &store)
         ));
     }
