@@ -31,12 +31,16 @@ impl Space {
             true => Ballot::lead(self.me, wish),
             false => Ballot::open(self.me, &self.read_votes(place).await?),
         };
+        let began = self.now();
         while self.is_undecided(place) {
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
             if self.keeps(Safeguard::BallotWait) {
                 self.clock().sleep_until(self.now() + self.staleness()).await;
             }
             let seen = self.read_votes(place).await?;
+            if ballot.vote().value.is_some() {
+                self.let_targets_finish(place, began).await?;
+            }
             // The wish is drawn afresh, so that it takes in whatever has been asked for meanwhile.
             let accepted = ballot.vote().value.clone();
             let wish = accepted.map_or_else(|| self.proposal(entrant), |it| Ok(Some(it)))?;

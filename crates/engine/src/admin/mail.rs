@@ -135,6 +135,7 @@ impl Space {
         mut peers: BTreeSet<Peer>,
         (chain, vote): (&Branch, Option<(Hash, Vote<Records>)>),
     ) -> Result<()> {
+        self.meet_every_sides_stores();
         // Its letters are being withdrawn, and it can cast no vote.
         self.with(|state| {
             peers.retain(|it| !state.cut_reaches(it.identity.id(), |cut| cut.quorum))
@@ -187,6 +188,14 @@ impl Space {
             outbox.sender.handle_ack();
         }
         Ok(())
+    }
+
+    /// A chain that only a letter has shown may have home stores that no grant has described.
+    fn meet_every_sides_stores(&self) {
+        for epoch in self.with(|state| state.authority.sides()).into_iter().flat_map(|it| it.epoch)
+        {
+            self.reach.introduce(&epoch.stores);
+        }
     }
 
     /// The records of a chain after the one that a peer knows, or all of them.
@@ -295,6 +304,7 @@ impl Space {
         need: Need,
         is_ignored: fn(&State, &Branch) -> bool,
     ) -> Result<()> {
+        self.meet_every_sides_stores();
         let reads = peers.iter().map(|peer| async move {
             let mut inbox = self.inbox(peer)?;
             let letters = self.letters((peer, false), inbox.length, need).await?;

@@ -7,7 +7,10 @@ mod publish;
 mod sponsors;
 mod votes;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     DeviceId, Hash,
@@ -41,6 +44,10 @@ pub(crate) struct Admin {
     has_recalled: Mutex<bool>,
     /// When it is to listen to each admin that it has cut off, unless it has done so.
     hearings: Mutex<BTreeMap<DeviceId, Option<Duration>>>,
+    /// The admins whose ballots it has waited for, although they are being revoked.
+    awaited: Mutex<BTreeSet<DeviceId>>,
+    /// The rival chain that it last told the other admins of.
+    passed_on: Mutex<Option<Hash>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
 }
@@ -92,12 +99,12 @@ impl Space {
         self.hear_sponsors().await?;
         // A home that is gone must not hold up the rotation that says so.
         let hearing = self.hear_out_silenced().await;
+        let hearing = self.pass_on_fork().await.and(hearing);
         if !self.owes_decision() {
             if self.recall_decisions().await? {
                 return Ok(Next::Again);
             }
             self.waits.reset_all(Wait::Decide);
-            self.pass_on_fork().await?;
             return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));

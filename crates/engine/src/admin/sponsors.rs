@@ -48,7 +48,8 @@ impl Space {
     /// Reads the logs if a device would otherwise go for want of its sponsor's word.
     pub(super) async fn hear_sponsors(&self) -> Result<()> {
         let unvouched = self.with(State::unvouched);
-        if unvouched.is_empty() {
+        // One that has been demoted may be out of reach of the logs, and leaves them to the admins.
+        if unvouched.is_empty() || !self.with(|state| state.is_acting_admin() || state.is_kit()) {
             return Ok(());
         }
         self.reach.rare("an admission had outrun its sponsor's word");

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, epoch::EpochId};
+use cranny_format::{DeviceId, Hash, epoch::EpochId};
 use cranny_protocol::letter::Records;
 
 use super::{TAKEOVER_STEP, mail::Peer};
@@ -99,20 +99,52 @@ impl Space {
         })
     }
 
-    /// Tells the other admins of a fork that this one cannot end. One that was appointed since would
-    /// otherwise close without knowing of it.
+    /// Gives an admin that is being revoked the time to finish a ballot on `place`, and reads how it ended.
+    ///
+    /// Its votes do not count, so deciding now could fork the chain. An honest one stops within S and a
+    /// lease of the request, which came before this admin `began`. A thief gains this wait only once.
+    pub(super) async fn let_targets_finish(&self, place: Hash, began: Duration) -> Result<()> {
+        let mut voters = BTreeSet::new();
+        for peer in self.with(State::peers) {
+            let id = peer.identity.id();
+            if self.with(|state| state.standing.revoked.contains(&id) && !state.is_silenced(id))
+                && !self.admin.awaited.lock().contains(&id)
+                && !self.inbox(&peer)?.votes.on(place).is_empty()
+            {
+                voters.insert(peer);
+            }
+        }
+        if !voters.is_empty() {
+            self.reach.rare("an admin was in a ballot as it was revoked");
+            let shows_at = began + 2 * self.staleness() + self.reach.lease_length();
+            self.clock().sleep_until(shows_at).await;
+            self.read_all_mail(&voters, Need::Wary).await?;
+            self.admin.awaited.lock().extend(voters.iter().map(|peer| peer.identity.id()));
+        }
+        Ok(())
+    }
+
+    /// Tells the other admins of a fork. This one may be unable to end it, or be lost first, and an
+    /// admin that was appointed since would close without knowing of it.
     pub(super) async fn pass_on_fork(&self) -> Result<()> {
         let rival = self.with(|state| {
-            let is_stuck = state.authority.is_forked && state.is_acting_admin();
-            let rival = is_stuck.then(|| state.authority.sides().into_iter().nth(1))??;
+            let is_due = state.authority.is_forked && state.is_acting_admin();
+            let rival = is_due.then(|| state.authority.sides().into_iter().nth(1))??;
             Some((rival, state.peers()))
         });
         let Some((rival, mut peers)) = rival.filter(|_| self.is_caught_up()) else { return Ok(()) };
+        if *self.admin.passed_on.lock() == Some(rival.head()) {
+            return Ok(());
+        }
         // The rival's own admins have its letters and grants.
-        peers
-            .retain(|it| !rival.roster().may_sign(it.identity.id()) && it.identity.id() != self.me);
-        self.settle().await?;
-        self.tell(&mut *self.admin.outboxes.lock().await, peers, (&rival, None)).await
+        let is_new = |id: DeviceId| id != self.me && !rival.roster().may_sign(id);
+        peers.retain(|peer| is_new(peer.identity.id()));
+        if !peers.is_empty() {
+            self.settle().await?;
+            self.tell(&mut *self.admin.outboxes.lock().await, peers, (&rival, None)).await?;
+        }
+        *self.admin.passed_on.lock() = Some(rival.head());
+        Ok(())
     }
 
     /// Listens once to each admin that has been cut off, whose last ballot nobody counted. If it won

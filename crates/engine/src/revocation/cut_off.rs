@@ -161,9 +161,17 @@ impl Space {
         // A repair's put may have landed after the deletion, and given the device one more lease.
         let unseen = if announcements.and(gone)? { self.now() } else { unseen };
         let lease = leases?.into_iter().max();
-        let lapsed = self.clock().sleep_until(unseen + lease.unwrap_or_default());
+        let lapses_at = unseen + lease.unwrap_or_default();
+        let lapsed = async {
+            if !everywhere {
+                self.ask_every_home_about(device, lapses_at).await?;
+            }
+            self.clock().sleep_until(lapses_at).await;
+            Ok(())
+        };
         let for_good = self.confirm_powers(homes, &[Power::Undelete], Traffic::Control);
-        tokio::join!(biased; lapsed, for_good).1?;
+        let (lapsed, for_good) = tokio::join!(biased; lapsed, for_good);
+        for_good.and(lapsed)?;
         if !is_told {
             // A device that moves its pickup needs a lease S after its announcement is saved. With no
             // notice to stop it sooner, every announcement that it can act on shows only now.

@@ -12,6 +12,7 @@ mod read_back;
 mod request;
 mod restored;
 mod share;
+mod third_home;
 mod turns;
 
 use std::{

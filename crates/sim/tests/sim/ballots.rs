@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cranny_engine::{Obstacle, Stage, StoreErrorKind::Unreachable, Warning};
-use cranny_format::{Name, enrolment::Role::*, keys::DeviceKeys};
-use cranny_sim::{Action, Cluster, Node, Verb};
+use cranny_format::{
+    Name,
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+    keys::DeviceKeys,
+};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -19,7 +24,8 @@ async fn hide(cluster: &Cluster, names: &[Name]) -> Vec<(Name, Bytes)> {
 
 fn put_back(cluster: &Cluster, hidden: Vec<(Name, Bytes)>) {
     for (name, bytes) in hidden {
-        cluster.world().stores().iter().for_each(|store| store.poke(name, Some(bytes.clone())));
+        let homes = cluster.world().stores().into_iter().take(cluster.setup().stores);
+        homes.for_each(|store| store.poke(name, Some(bytes.clone())));
     }
 }
 
@@ -27,16 +33,35 @@ fn unsent(cluster: &Cluster, from: &Node, to: &Node) -> Vec<Name> {
     unwritten(cluster, mailbox(cluster, &keys(from), &keys(to)))
 }
 
+/// Acts on an admin's vote for a record, which is its first letter after a wait, and on later ones.
+fn on_vote(cluster: &Cluster, action: Action, from: &Node, to: &Node) -> Rule {
+    let (is_letter, world) = (named(unsent(cluster, from, to)), cluster.world().clone());
+    let mut first_at = None::<Duration>;
+    on(cluster, action, (from, Verb::Put), move |request| {
+        is_letter(request) && world.now() >= *first_at.get_or_insert(world.now()) + STALENESS
+    })
+}
+
+#[test]
+fn an_admin_that_is_revoked_as_its_ballot_ends_forks_nothing() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (vote, stale) = (on_vote(cluster, Action::Watch, &ben, &ana), all_stale(cluster));
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        caught(cluster, &vote, 1).await;
+        cluster.world().sleep(secs(2)).await;
+        revoke(&ana, &ben).await;
+        stale.release();
+        assert_eq!(laptop.space().status().role, ReadOnly);
+        assert!(!took(cluster, "the chain of admins forked"));
+    });
+}
+
 #[test]
 fn an_outbid_vote_to_demote_the_closer_forks_nothing() {
     play(setup(), async |cluster| {
         let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
-        // Ben's vote for a record is his first letter after a wait.
-        let (is_letter, world) = (named(unsent(cluster, &ben, &ana)), cluster.world().clone());
-        let mut first_at = None::<Duration>;
-        let vote = on(cluster, Action::Hold, (&ben, Verb::Put), move |request| {
-            is_letter(request) && world.now() >= *first_at.get_or_insert(world.now()) + STALENESS
-        });
+        let vote = on_vote(cluster, Action::Hold, &ben, &ana);
         ben.space().set_role(ana.id(), ReadOnly).unwrap();
         caught(cluster, &vote, 3).await;
         ben.crash();
@@ -212,25 +237,6 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
     });
 }
 
-/// Ben demotes Ana, who revokes him, does something `more`, and hears of it only after her rotation.
-async fn demote_while_revoked(cluster: &Cluster, ana: &Node, ben: &Node, more: impl FnOnce()) {
-    let (first, letters) = (epoch(ana), unsent(cluster, ben, ana));
-    let grant = unwritten(cluster, grants(ben, ana));
-    ana.crash();
-    ben.space().set_role(ana.id(), ReadOnly).unwrap();
-    until(cluster, "Ben rotates", || epoch(ben) != first).await;
-    cluster.world().sleep(secs(1)).await;
-    ben.go_away();
-    lose(cluster, &grant).await;
-    let hidden = hide(cluster, &letters).await;
-    ana.start();
-    ana.opened().await.unwrap();
-    ana.revoke(ben).await.unwrap();
-    more();
-    until(cluster, "Ana rotates", || epoch(ana) != first).await;
-    put_back(cluster, hidden);
-}
-
 #[test]
 fn an_admin_that_cannot_end_a_fork_tells_its_new_deputy() {
     play(setup(), async |cluster| {
@@ -238,7 +244,8 @@ fn an_admin_that_cannot_end_a_fork_tells_its_new_deputy() {
         deputy.crash();
         let grant = unwritten(cluster, grants(&ben, &deputy));
         let appoint = || ana.space().set_role(deputy.id(), Admin).unwrap();
-        demote_while_revoked(cluster, &ana, &ben, appoint).await;
+        let demote = || ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        rotate_while_revoked(cluster, [&ana, &ben], demote, appoint).await;
         lose(cluster, &grant).await;
         until(cluster, "a fork", || took(cluster, "the chain of admins forked")).await;
         deputy.start();
@@ -253,7 +260,8 @@ fn the_kit_is_asked_for_once_the_only_admin_that_both_sides_trust_is_being_revok
     play(setup(), async |cluster| {
         let (ana, [ben, cleo]) = team(cluster, [Admin, Admin]).await;
         cleo.go_away();
-        demote_while_revoked(cluster, &ana, &ben, || ()).await;
+        let demote = || ben.space().set_role(ana.id(), ReadOnly).unwrap();
+        rotate_while_revoked(cluster, [&ana, &ben], demote, || ()).await;
         let warns_of = |it| ana.space().status().warnings.contains(&Warning::Obstacle(it));
         until(cluster, "a fork", || warns_of(Obstacle::Forked)).await;
         assert!(!warns_of(Obstacle::NoAdmin));
@@ -338,5 +346,70 @@ fn the_kit_reaches_a_device_whose_papers_it_read_only_after_its_grants() {
         phone.start();
         phone.opened().await.unwrap();
         until(cluster, "the phone follows", || epoch(&phone) != first).await;
+    });
+}
+
+/// Ben makes a `change` unseen, and goes. Ana revokes him, with `more`, and then gets his letters.
+async fn rotate_while_revoked(
+    cluster: &Cluster,
+    [ana, ben]: [&Node; 2],
+    change: impl FnOnce(),
+    more: impl FnOnce(),
+) {
+    let (first, letters) = (epoch(ana), unsent(cluster, ben, ana));
+    let grant = unwritten(cluster, grants(ben, ana));
+    ana.crash();
+    change();
+    until(cluster, "Ben rotates", || epoch(ben) != first).await;
+    cluster.world().sleep(secs(1)).await;
+    ben.go_away();
+    lose(cluster, &grant).await;
+    let hidden = hide(cluster, &letters).await;
+    ana.start();
+    ana.opened().await.unwrap();
+    ana.revoke(ben).await.unwrap();
+    more();
+    until(cluster, "Ana rotates", || epoch(ana) != first).await;
+    put_back(cluster, hidden);
+}
+
+#[test]
+fn a_fork_is_reset_though_only_a_letter_names_the_other_sides_home_store() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let change = || {
+            let added = cluster.world().add_store(cluster.setup().profile);
+            ben.space().set_store(added.spec()).unwrap();
+            let old = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
+            ben.space().set_store(old).unwrap();
+        };
+        rotate_while_revoked(cluster, [&ana, &ben], change, || ()).await;
+        until(cluster, "done", || ana.stage(&ben) == Some(Stage::Done)).await;
+        assert!(took(cluster, "the chain of admins forked"));
+    });
+}
+
+#[test]
+fn a_new_deputy_hears_of_a_fork_whose_finder_is_lost_before_its_reset() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, deputy]) = team(cluster, [Admin, Writer]).await;
+        deputy.crash();
+        let grant = unwritten(cluster, grants(&ben, &deputy));
+        let added = cluster.world().add_store(cluster.setup().profile);
+        let change = || ben.space().set_store(added.spec()).unwrap();
+        let appoint = || ana.space().set_role(deputy.id(), Admin).unwrap();
+        rotate_while_revoked(cluster, [&ana, &ben], change, appoint).await;
+        let letters = named(unsent(cluster, &ana, &ana));
+        let ballot = on(cluster, Action::Hold, (&ana, Verb::Put), letters);
+        lose(cluster, &grant).await;
+        until(cluster, "a fork", || took(cluster, "the chain of admins forked")).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        ana.go_away();
+        ballot.release();
+        deputy.start();
+        deputy.opened().await.unwrap();
+        deputy.sync().await.unwrap();
+        revoke(&deputy, &ana).await;
+        assert!(deputy.space().stores().contains(&added.spec()), "Ben's change is lost");
     });
 }

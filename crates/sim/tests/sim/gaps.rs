@@ -1,5 +1,7 @@
 //! Grants and log entries are read in order, so a place that stays empty hides all that follow it.
 
+use std::time::Duration;
+
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Setup, StoreProfile, Verb};
@@ -123,4 +125,34 @@ fn a_grant_that_is_too_new_to_show_is_not_taken_for_absent() {
         ana.machine().resume();
         sees(cluster, &ana, "plan").await;
     });
+}
+
+#[test]
+fn a_cut_off_finds_a_pickup_whose_announcement_only_one_home_has() {
+    for holder in 0..3 {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            admin.crash();
+            let (log, seed) = (log_of(&laptop), anchor(&laptop).ticket.seed);
+            let first = log[log_end(cluster, &laptop)];
+            // A lost share has it move its pickup.
+            cluster.store(0).poke(shares(&laptop)[0], None);
+            until(cluster, "a new pickup", || anchor(&laptop).ticket.seed != seed).await;
+            laptop.steal_keys();
+            laptop.go_away();
+            for store in cluster.world().stores().iter().filter(|it| it.index() != holder) {
+                store.poke(first, None);
+            }
+            cluster.world().sleep(STALENESS).await;
+            // It answers last, so a quorum does without it.
+            let slow = Duration::from_millis(400);
+            cluster.store(holder).tune(|it| (it.latency, it.latency_tail) = (slow, slow));
+            admin.start();
+            admin.opened().await.unwrap();
+            admin.revoke(&laptop).await.unwrap();
+            admin.reach(&laptop, Stage::CutOff).await;
+            let left = shares(&laptop).into_iter().filter(|share| is_stored(cluster, *share));
+            assert!(left.count() < 2);
+        });
+    }
 }
