@@ -213,6 +213,8 @@ fn former_commit() {
 fn records() {
     let decided = Fact::Decided(chain::records());
     assert_eq!(thaw_plain("2/decided", &decided), decided);
+    let papers = Fact::Papers(enrolment().into());
+    assert_eq!(thaw_plain("2/papers", &papers), papers);
     let upgraded = thaw_plain("2/upgraded", &chain::upgraded());
     assert_eq!(upgraded, chain::upgraded());
     assert!(Proven::new(space(), upgraded, None).unwrap().roster().may_sign(admin().id()));
