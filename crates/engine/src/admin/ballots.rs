@@ -34,6 +34,7 @@ impl Space {
             true => Ballot::lead(self.me, wish),
             false => Ballot::open(self.me, &self.await_turn(place).await?),
         };
+        let began = self.now();
         while self.is_undecided(place) {
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
             trace::step(self.me, "voted");
@@ -41,6 +42,9 @@ impl Space {
                 self.clock().sleep_until(self.now() + self.staleness()).await;
             }
             let seen = self.read_votes(place).await?;
+            if ballot.vote().value.is_some() {
+                self.let_targets_finish(place, began).await?;
+            }
             // The wish is drawn afresh, so that it takes in whatever has been asked for meanwhile.
             let accepted = ballot.vote().value.clone();
             let wish = accepted.map_or_else(|| self.proposal(entrant), |it| Ok(Some(it)))?;
