@@ -63,8 +63,11 @@ impl Space {
             return Ok(BOARD_PAUSE);
         }
 
-        if self.may_have_moved_on(listener, now) {
-            self.recheck_epoch().await?;
+        if self.may_have_moved_on(listener, now)
+            && self.recheck_epoch().await?.epoch.id() != venues.current.id
+        {
+            // The relays are likely there already, so nothing else is called for yet.
+            return covered.map(|()| Duration::ZERO);
         }
         // Under overload, polls that bring no bulletin come more rarely.
         let pause = if self.is_at_ease(listener.strain) { DIGEST_PAUSE } else { BOARD_PAUSE };

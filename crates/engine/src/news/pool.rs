@@ -190,10 +190,11 @@ impl Space {
         };
         // The others may all have been held up as long, so the wait runs from this look.
         pool.vacant_since = (vacant_at <= began).then(|| pool.vacant_since.unwrap_or(self.now()));
+        let is_crowded = self.reach.are_homes_short() || !self.with(|it| it.standing.is_settled());
         let turn = match is_sweeper(pool) {
             true => swept_at + pause / 2,
-            // On a store that is still short the sweeper is likely only slow, and another would be too.
-            false if latest.is_some() && self.reach.are_homes_short() => {
+            // On a store that is short, or busy with new keys, the sweeper is likely only slow, and another would be too.
+            false if latest.is_some() && is_crowded => {
                 pool.vacant_since.unwrap_or(vacant_at) + deference(rank, count) + STEP_IN_AFTER[1]
             }
             false => pool.vacant_since.unwrap_or(vacant_at) + deference(rank, count),

@@ -91,7 +91,9 @@ impl Space {
     async fn cut_off(self, device: DeviceId) {
         while self.with(|state| state.cuts_owed().contains(&device)) && self.duties.are_running() {
             let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
-            let trouble = self.destroy_pickups(device, everywhere).await.err();
+            // Once the device is cut off, the new keys and the news need the requests more.
+            let urgency = if everywhere { Urgency::Move } else { Urgency::CutOff };
+            let trouble = urgency.over(self.destroy_pickups(device, everywhere)).await.err();
             let before = self.revoker.cutting.lock().insert(device, trouble.clone());
             let before = before.flatten();
             trace::trouble(self.me, Duty::CutOff, before.as_ref(), trouble.as_ref());
