@@ -28,12 +28,8 @@ impl Reach {
                 return outcome.inspect(|_| self.with_health(store, |it| it.note_answer(first)));
             }
             // Where requests queue, none overtakes another, and more would only lengthen the queue.
-            // The last of a phase has none after it, and goes by the device's own renewals.
-            let since = latest + (self.now() - latest) / 2;
-            let is_overtaken = self.with_health(store, |health| health.has_overtaken(since));
-            if is_overtaken
-                || self.time_queued() < self.mean_latency().min(self.lease_length() / 8)
-                    && !self.is_short(store)
+            if self.with_health(store, |health| health.has_overtaken(latest))
+                && !self.is_short(store)
             {
                 latest = self.now();
                 flight.push(request());

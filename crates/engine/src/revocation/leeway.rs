@@ -29,20 +29,21 @@ pub(super) struct Leeway {
     permits: Semaphore,
     /// Held by the first in the queue, so that the others are weighed when their turn comes.
     share: Mutex<Share>,
-    /// What a small request counts for.
-    weight: f64,
+
     /// How long renewals seem to queue on this link by chance.
     spread: Duration,
 }
 
 struct Share {
     requests: f64,
+    /// What a small request counts for.
+    weight: f64,
     judged_at: Duration,
 }
 
 impl Share {
-    fn new(requests: f64, now: Duration) -> Self {
-        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), judged_at: now }
+    fn new(requests: f64, weight: f64, now: Duration) -> Self {
+        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), weight, judged_at: now }
     }
 
     /// Allows for the latest renewal, at most once for each. A lease is renewed when half gone.
@@ -53,19 +54,22 @@ impl Share {
                 _ if queued > lease / 8 => 1.0,
                 _ => 2.0,
             };
-            *self = Self::new(self.requests * factor, now);
+            // Once requests queue, it is their number that counts.
+            let weight = if factor < 1.0 { (4.0 * self.weight).min(1.0) } else { self.weight };
+            *self = Self::new(self.requests * factor, weight, now);
         }
     }
 }
 
 impl Leeway {
     pub fn new(helpers: usize, reach: &Reach) -> Self {
-        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, reach.now());
         let quickest = reach.quickest_round_trip().max(FULL_WEIGHT_TRIP);
+        let weight = FULL_WEIGHT_TRIP.div_duration_f64(quickest).max(WEIGHT_MIN);
+        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, weight, reach.now());
         Self {
             permits: Semaphore::new(PERMITS as usize),
             share: Mutex::new(share),
-            weight: FULL_WEIGHT_TRIP.div_duration_f64(quickest).max(WEIGHT_MIN),
+
             spread: reach.mean_latency().min(quickest.saturating_mul(6)).saturating_sub(quickest),
         }
     }
@@ -79,7 +83,7 @@ impl Leeway {
             reach.lease_length(),
         );
         let part =
-            (requests as f64 * self.weight + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
+            (requests as f64 * share.weight + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
         let room = self.permits.acquire_many((part.min(1.0) * f64::from(PERMITS)) as u32).await;
         room.expect("it is never closed")
     }
@@ -93,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_share_narrows_while_renewals_queue_and_comes_back() {
-        let mut share = Share::new(128.0, Duration::ZERO);
+        let mut share = Share::new(128.0, 0.1, Duration::ZERO);
         let mut judge = |half_leases: u32, queued| {
             share.judge(LEASE / 2 * half_leases, queued, LEASE);
             share.requests
@@ -101,5 +105,6 @@ mod tests {
         assert_eq!([1, 1, 2].map(|at| judge(at, LEASE)), [64.0, 64.0, 32.0]);
         assert_eq!([3, 4, 5].map(|at| judge(at, LEASE))[2], REQUESTS[0]);
         assert_eq!([6, 7].map(|at| judge(at, Duration::ZERO))[1], 4.0 * REQUESTS[0]);
+        assert_eq!(share.weight, 1.0);
     }
 }
