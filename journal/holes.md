@@ -123,6 +123,8 @@ requests makes a seed draw another run.
 | A sleeper took a manifest that was waiting beyond a closing for one that the closing lacked, and noted a fork. It then kept a closing that the others had replaced, and inherited pages that they had freed. | delivery | Only applied manifests are witnesses. A closer writes the archive anew if any page of it is freed. |
 | Every store was rolled back while a file's author was away. The devices that had the file put nothing back. | delivery | Each device reads back the two logs that grew last, and mends all if one is short. |
 | An admin was demoted while its request to revoke waited, stated it as a member, and was promoted again. The target was cut off and never revoked. | progress | A new admin states its open requests again. |
+| A link showed a queued deletion, and its keeper was then restored. It never showed the file again. | progress | A keeper saves what is queued before it puts an edition. |
+| One home missed an entry, one was rolled back, and the third was out. Its restored author saw no sign of it, and wrote over it. | delivery | A device puts nothing on a home that has not said where its log ends, and begins with a claim. It and the closer read beneath that. Waiting for the home would stop every device that starts in an outage. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.
@@ -226,8 +228,9 @@ These remain, and none follows from the stores.
 - **A demoted admin keeps the warden key,** which the founding fixes once and for all, and so can still open
   tickets and lock devices out.
 - **An upload that the first release reserved** belongs to whoever is read first, until a closing archives it.
-- **A backup that lacks only entries that are not to be seen** does not know that it is one. If the one home
-  that has them is out as well, it writes over them. That takes two failed homes at once.
+- **A write that only a home that is out has left,** and that its restored author has forgotten, shows only once
+  that author runs or the epoch is closed. It is lost if that home wakes to a reader's copy of the entry that took its
+  place, which is sent there only when the third home fails too.
 - **With honest faults,** at ee34286 and untraced: a
   fork holds news up (9102144), and a device is revoked that nobody named (9102600).
 - **A file that is renamed on a restored disk,** which has forgotten that it saved the file, gets its old name back,

@@ -52,7 +52,11 @@ impl Space {
         while let Some((hash, closing)) = self.with(|state| state.archive.next_unread(&unreadable))
         {
             let surpassed = self.with(|state| state.standing.closed.contains(&closing.below));
-            let read = match surpassed && self.with(|state| state.has_archived(&closing)) {
+            // Equal sequences may hide the other side of a fork, so its pages are read while they last.
+            let is_moot = surpassed
+                && self.with(|state| state.has_archived(&closing))
+                && self.has_freed_pages(std::slice::from_ref(&closing))?;
+            let read = match is_moot {
                 true => Err(Error::Missing),
                 false => self.read_pages(&closing).await,
             };
@@ -150,6 +154,7 @@ impl Space {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle_to_write().await?;
         Box::pin(self.read_logs_closed_by_hearsay()).await?;
+        Box::pin(self.read_beneath_claims(below)).await?;
         let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {

@@ -18,6 +18,7 @@ mod slow;
 mod spare;
 mod strays;
 mod twins;
+mod unheard;
 mod unread;
 
 pub(crate) use self::{

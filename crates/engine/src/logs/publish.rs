@@ -12,14 +12,13 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
 };
 
-use super::{abandoned::ABANDONED, audit::Unaudited};
+use super::{abandoned::ABANDONED, audit::Unaudited, unheard::is_claim};
 use crate::{
     Error, Obstacle, Result, Space, Warning,
     reach::Need,
     state::{State, Update, chains::Verified, standing::FORKED},
     tables::{self, Table},
     upkeep::litter::{Litter, When},
-    upkeep::replenish::Shortfall,
 };
 
 /// The largest manifest. The rest of a record is room to carry it into a later epoch.
@@ -111,8 +110,12 @@ impl Space {
             }
             // The disk may be a restored backup, and a put that it has forgotten may still land at the
             // next position. So that gets a manifest whose loss costs nothing.
-            if update.first_sequence.is_none() && !draft.is_expendable() && !state.local.cloned {
-                self.compose(state, update, Draft::default())?;
+            if update.first_sequence.is_none() && !state.local.cloned {
+                if !self.unheard_homes(state).is_empty() && !is_claim(&draft.facts) {
+                    self.compose(state, update, self.draft_claim()?)?;
+                } else if !draft.is_expendable() {
+                    self.compose(state, update, Draft::default())?;
+                }
             }
             self.compose(state, update, draft)?;
             then(state, update).map(|()| next)
@@ -219,8 +222,7 @@ impl Space {
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
-            let object = Shortfall::Entry(manifest.epoch, manifest.position);
-            let put = self.put_leased_as(Some(object), &lease, place.name, bytes);
+            let put = self.put_own_entry(&lease, manifest.position, bytes);
             match self.announced(&lease, &manifest, put).await {
                 Err(_) if self.top().id() != stratum.id => continue,
                 result => result?,

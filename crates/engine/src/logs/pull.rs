@@ -350,17 +350,22 @@ impl Space {
         {
             return Err(error);
         }
+        self.note_heard(log, position, &found);
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
         let is_scarce = (1..read_quorum(stratum.homes.len())).contains(&found.holders.len());
         if is_scarce && self.keeps(Safeguard::WriteBack) {
             let lease = self.hold_epoch().await?;
-            if lease.epoch.id() == epoch && !self.with(State::is_contested) {
+            if lease.epoch.id() == epoch
+                && !self.with(State::is_contested)
+                && !self.fill_in(&lease, place.name, &found).await
+            {
                 let cover = self.cover(&lease);
                 let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
                 if let Err(error) = self.sweep_rest_if_late(&lease, place.name, put).await {
                     // Full stores take no copy, and the one that was not asked may have its own.
-                    let copies = find(Need::Present).await.map_or(0, |found| found.holders.len());
+                    let all = self.clock().timeout(self.reach.lease_length(), find(Need::Present));
+                    let copies = all.await.and_then(Result::ok).map_or(0, |it| it.holders.len());
                     if copies < read_quorum(stratum.homes.len()) {
                         return Err(error);
                     }

@@ -94,7 +94,7 @@ impl Space {
 
     /// A manifest that says nothing new, and that no twin can write too: this device's view once more,
     /// with none of the manifests of a device that does not exist.
-    fn draft_claim(&self) -> Result<Draft> {
+    pub(super) fn draft_claim(&self) -> Result<Draft> {
         let ViewRow { base, mut beyond, .. } =
             tables::get(&*self.db, &Table::View.key(self.me))?.unwrap_or_default();
         beyond.retain(|_, seen| *seen > 0);

@@ -223,8 +223,11 @@ impl State {
             }
         }
         self.archive.discard_unread(update, hash);
-        self.archive.current.insert(hash, closing.clone());
-        update.tx.put(Table::Closing.key(hash), &(hash, &**closing));
+        // The order of reading must not decide which stay, since a compactor frees the others' pages.
+        if !self.archive.current.values().any(|later| self.supersedes(later, closing)) {
+            self.archive.current.insert(hash, closing.clone());
+            update.tx.put(Table::Closing.key(hash), &(hash, &**closing));
+        }
         update.tx.put(Table::ClosingHeads.key(hash), &sequences(closing));
         update.standing_changed = true;
         self.chains.unchecked = true;

@@ -217,6 +217,9 @@ impl Space {
                 return Ok(Outcome::Later);
             }
             self.clock().sleep_until(visible).await;
+            if author == self.me && self.read_beneath((epoch, author), position).await.is_err() {
+                return Ok(Outcome::Later);
+            }
             Ok(judge(self.check_control(top.clone(), Some((author, position)), true).await?))
         };
         let blob = match shortfall {

@@ -131,3 +131,53 @@ fn a_device_with_two_shares_does_not_begin_to_leave_while_one_is_out_of_reach() 
         traveller.travel().await.unwrap();
     });
 }
+
+/// Nothing tells the disk that it is a backup, and it saves while the only copy is out of reach.
+#[test]
+fn a_write_that_is_left_only_on_a_store_that_is_out_outlasts_a_restored_devices_saves() {
+    for (is_silent, is_closed_first) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        play(setup(), async |cluster| {
+            let [missed, restored, holder] = [0, 1, 2].map(|it| cluster.store(it));
+            let (admin, [writer, other]) = team(cluster, [Writer, Writer]).await;
+            other.go_away();
+            writer.write("first", "").await.unwrap();
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            admin.crash();
+            let (backup, disk) = (writer.snapshot(), restored.backup());
+            missed.stop();
+            writer.rename("first", "renamed").await.unwrap();
+            writer.restore(backup);
+            cluster.world().sleep(secs(1)).await;
+            missed.start();
+            restored.restore(disk);
+            if is_silent {
+                holder.go_silent()
+            } else {
+                holder.stop()
+            }
+            cluster.world().sleep(STALENESS).await;
+            writer.start();
+            writer.opened().await.unwrap();
+            writer.write("second", "").await.unwrap();
+            if is_closed_first {
+                writer.go_away();
+                admin.start();
+                sees(cluster, &admin, "second").await;
+                admin.revoke(&other).await.unwrap();
+                cluster.world().sleep(PAST_THE_PROMISE).await;
+                // Only the closing brings the write to light, which can take over 30 s. The deadline
+                // does not run while any rule could fail a request.
+                on(cluster, Action::Hold, (&writer, Verb::Put), |_| true);
+                holder.start();
+                admin.reach(&other, Stage::Done).await;
+            } else {
+                holder.start();
+                sees(cluster, &writer, "renamed").await;
+                admin.start();
+            }
+            sees(cluster, &admin, "renamed").await;
+            sees(cluster, &admin, "second").await;
+        });
+    }
+}

@@ -11,7 +11,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Hash, Signed,
+    DeviceId, Hash, Signed, StoreId,
     checkpoint::Head,
     epoch::EpochId,
     manifest::{Manifest, Vector},
@@ -47,6 +47,8 @@ pub(crate) struct Chains {
     pub reread: BTreeSet<(EpochId, DeviceId, u64)>,
     /// When a manifest from each device last arrived in this run.
     pub heard: BTreeMap<DeviceId, Duration>,
+    /// The home stores that have said in this run where this device's log ends.
+    pub homes_heard: BTreeSet<StoreId>,
 }
 
 /// The end of one device's chain: its high-water mark.
