@@ -125,6 +125,7 @@ requests makes a seed draw another run.
 | An admin was demoted while its request to revoke waited, stated it as a member, and was promoted again. The target was cut off and never revoked. | progress | A new admin states its open requests again. |
 | A link showed a queued deletion, and its keeper was then restored. It never showed the file again. | progress | A keeper saves what is queued before it puts an edition. |
 | One home missed an entry, one was rolled back, and the third was out. Its restored author saw no sign of it, and wrote over it. | delivery | A device puts nothing on a home that has not said where its log ends, and begins with a claim. It and the closer read beneath that. Waiting for the home would stop every device that starts in an outage. |
+| With one home silent, a single failed put to another left a save, or a reader's copy-back, waiting out a time-out. | delivery | The home that failed is tried again meanwhile. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.

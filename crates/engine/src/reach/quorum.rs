@@ -1,6 +1,6 @@
 //! Reading and writing control objects on the home stores.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -12,6 +12,14 @@ use tokio::sync::oneshot;
 
 use super::{Cover, Need, Reach, Room, survey::Survey};
 use crate::{Error, Result, Traffic, tasks::concurrently};
+
+/// The pauses before each further try of a put. Together they come close to a request's time-out.
+const RETRY_PAUSES: [Duration; 4] = [
+    Duration::from_secs(1),
+    Duration::from_secs(2),
+    Duration::from_secs(4),
+    Duration::from_secs(8),
+];
 
 /// An object as the home stores gave it.
 pub(crate) struct Found<T> {
@@ -116,6 +124,7 @@ impl Reach {
     }
 
     /// Puts to each of `stores`, and returns once `needed` have it. The rest go on in the background.
+    /// One that fails is tried again while another keeps the put waiting, since that may be silent.
     pub async fn put_until(
         &self,
         cover: &Cover,
@@ -128,27 +137,36 @@ impl Reach {
         let stores = self.existing(stores);
         let needed = needed.min(stores.len()).max(1);
         let size = bytes.len();
-        let mut flight = FuturesUnordered::new();
-        for store in stores {
+        let put = |store| {
             let (reach, cover, bytes) = (self.clone(), cover.clone(), bytes.clone());
-            flight
-                .push(async move { reach.put(&cover, store, name, bytes, Traffic::Control).await });
-        }
-        let (mut stored, mut failure) = (0, None);
+            async move { (store, reach.put(&cover, store, name, bytes, Traffic::Control).await) }
+        };
+        let mut flight = FuturesUnordered::from_iter(stores.into_iter().map(put));
+        let (mut stored, mut failure, mut failed) = (0, None, Vec::new());
+        let mut pauses = RETRY_PAUSES.iter().peekable();
         while stored < needed {
-            match flight.next().await.filter(|_| stored + flight.len() + 1 >= needed) {
-                Some(Ok(())) => stored += 1,
-                Some(Err(error)) if stored + flight.len() < needed => return Err(error),
-                Some(Err(error)) => failure = Some(error),
+            let next = match pauses.peek().filter(|_| !failed.is_empty()) {
+                Some(pause) => self.runtime().timeout(**pause, flight.next()).await,
+                None => Some(flight.next().await),
+            };
+            match next {
                 None => {
-                    return Err(failure.unwrap_or(Error::Waiting("every home store is destroyed")));
+                    pauses.next();
+                    flight.extend(failed.drain(..).map(put));
                 }
+                Some(Some((_, Ok(())))) => stored += 1,
+                Some(Some((_, Err(error)))) if stored + flight.len() < needed => return Err(error),
+                Some(Some((store, Err(error)))) => {
+                    failed.push(store);
+                    failure = Some(error);
+                }
+                Some(None) => return Err(Error::Waiting("every home store is destroyed")),
             }
         }
         let (sender, receiver) = oneshot::channel();
         self.trail(size, async move {
             let results: Vec<_> = flight.collect().await;
-            let _ = sender.send(failure.is_none() && results.iter().all(Result::is_ok));
+            let _ = sender.send(failure.is_none() && results.iter().all(|(_, put)| put.is_ok()));
         });
         Ok(Rest(receiver))
     }

@@ -198,3 +198,36 @@ fn a_repair_that_lands_after_a_cut_off_does_not_undo_it() {
         kept.release();
     });
 }
+
+#[test]
+fn one_failed_put_does_not_leave_a_save_waiting_for_a_silent_store() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        admin.write("first", "").await.unwrap();
+        cluster.store(0).go_silent();
+        let (in_log, mut is_first) = (named(log_of(&admin)), true);
+        on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), move |it| {
+            it.store == 1 && in_log(it) && std::mem::take(&mut is_first)
+        });
+        promptly("the save", admin.write("second", "")).await.unwrap();
+    });
+}
+
+#[test]
+fn an_entry_that_one_store_has_is_read_soon_after_a_full_one_gets_room_though_the_third_is_silent()
+{
+    for full_for in (5..60).step_by(6) {
+        play(setup(), async |cluster| {
+            let (writer, [reader]) = team(cluster, [Writer]).await;
+            reader.machine().pause();
+            cluster.store(1).fail_with(Full);
+            writer.write("news", "").await.unwrap();
+            writer.crash();
+            cluster.store(0).go_silent();
+            reader.machine().resume();
+            cluster.world().sleep(secs(full_for)).await;
+            cluster.store(1).start();
+            assert!(cluster.world().until(secs(15), || reader.entry("news").is_some()).await);
+        });
+    }
+}
