@@ -9,7 +9,8 @@ use crate::count_down;
 
 /// For this many ticks after a put or a delete, a get may return the state before it.
 const STALENESS: u8 = 1;
-/// The epoch lease, in ticks.
+/// The part of the epoch lease in which an acknowledgement needs no further look, in ticks. A put that
+/// is sent later in the lease is the same here as one that lands late.
 const LEASE: u8 = 2;
 /// The first epoch, a fork of two, and a merge by each admin.
 const EPOCHS: usize = 5;
