@@ -86,6 +86,9 @@ pub struct Scale {
     /// How many more devices are enrolled and never run.
     #[arg(long, default_value_t = 0)]
     pub absent: u32,
+    /// How many more devices run, and keep names only.
+    #[arg(long, default_value_t = 0)]
+    pub bystanders: u32,
     /// The number of stores.
     #[arg(long)]
     pub stores: Option<u32>,
@@ -199,6 +202,10 @@ impl Name {
         builder.setup.absent = scale.absent;
         builder.add_saves();
         add_faults(&mut builder);
+        let setup = &mut builder.setup;
+        let added = setup.devices..setup.devices.saturating_add(scale.bystanders);
+        (setup.devices, setup.bystanders) = (added.end, scale.bystanders);
+        setup.follow.extend(added.map(|device| (device, Vec::new())));
         builder.finish()
     }
 }

@@ -57,6 +57,8 @@ pub struct Setup {
     pub devices: u32,
     /// How many more are enrolled and never run. They have no numbers.
     pub absent: u32,
+    /// How many of the last devices join together, before anybody else. Each has an owner to itself.
+    pub bystanders: u32,
     /// How many of the last stores wait for a `store_add`.
     pub spare_stores: u32,
     /// How many of the last devices wait for a `join` or a `recover`. Each has an owner to itself.
@@ -186,6 +188,11 @@ impl Setup {
         self.devices - self.spare_devices
     }
 
+    /// Whether a device is one of the [`Self::bystanders`].
+    pub fn is_bystander(&self, device: DeviceNo) -> bool {
+        self.bystanders > 0 && device.saturating_add(self.bystanders) >= self.devices
+    }
+
     /// Whether a device is an admin, or will be once it has entered.
     pub fn is_admin(&self, device: DeviceNo) -> bool {
         device == self.founder() || self.admins.contains(&device)
@@ -223,6 +230,12 @@ impl Setup {
         for &device in self.members.iter().flatten().chain([&self.founder()]) {
             ensure!(device < self.first_devices(), "device {device} is not there from the start");
         }
+        let mut early = self.members.iter().flatten().chain(&self.admins).chain([&0]);
+        ensure!(
+            self.bystanders == 0
+                || self.spare_devices == 0 && early.all(|device| !self.is_bystander(*device)),
+            "bystanders are no admins, share no owner, and leave no room for spare devices"
+        );
         let mut owned = BTreeSet::new();
         for &device in self.members.iter().flatten() {
             ensure!(owned.insert(device), "device {device} is listed under two members");

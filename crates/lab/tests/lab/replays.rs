@@ -37,6 +37,20 @@ fn every_operation_replays_and_the_doctored_record_fails() {
 }
 
 #[test]
+fn bystanders_see_every_save_and_keep_no_file() {
+    let dir = TempDir::new().unwrap();
+    let args =
+        "trace calm --devices 2 --bystanders 3 --stale 0 --rate 1 --seconds 4 --documents 20";
+    let trace = Command::new(LAB).args(args.split(' ')).output().unwrap();
+    fs::write(dir.path().join("trace"), trace.stdout).unwrap();
+    let (held, report) = lab(&dir, &["replay", "trace", "--record", "record"]);
+    assert!(held && report.devices == 5 && report.sightings >= 4, "{report:?}");
+    let entries = record::read(&[dir.path().join("record")]).unwrap();
+    let is_bare = |fact: &Fact| matches!(fact, Fact::Held { files, .. } if files.is_empty());
+    assert_eq!(entries.iter().filter(|entry| is_bare(&entry.fact)).count(), 3);
+}
+
+#[test]
 fn every_operation_replays_on_the_real_program_and_the_doctored_record_fails() {
     let dir = TempDir::new().unwrap();
     // Where every device follows everything, the folders show when all have settled.
