@@ -1,6 +1,6 @@
 //! Inviting and admitting devices.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use cranny_format::{
     DeviceTag, Signed, StoreId,
@@ -52,6 +52,16 @@ pub(crate) struct Sponsor {
     admitting: tokio::sync::Mutex<()>,
     /// When this run last asked the admins to let a device in.
     asked_at: Mutex<Option<Duration>>,
+    rest: Mutex<Rest>,
+}
+
+/// Spares a device that has made thousands of invites from reading them whenever anything changes.
+#[derive(Default)]
+struct Rest {
+    /// How many invites this run has made.
+    offers: u64,
+    /// The wall times at which no invite needs anything.
+    span: Option<RangeInclusive<u64>>,
 }
 
 /// An invite that this device made.
@@ -77,6 +87,10 @@ enum Stage {
 impl Offered {
     fn key(&self) -> Key {
         Table::Invite.key(self.invite.request().name)
+    }
+
+    fn kept_until(&self) -> u64 {
+        self.invite.expires.saturating_add(KEEP_AFTER_EXPIRY_SECONDS)
     }
 
     fn is_open(&self, wall: u64) -> bool {
@@ -139,7 +153,7 @@ impl Space {
     fn offer(&self, terms: InviteTerms, only: Option<DeviceTag>) -> Result<Invite> {
         self.with(State::check_upgraded)?;
         let mut rng = self.rng();
-        self.update(|state, update| {
+        let invite = self.update(|state, update| {
             let role = state.role(self.me);
             if terms.role > role {
                 return Err(Error::Forbidden(
@@ -172,9 +186,12 @@ impl Space {
                 stage: Stage::Open,
             };
             update.tx.put(offered.key(), &offered);
-            self.reach.wake_duties();
             Ok(invite)
-        })
+        })?;
+        let mut rest = self.sponsor.rest.lock();
+        *rest = Rest { offers: rest.offers + 1, span: None };
+        self.reach.wake_duties();
+        Ok(invite)
     }
 
     /// Admits every device that asked before this call, however stale the stores are, and any that
@@ -237,7 +254,7 @@ impl Space {
         }
         let _alone = self.sponsor.admitting.lock().await;
         let wall = self.wall();
-        let mut open = self.offered()?;
+        let Some(mut open) = self.offered_unless_at_rest(wall)? else { return Ok(Next::Idle) };
         self.forget_expired(&open, wall)?;
         open.retain(|offered| offered.is_open(wall));
         let youngest = open.iter().map(|offered| wall.saturating_sub(offered.made_at)).min();
@@ -256,10 +273,21 @@ impl Space {
         tables::values(&self.db, Table::Invite.key(())).collect()
     }
 
-    fn forget_expired(&self, invites: &[Offered], wall: u64) -> Result<()> {
-        let expired = |offered: &&Offered| {
-            wall > offered.invite.expires.saturating_add(KEEP_AFTER_EXPIRY_SECONDS)
+    /// Every invite, unless none can be used, answered or forgotten now.
+    fn offered_unless_at_rest(&self, wall: u64) -> Result<Option<Vec<Offered>>> {
+        let offers = match &*self.sponsor.rest.lock() {
+            Rest { span: Some(span), .. } if span.contains(&wall) => return Ok(None),
+            rest => rest.offers,
         };
+        let (all, mut rest) = (self.offered()?, self.sponsor.rest.lock());
+        let is_due = |it: &Offered| it.is_open(wall) || matches!(it.stage, Stage::Enrolled(_));
+        let until = all.iter().map(Offered::kept_until).min().unwrap_or(u64::MAX);
+        rest.span = (rest.offers == offers && !all.iter().any(is_due)).then_some(wall..=until);
+        Ok(Some(all))
+    }
+
+    fn forget_expired(&self, invites: &[Offered], wall: u64) -> Result<()> {
+        let expired = |offered: &&Offered| wall > offered.kept_until();
         self.update(|_, update| {
             for offered in invites.iter().filter(expired) {
                 update.tx.remove(offered.key());
