@@ -348,8 +348,11 @@ impl Space {
                     tidings.loud_at = Some(now);
                 }
                 if relayed || is_shared {
-                    let entry =
-                        (relay::size_of(entry) <= pace::ENTRY_BYTES_MAX).then(|| entry.clone());
+                    let most = match manifest.closing {
+                        Some(_) => pace::CLOSING_BYTES_MAX,
+                        None => pace::ENTRY_BYTES_MAX,
+                    };
+                    let entry = (relay::size_of(entry) <= most).then(|| entry.clone());
                     let (log, position) = ((manifest.epoch, manifest.author), manifest.position);
                     tidings.recent.push_back(Recent { at: now, log, position, entry });
                     tidings.recent_count += 1;

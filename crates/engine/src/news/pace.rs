@@ -22,6 +22,9 @@ pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(180_000)];
 
 /// How often a relay puts a bulletin, unless requests are slow or scarce.
 pub(super) const DIGEST_PAUSE: Duration = millis(1_500);
+/// With more readers it puts one only with each board. Each costs every reader three requests or more,
+/// all to the home stores.
+pub(super) const QUICK_READERS_MAX: usize = 3000;
 /// How often it puts its board.
 pub(super) const BOARD_PAUSE: Duration = millis(3_000);
 /// The [`check_pause`] on an ordinary link.
@@ -32,6 +35,8 @@ pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
 pub(super) const BACKLOG_MAX: u32 = 32;
 /// A larger entry is not copied into a digest. Followers fetch it from its log.
 pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
+/// A closing lists every device that has written, and every follower needs it at once.
+pub(super) const CLOSING_BYTES_MAX: usize = 1 << 20;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 /// A new relay's first digest repeats what it accepted this recently, which others may have missed.
 pub(super) const RECENT_FOR: Duration = millis(15_000);
@@ -172,7 +177,8 @@ pub(super) fn check_pause(latency: Duration) -> Duration {
 /// How long after a bulletin's put a reader asks for it. Many readers spread their requests, each by
 /// its `place` in `0..1`.
 pub(super) fn bulletin_margin(devices: usize, latency: Duration, place: f64) -> Duration {
-    let spread = (Duration::from_micros(250) * devices as u32).min(DIGEST_PAUSE / 2);
+    let most = if devices > QUICK_READERS_MAX { BOARD_PAUSE * 3 / 4 } else { DIGEST_PAUSE / 2 };
+    let spread = (Duration::from_micros(250) * devices as u32).min(most);
     (millis(50) + latency).min(DIGEST_PAUSE) + spread.mul_f64(place)
 }
 

@@ -330,7 +330,8 @@ impl Space {
         if self.top().id() != stratum.id {
             return Err(Error::Waiting("the keys changed during a write"));
         }
-        let period = if self.is_hard_pressed() {
+        let is_crowded = self.with(State::headcount) > pace::QUICK_READERS_MAX;
+        let period = if is_crowded || self.is_hard_pressed() {
             BOARD_PAUSE
         } else {
             pace::bulletin_pause(self.reach.mean_latency())
