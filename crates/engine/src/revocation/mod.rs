@@ -14,6 +14,7 @@ mod read_back;
 mod request;
 mod restored;
 mod share;
+mod third_home;
 mod turns;
 
 use std::{
