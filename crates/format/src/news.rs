@@ -17,7 +17,7 @@ use crate::{
 pub const LANES: u8 = 2;
 
 /// The number of names through which a lane's digests cycle.
-pub const DIGEST_SLOTS: u32 = 64;
+pub const DIGEST_SLOTS: u32 = 128;
 
 /// What a writer puts at the bell before its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

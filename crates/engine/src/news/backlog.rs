@@ -14,6 +14,7 @@ use cranny_format::{keys::Identity, manifest::LogEntry, news::Digest};
 
 use super::{
     pace::{BOARD_PAUSE, CHECK_PAUSE},
+    recall::Recall,
     relay::size_of,
     takeover::Strain,
 };
@@ -27,6 +28,9 @@ use crate::{
 const HELD_BYTES_MAX: usize = 8 << 20;
 /// How many logs a device with no strain reads at first. The number doubles while answers are prompt.
 const FIRST_LOGS: f64 = 32.0;
+/// Nor do all the devices of a space together begin with more than this. Whatever one lacks, the others
+/// are likely to lack too.
+const FIRST_LOGS_IN_ALL: f64 = 6000.0;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -35,6 +39,7 @@ pub(super) struct Backlog {
     held: BTreeMap<(Log, u64), Vec<LogEntry>>,
     /// The reported length of each log that this device has not read as far, and since when.
     wanted: BTreeMap<Log, (u64, Duration)>,
+    pub recall: Recall,
 }
 
 impl Backlog {
@@ -47,8 +52,14 @@ impl Backlog {
         self.wanted.values().all(|(_, since)| *since >= moment)
     }
 
+    /// How many logs are behind what was reported before `moment`.
+    pub fn count_older_than(&self, moment: Duration) -> usize {
+        self.wanted.values().filter(|(_, since)| *since < moment).count()
+    }
+
     /// Takes in what is new in a digest.
     pub fn add(&mut self, state: &State, digest: Digest, now: Duration) {
+        self.recall.note(&digest);
         let mut want = |log: Log, length: u64| {
             let is_new = length > state.chains.cursor(log.0, log.1);
             if is_new {
@@ -140,8 +151,11 @@ impl Space {
         // What is not there after S was erased, or was never true.
         let (polled, patience) = (self.now(), 2 * self.staleness() + 2 * BOARD_PAUSE + CHECK_PAUSE);
         let is_vain = |since: Duration| since + patience <= polled;
-        let (mut tried, mut count) =
-            (BTreeSet::new(), (FIRST_LOGS / strain.slowdown().powi(2)).ceil() as usize);
+        let share = FIRST_LOGS_IN_ALL / self.with(State::headcount) as f64;
+        let first = share.min(FIRST_LOGS) / strain.slowdown().powi(2);
+        let (mut tried, mut count) = (BTreeSet::new(), first.ceil() as usize);
+        // A crowd must stop well before its own leases would be late.
+        let is_crowd = share < FIRST_LOGS;
         loop {
             let mut logs = self.with(|state| {
                 let is_due = |log: &Log| !tried.contains(log) && state.identity(log.1).is_some();
@@ -159,7 +173,8 @@ impl Space {
             self.scan_reported(&logs).await?;
             self.accept_held(backlog).await?;
             backlog.wanted.retain(|log, (_, since)| !(logs.contains_key(log) && is_vain(*since)));
-            if self.now() > began + self.reach.lease_length() {
+            let lease = self.reach.lease_length();
+            if self.now() > began + lease || is_crowd && self.reach.mean_latency() > lease / 8 {
                 return Ok(());
             }
             tried.extend(logs.into_keys());

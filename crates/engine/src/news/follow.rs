@@ -172,6 +172,9 @@ impl Space {
         // Mostly a later bulletin brings what is missing, so a first miss costs no request.
         let reported =
             if self.is_caught_up() { began.saturating_sub(DIGEST_PAUSE) } else { Duration::MAX };
+        if !self.recall_bulletins(venues, listener, reported).await? {
+            return Ok(());
+        }
         self.fetch_lacking(&mut listener.backlog, reported, listener.strain).await
     }
 
@@ -258,7 +261,8 @@ impl Space {
             let (lane, now) = (&mut lanes[usize::from(new.series.lane)], self.now());
             let missed = lane.missed(1, MISSED_AT_FIRST);
             let missed = if self.with(|state| backlog.is_whole(state)) { 0..0 } else { missed };
-            let missed = self.read_missed(venues, new.series, missed, self.effort(*strain));
+            let missed =
+                self.read_missed(venues, new.series, missed.collect(), self.effort(*strain));
             let latest = self.read_bulletins(venues, (stream.insert(new), lane), *strain);
             let (latest, missed) = tokio::join!(biased; latest, missed);
             self.hold(backlog, missed.chain(latest), now);
@@ -276,7 +280,7 @@ impl Space {
                     if earlier > 0 {
                         (effort.tries, effort.is_wide) = (SPARING, false);
                     }
-                    let digests = self.read_missed(venues, series, numbers, effort).await;
+                    let digests = self.read_missed(venues, series, numbers.collect(), effort).await;
                     self.hold(backlog, digests, self.now());
                 }
             }
@@ -351,7 +355,7 @@ impl Space {
     }
 
     /// Adds digests to the backlog, as if reported at `since`.
-    fn hold(
+    pub(super) fn hold(
         &self,
         backlog: &mut Backlog,
         digests: impl IntoIterator<Item = Digest>,

@@ -41,6 +41,8 @@ pub(super) struct Lane {
     pub epoch: EpochId,
     pub relay: Option<DeviceId>,
     pub term: Option<Hash>,
+    /// The number of the term's first bulletin.
+    first: u32,
     /// The latest board's digest number.
     pub latest: u32,
     /// The first of the term's bulletins that this device has neither read nor done without.
@@ -142,6 +144,12 @@ impl Lane {
         self.next.max(end.saturating_sub(count))..end
     }
 
+    /// Up to `count` of the latest bulletins that are known to have been put.
+    pub fn last(&self, count: u32) -> Range<u32> {
+        let end = self.streamed.unwrap_or(0).max(self.latest).saturating_add(1);
+        self.first.max(end.saturating_sub(count))..end
+    }
+
     /// Does without whichever bulletins up to `number` are still unread.
     pub fn skip_to(&mut self, number: u32) {
         self.next = self.next.max(number.min(self.latest) + 1);
@@ -205,7 +213,7 @@ impl Space {
         let is_leftover = lane.term != Some(digest.term) && time <= lane.latest_time;
         lane.latest_time = if is_leftover { lane.latest_time } else { time };
         if lane.term.replace(digest.term) != Some(digest.term) {
-            (lane.next, lane.streamed, lane.listed) = (first, None, None);
+            (lane.first, lane.next, lane.streamed, lane.listed) = (first, first, None, None);
         }
         lane.next = lane.next.max(digest.number.saturating_sub(BACKLOG_MAX));
         (lane.relay, lane.latest) = (Some(relay), digest.number);
@@ -283,10 +291,11 @@ impl Space {
         &self,
         venues: &Venues,
         series: Series,
-        numbers: Range<u32>,
+        numbers: Vec<u32>,
         effort: Effort,
     ) -> impl Iterator<Item = Digest> + use<> {
         let reads = numbers
+            .into_iter()
             .map(|number| self.read_bulletin(venues, EpochId::default(), (series, number), effort));
         let deliveries = concurrently(BULLETINS_AT_ONCE as usize, reads).await;
         deliveries.into_iter().flatten().map(|delivery| delivery.bulletin.digest)

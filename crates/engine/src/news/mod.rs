@@ -14,6 +14,7 @@ mod hot;
 mod lane;
 mod pace;
 mod pool;
+mod recall;
 mod relay;
 mod stream;
 mod takeover;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cranny_format::news::DIGEST_SLOTS;
+
 use crate::{state::standing::SMALL_SPACE_DEVICES, status::PROMISE};
 
 const fn millis(count: u64) -> Duration {
@@ -31,8 +33,10 @@ pub(super) const BOARD_PAUSE: Duration = millis(3_000);
 pub(super) const CHECK_PAUSE: Duration = millis(4_200);
 /// How often a relay rings on the writers' behalf. Some stores allow a name one write a second.
 pub(super) const RELAY_RING_PAUSE: Duration = millis(5_000);
-/// The most digests that a follower reads to catch up. It is well below the number of slots.
+/// The most digests that a follower reads as soon as it finds that it has missed them.
 pub(super) const BACKLOG_MAX: u32 = 32;
+/// A bulletin is deleted this many numbers later, so that a reader who asks early is sent no bytes.
+pub(super) const BULLETINS_KEPT: u32 = DIGEST_SLOTS - 16;
 /// A larger entry is not copied into a digest. Followers fetch it from its log.
 pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
 /// A closing lists every device that has written, and every follower needs it at once.

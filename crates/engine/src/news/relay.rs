@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use super::{
     Listener,
     pace::{
-        self, BACKLOG_MAX, BOARD_PAUSE, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
+        self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
         SWEEP_PAUSE,
     },
 };
@@ -30,8 +30,6 @@ use crate::{
 
 /// A sweep is spread over this many slices.
 const SLICES: u32 = 2;
-/// A bulletin is deleted this many numbers later, so that a reader who asks early is sent no bytes.
-const BULLETINS_KEPT: u32 = BACKLOG_MAX + 8;
 /// A relay that has not finished a sweep, or not put a board, for this long leaves the lane to another.
 /// Until then it keeps trying: an outage ends for everyone at once, and a takeover would take longer.
 const OVERDUE: Duration = Duration::from_secs(25);

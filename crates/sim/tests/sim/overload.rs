@@ -60,3 +60,34 @@ fn a_shared_move_leaves_room_for_news_on_stores_that_it_could_fill() {
         cluster.settle().await;
     });
 }
+
+/// After a partition, hundreds of readers once fetched each entry from its log, and the stores never
+/// recovered.
+#[test]
+fn a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins() {
+    play(setup(), async |cluster| {
+        let (_, members) = team(cluster, [Writer; 32]).await;
+        let save_for = async |seconds| {
+            let until = cluster.world().now() + secs(seconds);
+            for writer in members.iter().cycle().take_while(|_| cluster.world().now() < until) {
+                let path = format!("busy/{}", cluster.world().now().as_millis());
+                // The one that is cut off saves nothing.
+                if writer.machine().is_online() {
+                    writer.write(&path, "news").await.unwrap();
+                }
+                cluster.world().sleep(secs(1) / 2).await;
+            }
+        };
+        save_for(32).await;
+        let reader = members.iter().find(|it| !it.space().status().relaying).unwrap();
+        reader.machine().set_online(false);
+        save_for(120).await;
+        let others = members.iter().filter(|it| it.id() != reader.id());
+        let logs = named(Vec::from_iter(others.flat_map(log_of)));
+        let reads = on(cluster, Action::Watch, (reader, Verb::Get), logs);
+        reader.machine().set_online(true);
+        save_for(40).await;
+        assert!(reads.caught().len() < 60, "{} gets from the logs", reads.caught().len());
+        cluster.settle().await;
+    });
+}
