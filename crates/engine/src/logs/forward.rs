@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    Signed, VersionId,
+    DeviceId, Signed, VersionId,
     document::{Chunk, UploadId, Version},
     enrolment::Role,
     manifest::{Fact, Manifest},
@@ -22,6 +22,7 @@ use crate::{
         chains::{ManifestRow, Verified},
         uploads::UploadRow,
     },
+    status::PROMISE,
     tables::{self, Table},
     upkeep::{Next, litter::OldCopies},
     waits::Wait,
@@ -29,6 +30,9 @@ use crate::{
 
 /// The most bytes of manifests that one entry carries.
 const CARRIED_BYTES_MAX: usize = 8 << 20;
+
+/// In a larger space, the many that hold a missed manifest must not each read every log first.
+const FORWARDERS_SWEEPING_MAX: usize = 32;
 
 impl Space {
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
@@ -53,7 +57,7 @@ impl Space {
         }
         self.reread_forks().await?;
         self.rescue_strays().await?;
-        let missed = self.missed_manifests()?;
+        let mut missed = self.missed_manifests()?;
         if self.has_twin() {
             return Ok(Next::Again);
         } else if missed.is_empty() {
@@ -69,7 +73,19 @@ impl Space {
         if let Some(wait) = self.wait_left(turn, Wait::Forward, self.top().id()) {
             return Ok(Next::After(wait));
         }
-        if self.with(|state| missed.iter().any(|(it, _)| !state.is_read_by_all(it.epoch))) {
+        if self.with(|state| state.roster.devices.len()) > FORWARDERS_SWEEPING_MAX {
+            // Whoever went first may be in the news that this device has yet to read.
+            let is_late = self.reader.covered().is_none_or(|at| at + PROMISE / 2 < self.now());
+            if is_late && !turn.is_zero() && self.is_resident() {
+                self.waits.reset_all(Wait::Forward);
+                return Ok(Next::After(turn));
+            }
+            self.hear_admins_and(missed.iter().map(|(it, _)| it.author).collect()).await?;
+            missed = self.missed_manifests()?;
+            if missed.is_empty() {
+                return Ok(Next::Again);
+            }
+        } else if self.with(|state| missed.iter().any(|(it, _)| !state.is_read_by_all(it.epoch))) {
             // A blob that a compactor has just freed may still be served, and would look rescued.
             self.refresh().await?;
         }
@@ -93,6 +109,20 @@ impl Space {
             self.mend_archive().await?;
         }
         Ok(Next::Again)
+    }
+
+    /// Reads all that the admins and these devices have saved by now. Only an admin frees blobs, and a
+    /// missed manifest is mostly one that its author is carrying into the new epoch itself.
+    async fn hear_admins_and(&self, mut devices: BTreeSet<DeviceId>) -> Result<()> {
+        self.clock().sleep(self.staleness()).await;
+        self.recheck_epoch().await?;
+        self.look_for_closings().await?;
+        let logs = self.with(|state| {
+            let admins = state.open_records().flat_map(|epoch| &epoch.admins);
+            devices.extend(admins.map(|admin| admin.id()));
+            state.logs_of(devices)
+        });
+        self.scan(logs, Need::Quorum).await
     }
 
     /// Lets overtaken manifests count as saved, once none is left to carry and no carrier is queued.

@@ -190,6 +190,9 @@ impl Space {
     pub(crate) fn turn_in_crowd(&self, epoch: EpochId) -> Duration {
         let devices = self.with(|state| state.roster.devices.len()) as f64;
         let rounds = (self.draw("crowd", epoch) * devices).max(1.0).log(8.0);
-        (2 * self.staleness() + Duration::from_secs(2)).mul_f64(rounds)
+        // News takes longer among many, and acting twice costs more.
+        let round =
+            2 * self.staleness() + Duration::from_secs_f64(2.0 + (devices / 250.0).min(8.0));
+        round.mul_f64(rounds)
     }
 }

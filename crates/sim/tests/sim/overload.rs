@@ -1,7 +1,7 @@
 //! A relayed space comes back by itself from a time when its requests could not all be served.
 
 use cranny_engine::StoreErrorKind::Full;
-use cranny_format::enrolment::Role::Writer;
+use cranny_format::enrolment::Role::{ReadOnly, Writer};
 use cranny_sim::{
     Action, Cluster, Node, Verb,
     overload::{Shortage, endure},
@@ -66,7 +66,12 @@ fn a_shared_move_leaves_room_for_news_on_stores_that_it_could_fill() {
 #[test]
 fn a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins() {
     play(setup(), async |cluster| {
-        let (_, members) = team(cluster, [Writer; 32]).await;
+        let (founder, members) = team(cluster, [Writer; 32]).await;
+        // A space of up to 150 devices can afford that, and does.
+        for _ in 0..5 {
+            let joins = [ReadOnly; 25].map(|role| Box::pin(cluster.join(&founder, role)));
+            join_all(joins).await.iter().for_each(Node::crash);
+        }
         let save_for = async |seconds| {
             let until = cluster.world().now() + secs(seconds);
             for writer in members.iter().cycle().take_while(|_| cluster.world().now() < until) {
