@@ -11,7 +11,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Blocker, Error, Stage, Warning};
+use crate::{Blocker, Error, Stage, VaultStatus, Warning};
 
 /// The settings of a new space.
 #[derive(Clone, Debug)]
@@ -280,6 +280,8 @@ pub struct Revocation {
     pub device: DeviceId,
     /// What holds.
     pub stage: Stage,
+    /// Whether it is done, and the device cannot even fetch again what it had borrowed.
+    pub is_moved: bool,
     /// What the next stage waits for.
     pub waiting_for: Option<Awaited>,
     /// The failure that keeps it from advancing, if a step's latest attempt failed.
@@ -368,6 +370,8 @@ pub struct Status {
     pub rotating: bool,
     /// The move under way.
     pub moving: Option<MoveProgress>,
+    /// How much content is vaulted, and who lends it.
+    pub vault: VaultStatus,
 }
 
 /// What this device has seen of a store.
@@ -418,6 +422,9 @@ pub struct Check {
     pub repaired: u64,
     /// Copies on stores that did not answer.
     pub unchecked: u64,
+    /// Vaulted blobs, which only a lender can check.
+    #[serde(default)]
+    pub in_vault: u64,
     /// Versions that need a blob of which no store has a good copy.
     pub damaged: Vec<(DocPath, VersionRef)>,
 }

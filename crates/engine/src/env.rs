@@ -26,6 +26,8 @@ pub struct Env {
     pub own_credentials: BTreeMap<String, String>,
     /// Differs whenever the disk may have been copied, moved or restored since it was last used.
     pub whereabouts: Hash,
+    /// As a lender, the most that it lets one member have on loan without a receipt.
+    pub loan_bytes: u64,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -44,6 +46,7 @@ impl Env {
             disk,
             own_credentials: BTreeMap::new(),
             whereabouts: Hash::default(),
+            loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }
@@ -89,6 +92,16 @@ pub enum Safeguard {
     Bell,
     /// A device looks at the end of its log before it puts there.
     LookForTwin,
+    /// A loan is answered only if it was recorded before a newer epoch had begun.
+    LoanLease,
+    /// Loans are recalled only once their epochs are closed.
+    RecallDrain,
+    /// A receipt counts only if the blob's bytes give it.
+    ReceiptCheck,
+    /// A recall reads the other lenders' ledgers, and sees that they are whole.
+    LedgerRead,
+    /// No move leaves a common copy of a vaulted upload where later moves do not look.
+    VaultedOnce,
 }
 
 /// Time, randomness and concurrency.

@@ -16,6 +16,7 @@
 //! | `revocation` | cut off, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `links` | read-only links to one document |
+//! | `vault` | old content that only lenders can name: vaulting, loans and their recall |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 //! | `status`, `warning`, `trace` | what a device tells its user, and its diagnostic log |
 
@@ -44,6 +45,8 @@ mod tasks;
 mod trace;
 mod upgrade;
 mod upkeep;
+#[allow(dead_code)]
+mod vault;
 mod waits;
 mod warning;
 
@@ -57,4 +60,5 @@ pub use links::open_link;
 pub use permit::Lease;
 pub use reach::Urgency;
 pub use space::Space;
+pub use vault::{Lent, VaultStatus, vault_keys};
 pub use warning::{Obstacle, Warning};

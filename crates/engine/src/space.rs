@@ -41,6 +41,7 @@ use crate::{
     trace::Progress,
     upgrade,
     upkeep::{Duties, hung::HungPuts},
+    vault::Desk,
     waits::Waits,
 };
 
@@ -81,6 +82,7 @@ pub struct Inner {
     pub(crate) hung_puts: HungPuts,
     pub(crate) duties: Duties,
     pub(crate) waits: Waits,
+    pub(crate) desk: Desk,
 }
 
 impl Deref for Space {
@@ -152,6 +154,7 @@ impl Space {
             hung_puts: HungPuts::default(),
             duties: Duties::default(),
             waits: Waits::default(),
+            desk: Desk::default(),
         })))
     }
 
@@ -212,6 +215,7 @@ impl Space {
             self.clock().timeout(CLOSE_WAIT, Box::pin(self.yield_to_twin())).await;
         }
         if self.reach.check_running().is_ok() {
+            self.hand_in_receipts().await;
             let finished = self.reach.trailing.wait_for(|bytes| *bytes == 0);
             self.clock().timeout(CLOSE_WAIT, finished).await;
         }

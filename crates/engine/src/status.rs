@@ -32,6 +32,7 @@ impl Space {
         let news_age = self.reader.covered().map(|covered| self.now().saturating_sub(covered));
         let in_use = |id| {
             top.stratum.stores.contains(id)
+                || state.may_vault_use(*id)
                 || state.live_epochs().any(|e| state.epochs.strata[&e].stores.contains(id))
         };
         let stores = state
@@ -41,6 +42,7 @@ impl Space {
             .filter(|store| store.state != StoreState::Destroyed && in_use(&store.id));
         let unfinished = state.standing.revoked.iter().filter(|device| {
             !state.is_locked_out(**device)
+                || state.awaits_recall(**device)
                 || !state.outstanding_credentials(&[**device]).is_empty()
                 || !state.strangers(**device).is_empty()
         });
@@ -68,6 +70,7 @@ impl Space {
             relaying: self.news.is_relaying(),
             rotating: self.admin.is_rotating(),
             moving: self.move_progress(&state),
+            vault: state.vault_status(),
         }
     }
 
@@ -120,6 +123,9 @@ impl Space {
         if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
             warnings.push(Warning::LateNews);
         }
+        if self.awaits_lender(state) {
+            warnings.push(Warning::Obstacle(Obstacle::NoLender));
+        }
         if self.writer.stores_went_back() {
             warnings.push(Warning::StoresWentBack);
         }
@@ -164,7 +170,7 @@ impl Space {
         let (since, finished_then) = progress.noticed;
         let watched = progress.finished.len().saturating_sub(finished_then) as u32;
         Some(MoveProgress {
-            bytes_left: state.totals.bytes / u64::from(JOB_PIECES) * u64::from(left),
+            bytes_left: state.vault_status().common_bytes / u64::from(JOB_PIECES) * u64::from(left),
             time_left: (self.now() - since)
                 .checked_div(watched)
                 .filter(|_| !since.is_zero() && !self.duties.troubles().contains_key(&Duty::Clear))

@@ -16,6 +16,7 @@ pub use crate::state::{
     links::LinkRow,
     local::Local,
     uploads::UploadRow,
+    vaults::Vaulting,
 };
 use crate::{Batch, Db, DiskError, Result, Row, VersionRef};
 
@@ -140,6 +141,8 @@ pub enum Table {
     Forgotten,
     /// Document, version: nothing, for one past the history period whose content was found gone.
     Lapsed,
+    /// A byte that names a part, then that part's key: what is known of vaults.
+    Vault = 0x70,
 }
 
 /// A database key.
@@ -164,7 +167,7 @@ impl Table {
 
 impl Key {
     /// The first key after all that start with this one.
-    fn end(&self) -> Vec<u8> {
+    pub(crate) fn end(&self) -> Vec<u8> {
         let mut end = self.0.clone();
         while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
         *end.last_mut().expect("a table's byte is below 0x80") += 1;

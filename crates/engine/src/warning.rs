@@ -69,10 +69,12 @@ pub enum Obstacle {
     UpgraderUnknown,
     /// The last admin's disk is a backup, and the stores have lost some of what it wrote since.
     OwnHistoryLost,
+    /// Some content is vaulted, and no lender answers.
+    NoLender,
 }
 
 impl Obstacle {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Forked,
         Self::BeingRevoked,
         Self::Abandoned,
@@ -80,6 +82,7 @@ impl Obstacle {
         Self::KeysUnchanged,
         Self::ArchiveUnreadable,
         Self::UpgraderUnknown,
+        Self::NoLender,
         Self::OwnHistoryLost,
     ];
 
@@ -100,6 +103,9 @@ impl Obstacle {
             }
             Self::OwnHistoryLost => {
                 "this device was restored from a backup, and the stores have lost some of what it saved since; run `cranny recover` with the recovery kit, and revoke this device from there"
+            }
+            Self::NoLender => {
+                "older files are waiting for a lender to come online; start `cranny run` on one"
             }
             Self::UpgraderUnknown => {
                 "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space"

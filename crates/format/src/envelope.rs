@@ -13,7 +13,7 @@ use hpke::{
     kem::XWing,
 };
 use rand::CryptoRng;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -34,7 +34,7 @@ const COMPRESS_FROM_BYTES: usize = 1024;
 const PADDED_BYTES_MIN: usize = 256;
 
 /// Where an object is stored, with the key that opens it there.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// The object's name in every store.
     pub name: Name,

@@ -16,6 +16,7 @@ use crate::{
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
+    vault::Lending,
 };
 
 /// An epoch. Ids sort by depth, so an epoch sorts above all its ancestors.
@@ -48,6 +49,8 @@ pub struct Epoch {
     pub strong_credentials: Vec<StrongCredential>,
     /// The space's settings.
     pub settings: Settings,
+    /// Who lends.
+    pub lending: Lending,
 }
 
 /// What is needed to find and open the objects of one epoch.
@@ -202,14 +205,15 @@ impl Epoch {
     }
 
     /// The hashes of what no later epoch may change or leave out: where each store is, where each
-    /// epoch's objects are, and the roots' papers.
+    /// epoch's objects are, the roots' papers and the vaults' deeds.
     pub fn lasting(&self) -> BTreeSet<Hash> {
         let stores = self.stores.iter().map(|store| encode(&("store", store.id, &store.url)));
         let strata = self.strata().map(|stratum| {
             let fixed = Stratum { excluded: BTreeSet::new(), emptied: false, ..stratum.clone() };
             encode(&("epoch", fixed))
         });
-        let described = stores.chain(strata).map(|bytes| Hash::of(&bytes));
+        let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
+        let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
         described.chain(self.roots.iter().map(Enrolment::hash)).collect()
     }
 

@@ -84,6 +84,7 @@ impl Epoch {
             stores,
             strong_credentials,
             settings,
+            lending: Default::default(),
         }
     }
 

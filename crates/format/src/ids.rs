@@ -72,6 +72,10 @@ id!(
     StoreId, 4
 );
 id!(
+    /// A vault within one space.
+    VaultId, 8
+);
+id!(
     /// A document. It survives renames.
     DocId, 12
 );

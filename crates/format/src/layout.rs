@@ -110,9 +110,13 @@ impl Scheme {
 impl Layout {
     /// Where `blob` belongs in an epoch.
     pub fn new(stratum: &Stratum, blob: BlobId) -> Self {
-        let place = stratum.key.blob(blob);
-        let scheme = Scheme::of(stratum.stores.len(), blob.upload.shift);
-        let mut stores = stratum.stores.clone();
+        Self::at(stratum.key.blob(blob), &stratum.stores, blob)
+    }
+
+    /// Where `blob` belongs, given its place and the stores of its epoch.
+    pub fn at(place: Place, stores: &[StoreId], blob: BlobId) -> Self {
+        let scheme = Scheme::of(stores.len(), blob.upload.shift);
+        let mut stores = stores.to_vec();
         stores.sort_by_cached_key(|store| Hash::of(&[&place.name.0[..], &store.0].concat()));
         stores.truncate(scheme.sites);
         Self { scheme, stores, place, blob_size: blob.upload.blob_size() }

@@ -20,6 +20,7 @@ pub mod names;
 pub mod news;
 pub mod parity;
 pub mod pickup;
+pub mod vault;
 
 mod arena;
 mod encoding;
@@ -31,7 +32,9 @@ mod signed;
 pub use arena::secrets_are_locked;
 pub use encoding::{decode, encode};
 pub use error::FormatError;
-pub use ids::{DeviceId, DeviceTag, DocId, Hash, MemberId, Name, SpaceId, StoreId, VersionId};
+pub use ids::{
+    DeviceId, DeviceTag, DocId, Hash, MemberId, Name, SpaceId, StoreId, VaultId, VersionId,
+};
 pub use path::DocPath;
 pub use signed::{Signable, Signed};
 

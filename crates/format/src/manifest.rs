@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DocId, DocPath, Hash, Signable, Signed, VersionId,
+    DeviceId, DocId, DocPath, Hash, Signable, Signed, VaultId, VersionId,
     chain::Record,
     checkpoint::Closing,
     document::{Upload, UploadId, Version},
@@ -15,6 +15,7 @@ use crate::{
     limits::{LEASE_MAX, MANIFEST_FACTS_MAX, UPLOAD_BLOBS_MAX},
     link::{LinkId, Shared},
     pickup::SealedTicket,
+    vault::Statement,
 };
 
 /// For each device, the highest sequence number seen. A device that is absent counts as 0.
@@ -151,6 +152,8 @@ pub enum Fact {
     /// The papers of a device whose sponsor's manifest is lost. The chain names them by hash, so they
     /// rest on nobody's word, and they ask for no entry.
     Papers(Box<Enrolment>),
+    /// A lender's word about a vault. Anyone else's counts for nothing.
+    Vault(VaultId, Statement),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -203,7 +206,14 @@ impl Manifest {
 impl Fact {
     /// Whether this bears on who holds keys. An archive must keep its author's signature.
     pub fn is_membership(&self) -> bool {
-        matches!(self, Self::Enrol(_) | Self::Pickup { .. } | Self::Revoke(_) | Self::Share(_))
+        matches!(
+            self,
+            Self::Enrol(_)
+                | Self::Pickup { .. }
+                | Self::Revoke(_)
+                | Self::Share(_)
+                | Self::Vault(..)
+        )
     }
 
     /// The least role that may state this. Enrolments and revocations are also checked against the
@@ -229,6 +239,7 @@ impl Fact {
             | Self::Pickup { .. }
             | Self::Revoke(_)
             | Self::Holds(_)
+            | Self::Vault(..)
             | Self::View { .. } => Role::ReadOnly,
         }
     }
@@ -245,6 +256,7 @@ impl Fact {
             Self::Enrol(enrolment) | Self::Papers(enrolment) => enrolment.lease <= LEASE_MAX,
             Self::Pickup { lease, .. } => *lease <= LEASE_MAX,
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
+            Self::Vault(_, statement) => statement.is_valid(),
             _ => true,
         }
     }

@@ -13,6 +13,7 @@
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
 //! | [`revocation`] | which evidence makes a revocation cut off, and which done |
+//! | [`vault`] | who lends, and what a revoked device can still fetch of a vault |
 
 pub mod agreement;
 pub mod chain;
@@ -23,3 +24,4 @@ pub mod revocation;
 pub mod roster;
 #[cfg(test)]
 mod tests;
+pub mod vault;

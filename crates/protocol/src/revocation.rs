@@ -10,6 +10,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::vault::Exposure;
+
 /// How far a revocation has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
@@ -65,6 +67,8 @@ pub struct Target {
     pub hides_a_pickup: bool,
     /// Whether it could know a link that has not ended.
     pub knows_a_link: bool,
+    /// What it may still be able to fetch of any vault.
+    pub vault: Exposure,
 }
 
 /// Which epochs a device could obtain the keys of.
@@ -144,6 +148,10 @@ pub enum Blocker {
     Drain,
     /// The emptying of those epochs.
     Move,
+    /// The recall of their loans.
+    Lender,
+    /// The emptying of a vault.
+    Vault,
     /// The end of their links.
     Links,
     /// The user's word on the devices that the lost one enrolled.
@@ -206,6 +214,8 @@ impl Evidence {
         let is_unstated = self.part == Part::Requester { is_stated: false };
         let lacking = first([
             (self.any(|it| !it.keys.are_useless()), Blocker::Move),
+            (self.any(|it| it.vault == Exposure::Whole), Blocker::Vault),
+            (self.any(|it| it.vault == Exposure::Loans), Blocker::Lender),
             (self.any(|it| it.knows_a_link), Blocker::Links),
             (self.has_undecided, Blocker::Undecided),
             (self.has_strangers, Blocker::Strangers),
@@ -219,6 +229,11 @@ impl Evidence {
             (self.any(|it| it.keys.holds_open), Blocker::Drain),
         ]);
         Some(cause.unwrap_or(lacking))
+    }
+
+    /// Whether it is done, and the targets cannot even fetch again what they had borrowed.
+    pub fn is_moved(&self) -> bool {
+        self.judge().stage() == Stage::Done && !self.any(|it| it.vault < Exposure::Nothing)
     }
 
     fn any(&self, holds: impl Fn(&Target) -> bool) -> bool {
@@ -259,6 +274,8 @@ impl fmt::Display for Blocker {
             Self::Rotation => "an admin's device to change the keys",
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
             Self::Move => "old data to be moved under the new keys",
+            Self::Lender => "a lender to be online, and move the older files that the device had borrowed",
+            Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost",
@@ -296,6 +313,7 @@ mod tests {
             is_cut_owed: false,
             hides_a_pickup: false,
             knows_a_link: false,
+            vault: Exposure::Nothing,
         };
         let mut evidence = Evidence {
             targets: vec![target],
@@ -324,12 +342,14 @@ mod tests {
     #[test]
     fn each_missing_piece_holds_done_back_and_is_named() {
         type Edit = fn(&mut Evidence, &mut Target);
-        let cases: [(Edit, Blocker); 9] = [
+        let cases: [(Edit, Blocker); 11] = [
             (|_, it| it.keys.is_revoked = false, Move),
             (|_, it| it.keys.is_forked = true, Fork),
             (|_, it| it.keys.holds_live = true, Move),
             (|_, it| it.keys.holds_resurfaced = true, Move),
             (|_, it| it.knows_a_link = true, Links),
+            (|_, it| it.vault = Exposure::Loans, Lender),
+            (|_, it| it.vault = Exposure::Whole, Vault),
             (|_, it| it.is_cut_owed = true, LastShares),
             (|all, _| all.has_undecided = true, Undecided),
             (|all, _| all.has_strangers = true, Strangers),

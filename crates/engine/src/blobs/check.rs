@@ -18,12 +18,12 @@ use crate::{
 
 /// What one epoch's stores hold of a blob.
 #[derive(Default)]
-struct Holdings {
-    plain: Option<Bytes>,
+pub(crate) struct Holdings {
+    pub plain: Option<Bytes>,
     /// The ranks that should get a new piece.
-    bad: Vec<usize>,
+    pub bad: Vec<usize>,
     /// How many stores did not answer.
-    unchecked: usize,
+    pub unchecked: usize,
 }
 
 impl Space {
@@ -59,13 +59,16 @@ impl Space {
             }
             return Ok((check, None));
         }
-        let lost = check.unchecked == 0 && !passed_over && !self.with(State::owes_move);
+        let lost = check.unchecked == 0
+            && !passed_over
+            && !self.with(State::owes_move)
+            && !self.may_be_vaulted(&row, blob).await;
         check.bad_copies += u64::from(lost);
         Ok((check, lost.then_some(blob)))
     }
 
     /// Reads down the ranks until as many true pieces are found as should be kept.
-    async fn holdings(
+    pub(crate) async fn holdings(
         &self,
         layout: &Arc<Layout>,
         row: &UploadRow,

@@ -26,7 +26,7 @@ impl Space {
     ///
     /// A store that is out holds up neither the next epoch nor the next look. Its reads stay on
     /// their way, and are waited for only when nobody else can have the blob.
-    pub(super) async fn get_blob(&self, row: &UploadRow, blob: BlobId) -> Result<Bytes> {
+    pub(crate) async fn get_blob(&self, row: &UploadRow, blob: BlobId) -> Result<Bytes> {
         let visible = self.now() + self.staleness();
         let mut search = Search::default();
         for look in 0.. {
@@ -133,9 +133,20 @@ impl Space {
         row: &UploadRow,
         blob: BlobId,
         traffic: Traffic,
+        doubt: Option<oneshot::Sender<()>>,
+    ) -> Result<Option<Bytes>> {
+        self.read_laid_out(&Arc::new(Layout::new(stratum, blob)), row, blob, traffic, doubt).await
+    }
+
+    /// [`Self::read_blob`] at any place.
+    pub(crate) async fn read_laid_out(
+        &self,
+        layout: &Arc<Layout>,
+        row: &UploadRow,
+        blob: BlobId,
+        traffic: Traffic,
         mut doubt: Option<oneshot::Sender<()>>,
     ) -> Result<Option<Bytes>> {
-        let layout = &Arc::new(Layout::new(stratum, blob));
         let mut untried = VecDeque::from(self.ranks_to_try(layout));
         let (mut flight, mut awaited) = (FuturesUnordered::new(), VecDeque::new());
         let (mut pieces, mut result) = (Pieces::new(), Ok(None));

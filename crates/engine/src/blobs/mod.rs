@@ -66,7 +66,7 @@ impl Space {
     }
 
     /// The same, with stores that failed or dawdled lately put last.
-    fn ranks_to_try(&self, layout: &Layout) -> Vec<usize> {
+    pub(crate) fn ranks_to_try(&self, layout: &Layout) -> Vec<usize> {
         let mut ranks = self.ranks(layout);
         ranks.sort_by_key(|rank| self.reach.is_shunned(layout.stores[*rank]));
         ranks

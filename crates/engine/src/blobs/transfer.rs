@@ -219,7 +219,8 @@ impl Blobs for Transfer {
 
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
         let (space, row) = (self.space.clone(), self.row(blob.upload)?);
-        let plain = self.space.reach.apart(async move { space.get_blob(&row, blob).await }).await?;
+        let plain =
+            self.space.reach.apart(async move { space.get_anywhere(row, blob).await }).await?;
         self.space.reach.emit(Event::Transferred { up: 0, down: plain.len() as u64, moved: 0 });
         Ok(plain)
     }

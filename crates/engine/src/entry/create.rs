@@ -63,6 +63,7 @@ impl Space {
             admins: vec![keys.identity()],
 
             roots: Vec::new(),
+            lending: Default::default(),
             strong_credentials: credentials::carry(Vec::new(), &[], &new.stores, &BTreeSet::new()),
 
             stores: new.stores,

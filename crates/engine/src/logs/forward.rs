@@ -204,8 +204,9 @@ impl Space {
             for blob in chunks.flat_map(Chunk::blobs) {
                 // A compactor that never saw this version may have freed what it needs.
                 let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
-                is_whole &=
-                    !lost.contains(&blob.upload) && row.is_none_or(|row| row.is_wanted(blob.index));
+                let is_shelved = row.as_ref().is_some_and(|row| !row.vaulting.shelves.is_empty());
+                is_whole &= (is_shelved || !lost.contains(&blob.upload))
+                    && row.is_none_or(|row| row.is_kept(blob.index));
             }
             if !is_whole {
                 facts.extend(self.revival(version)?.map(Fact::Version));

@@ -14,9 +14,9 @@ use cranny_format::{
 
 use super::{abandoned::ABANDONED, audit::Unaudited};
 use crate::{
-    Error, Obstacle, Result, Space, Warning,
+    Error, Obstacle, Result, Safeguard, Space, Warning,
     reach::Need,
-    state::{State, Update, chains::Verified, standing::FORKED},
+    state::{State, Update, chains::Verified, standing::FORKED, vaults::doubt_vaulting},
     tables::{self, Table},
     upkeep::litter::{Litter, When},
     upkeep::replenish::Shortfall,
@@ -167,7 +167,7 @@ impl Space {
     }
 
     /// Settles, and makes sure that no other copy of this disk writes too.
-    pub(super) async fn settle_to_write(&self) -> Result<()> {
+    pub(crate) async fn settle_to_write(&self) -> Result<()> {
         self.settle().await?;
         Box::pin(self.take_seat()).await
     }
@@ -264,6 +264,9 @@ impl Space {
                 update.tx.remove(Table::Outbox.key(old.sequence));
                 draft.carried.extend(entry.carried.into_iter().chain([entry.manifest]));
             }
+        }
+        if state.has_vault() && self.keeps(Safeguard::VaultedOnce) {
+            draft.facts.extend(doubt_vaulting(&draft.carried, epoch));
         }
         if state.role(self.me) >= Role::Writer {
             draft.facts.extend(self.abandoned_reservations()?.into_iter().map(Fact::Release));

@@ -51,7 +51,7 @@ impl Space {
     }
 
     /// Reports the leased epoch unless that is done, and returns whether it was.
-    pub(super) async fn report_epoch(&self, lease: &EpochLease) -> Result<bool> {
+    pub(crate) async fn report_epoch(&self, lease: &EpochLease) -> Result<bool> {
         let epoch = &lease.epoch;
         let due = self.with(|state| {
             let notes = &state.authority.notes;

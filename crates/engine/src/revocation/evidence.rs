@@ -10,8 +10,8 @@ use cranny_protocol::revocation::{Evidence, Keys, Part, Target};
 use crate::{Awaited, Blocker, Error, Revocation, Space, state::State, upkeep::Duty};
 
 /// The duties that carry a revocation on after the cut-off, in that order.
-const LATER_STEPS: [Duty; 5] =
-    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Links];
+const LATER_STEPS: [Duty; 6] =
+    [Duty::StateRevocations, Duty::Govern, Duty::Drain, Duty::Clear, Duty::Recall, Duty::Links];
 
 impl State {
     /// Whether every epoch whose key `device` could obtain is empty.
@@ -44,6 +44,7 @@ impl State {
             is_cut_owed: owed.contains(id),
             hides_a_pickup: self.doubts.uncut.contains(id),
             knows_a_link: self.knows_a_link(*id),
+            vault: self.exposure_here(*id),
         };
         Evidence {
             targets: devices.iter().map(target).collect(),
@@ -81,6 +82,7 @@ impl Space {
         Revocation {
             device,
             stage: verdict.stage(),
+            is_moved: evidence.is_moved(),
             waiting_for: verdict.blocker().map(awaited),
             hindrance: trouble.filter(|trouble| !matches!(trouble, Error::Waiting(_))),
             undecided: state.undecided(device),

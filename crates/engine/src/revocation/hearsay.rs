@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cranny_format::{
     DeviceId, Name, StoreId,
     enrolment::Role,
-    epoch::{StoreSpec, StoreState, Stratum},
+    epoch::{EpochId, StoreSpec, StoreState, Stratum},
     manifest::{Job, Vector},
 };
 
@@ -38,7 +38,7 @@ impl Space {
                 if may_be_cut_short && self.measure_logs(&stratum).await? {
                     stores.extend(&stratum.homes);
                 }
-                self.sweep_leftovers(&stratum, &stores, job).await?;
+                self.sweep_leftovers(&stratum, &stores, &job.from).await?;
             }
             for store in answering {
                 self.withdraw_cuts_undone_by(store).await?;
@@ -51,8 +51,19 @@ impl Space {
                 self.sweep_links(store).await?;
             }
         }
-        for stratum in doubted.into_iter().map(|epoch| self.stratum(epoch)) {
-            self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), job).await?;
+        self.look_at_emptied(doubted, &job.from).await
+    }
+
+    /// Asks for every name of these epochs, so that nobody's word for them is needed again. `leaving`
+    /// are those that an unfinished job is emptying.
+    pub(crate) async fn look_at_emptied(
+        &self,
+        epochs: Vec<EpochId>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        for stratum in epochs.into_iter().map(|epoch| self.stratum(epoch)) {
+            self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), leaving)
+                .await?;
             self.update(|state, update| {
                 state.doubts.edit(update, |it| it.evidence.insert(stratum.id, Evidence::Seen));
                 Ok(())
@@ -125,7 +136,7 @@ impl Space {
         &self,
         stratum: &Stratum,
         stores: &BTreeSet<StoreId>,
-        job: &Job,
+        leaving: &[EpochId],
     ) -> Result<()> {
         let mut stores = Vec::from_iter(stores.iter().copied());
         stores.retain(|store| stratum.stores.contains(store));
@@ -137,7 +148,7 @@ impl Space {
         });
         for store in try_concurrently(STORES_AT_ONCE, looks).await?.into_iter().flatten() {
             self.reach.rare("an epoch was not as empty as reported");
-            self.sweep_again(stratum, store, &job.from).await?;
+            self.sweep_again(stratum, store, leaving).await?;
         }
         Ok(())
     }

@@ -110,7 +110,11 @@ pub(crate) fn restate(stores: &mut BTreeMap<StoreId, StoreSpec>, spec: &StoreSpe
 /// Whether the blobs under `old` must move before `new`'s promises hold: a device that `new`
 /// excludes could find them, a store is leaving, or there are now stores for more copies.
 pub(crate) fn must_move(old: &Stratum, new: &Stratum) -> bool {
-    !new.excluded.is_subset(&old.excluded)
-        || old.stores.iter().any(|store| !new.stores.contains(store))
+    !new.excluded.is_subset(&old.excluded) || must_leave(old, new)
+}
+
+/// The part of [`must_move`] that the stores alone decide.
+pub(crate) fn must_leave(old: &Stratum, new: &Stratum) -> bool {
+    old.stores.iter().any(|store| !new.stores.contains(store))
         || old.stores.len() < new.stores.len().min(COPIES.kept)
 }

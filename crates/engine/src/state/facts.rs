@@ -42,6 +42,9 @@ impl State {
         if let Fact::Revoke(revocations) = fact {
             self.roster.requests.add(&mut update.tx, origin.author, epoch, revocations);
         }
+        if let Fact::Vault(vault, statement) = fact {
+            self.apply_to_vault(update, (origin.author, epoch), *vault, statement)?;
+        }
         self.apply(update, origin, fact)
     }
 
@@ -95,7 +98,7 @@ impl State {
             Fact::Pickup { ticket, lease } => {
                 self.roster.add_pickup(&mut update.tx, author, ticket, *lease)?;
             }
-            Fact::Revoke(_) => {}
+            Fact::Revoke(_) | Fact::Vault(..) => {}
             Fact::Decided(records) => self.hear_records(update, records)?,
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);

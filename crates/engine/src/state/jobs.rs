@@ -13,7 +13,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, epochs::must_move, standing::Standing};
+use super::{State, Update, standing::Standing, vaults::must_empty};
 use crate::{
     Db, Result,
     revocation::Signs,
@@ -144,7 +144,9 @@ impl State {
     ) -> Option<Job> {
         let target = self.epochs.strata.get(&below)?;
         let mut from = Vec::from_iter(&self.epochs.ancestors(below) - emptied);
-        let moves = from.iter().any(|epoch| must_move(&self.epochs.strata[epoch], target));
+        let moves = from.iter().any(|epoch| {
+            must_empty(&self.epochs.strata[epoch], target, &self.standing.top.lending)
+        });
         from.retain(|epoch| moves || !purged.contains(epoch));
         // Those that offered for this very job are watching for it.
         let volunteers =

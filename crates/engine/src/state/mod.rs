@@ -24,6 +24,7 @@ mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
 pub(crate) mod uploads;
+pub(crate) mod vaults;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,7 +37,7 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
     epochs::Epochs, jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing,
-    uploads::Totals,
+    uploads::Totals, vaults::Vaults,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -57,6 +58,7 @@ pub(crate) struct State {
     pub doubts: Doubts,
     pub links: Links,
     pub totals: Totals,
+    pub vaults: Vaults,
     pub calendar: Calendar,
     /// Derived from the rest whenever [`Update::standing_changed`] is set.
     pub standing: Standing,
@@ -102,6 +104,7 @@ impl State {
             local,
             chains: Chains::load(db)?,
             links: Links::load(db)?,
+            vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,
             calendar: Calendar::load(&**db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
@@ -129,6 +132,7 @@ impl State {
         }
         self.restore_eased_stores(update);
         self.epochs.forget_records(&mut update.tx, &self.standing);
+        self.vaults.reconsider(&self.epochs);
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);
         update.standing_changed = true;
     }

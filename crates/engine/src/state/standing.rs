@@ -18,11 +18,12 @@ use super::{
     State,
     archive::Archive,
     authority::Authority,
-    epochs::{self, Epochs},
+    epochs::Epochs,
     jobs::Jobs,
     local::Local,
     roster::{Descendants, Roster},
     store_terms::staleness,
+    vaults::must_empty,
 };
 use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
@@ -259,7 +260,8 @@ impl State {
     /// Whether some blobs are under keys or on stores that they must leave.
     pub fn owes_move(&self) -> bool {
         let top = &self.standing.top.stratum;
-        self.live_epochs().any(|id| epochs::must_move(&self.epochs.strata[&id], top))
+        self.live_epochs()
+            .any(|id| must_empty(&self.epochs.strata[&id], top, &self.standing.top.lending))
     }
 
     /// Whether `device` is revoked and can add nothing more to any open log.

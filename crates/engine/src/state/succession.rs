@@ -14,12 +14,7 @@ use cranny_format::{
 use cranny_protocol::{chain::Chain, proven::changed_roles, roster::Roster};
 use rand::CryptoRng;
 
-use super::{
-    State,
-    authority::Branch,
-    epochs::{must_move, restate},
-    standing::FORKED,
-};
+use super::{State, authority::Branch, epochs::restate, standing::FORKED, vaults::must_empty};
 use crate::{Db, Error, Result, credentials::carry};
 
 /// A record that is not signed yet, with what it names by hash.
@@ -36,6 +31,7 @@ impl State {
         !local.store_changes.is_empty()
             || !local.role_changes.is_empty()
             || local.rotate_from == Some(self.standing.top.id())
+            || self.vaults.custody.wants_more_than(&self.standing.top)
     }
 
     /// Whether an admin should rotate.
@@ -223,8 +219,9 @@ impl State {
             emptied: false,
         };
         let ancestors = self.ancestors(earlier, roster);
+        let lending = self.vaults.custody.lending(stratum.id, earlier);
         stratum.receives_moves =
-            ancestors.iter().any(|old| !old.emptied && must_move(old, &stratum));
+            ancestors.iter().any(|old| !old.emptied && must_empty(old, &stratum, &lending));
 
         let settings = earlier[0].settings.clone();
         let named =
@@ -252,6 +249,7 @@ impl State {
             roots: roots.into_values().collect(),
             stores,
             settings,
+            lending,
             stratum,
         })
     }

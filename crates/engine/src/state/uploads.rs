@@ -14,7 +14,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update};
+use super::{State, Update, vaults::Vaulting};
 use crate::{
     Db, Result,
     tables::{self, Table},
@@ -35,6 +35,9 @@ pub struct UploadRow {
     pub released: bool,
     /// The blobs deleted as garbage, each with the highest epoch at the time.
     pub freed: BTreeMap<u32, EpochId>,
+    /// What lenders have said of it. It stays the last field, since most rows leave it out.
+    #[serde(skip_serializing_if = "Vaulting::is_blank", deserialize_with = "Vaulting::or_blank")]
+    pub vaulting: Vaulting,
 }
 
 /// Rough counts of what is stored, for sizing a move.
@@ -46,8 +49,8 @@ pub(crate) struct Totals {
 
 impl UploadRow {
     pub(crate) fn new(id: UploadId) -> Self {
-        let (epochs, freed) = Default::default();
-        Self { id, reserved: None, complete: None, epochs, released: false, freed }
+        let (epochs, freed, vaulting) = Default::default();
+        Self { id, reserved: None, complete: None, epochs, released: false, freed, vaulting }
     }
 
     pub(crate) fn of(upload: &Upload) -> Self {
@@ -77,6 +80,11 @@ impl UploadRow {
 
     /// Whether a move must carry this blob, and not only delete it.
     pub(crate) fn is_wanted(&self, index: u32) -> bool {
+        self.is_kept(index) && self.vaulted().is_none()
+    }
+
+    /// Whether this blob is to stay somewhere, common or vaulted.
+    pub(crate) fn is_kept(&self, index: u32) -> bool {
         !self.freed.contains_key(&index) && (self.complete.is_some() || !self.released)
     }
 
@@ -144,6 +152,9 @@ fn recount_unfinished(
 impl State {
     /// Whether a copy of one of this upload's blobs may have been put under `epoch`.
     pub fn may_hold(&self, row: &UploadRow, epoch: EpochId) -> bool {
+        if self.common_until(row).is_some_and(|last| self.epochs.follows(epoch, last)) {
+            return false;
+        }
         let born = row.reserved.map(|(_, _, epoch)| epoch);
         let receives_moves = self.epochs.strata.get(&epoch).is_some_and(|s| s.receives_moves);
         match (&row.complete, born.into_iter().chain(row.epochs.first().copied()).min()) {
@@ -184,41 +195,54 @@ impl State {
             | Fact::Freed { upload, .. } => *upload,
             _ => return Ok(()),
         };
+        let mut is_open = false;
+        self.edit_upload(update, id, |row| {
+            let owns =
+                !matches!(fact, Fact::Copied { .. } | Fact::Freed { .. }) && row.claim(author);
+            match fact {
+                Fact::Reserve { blobs, epoch, .. } if owns => {
+                    row.reserved = Some((author, *blobs, *epoch));
+                }
+                Fact::Upload(upload) if owns => {
+                    let born = upload.epochs.iter().min().copied().unwrap_or_default();
+                    row.reserved.get_or_insert((author, upload.blobs.len() as u32, born));
+                    row.complete.get_or_insert_with(|| (upload.size, upload.blobs.clone()));
+                    row.epochs.extend(&upload.epochs);
+                }
+                Fact::Release(_) if owns => {
+                    row.reserved.get_or_insert((author, 0, EpochId::default()));
+                    row.released = true;
+                }
+                Fact::Copied { epoch, .. } => row.epochs.extend([epoch]),
+                Fact::Freed { blobs, epoch, .. } => {
+                    for index in blobs {
+                        let latest = row.freed.entry(*index).or_insert(*epoch);
+                        *latest = (*epoch).max(*latest);
+                    }
+                }
+                _ => {}
+            }
+            is_open = row.reserved.is_some() && row.complete.is_none() && !row.released;
+        })?;
+        if author == self.me && is_open {
+            update.tx.put(Table::Reservation.key(id), &id);
+        } else if author == self.me {
+            update.tx.remove(Table::Reservation.key(id));
+        }
+        Ok(())
+    }
+
+    /// Changes an upload's row, and the counts that it is in.
+    pub(super) fn edit_upload(
+        &mut self,
+        update: &mut Update,
+        id: UploadId,
+        edit: impl FnOnce(&mut UploadRow),
+    ) -> Result<()> {
         let key = Table::Upload.key(id);
         let mut row = update.tx.get(&key)?.unwrap_or_else(|| UploadRow::new(id));
-        let (before, was_unfinished) = (row.totals(), row.unfinished());
-        let owns = !matches!(fact, Fact::Copied { .. } | Fact::Freed { .. }) && row.claim(author);
-        match fact {
-            Fact::Reserve { blobs, epoch, .. } if owns => {
-                row.reserved = Some((author, *blobs, *epoch));
-            }
-            Fact::Upload(upload) if owns => {
-                let born = upload.epochs.iter().min().copied().unwrap_or_default();
-                row.reserved.get_or_insert((author, upload.blobs.len() as u32, born));
-                row.complete.get_or_insert_with(|| (upload.size, upload.blobs.clone()));
-                row.epochs.extend(&upload.epochs);
-            }
-            Fact::Release(_) if owns => {
-                row.reserved.get_or_insert((author, 0, EpochId::default()));
-                row.released = true;
-            }
-            Fact::Copied { epoch, .. } => row.epochs.extend([epoch]),
-            Fact::Freed { blobs, epoch, .. } => {
-                for index in blobs {
-                    let latest = row.freed.entry(*index).or_insert(*epoch);
-                    *latest = (*epoch).max(*latest);
-                }
-            }
-            _ => {}
-        }
-        if author == self.me {
-            match row.reserved {
-                Some(_) if row.complete.is_none() && !row.released => {
-                    update.tx.put(Table::Reservation.key(id), &id);
-                }
-                _ => update.tx.remove(Table::Reservation.key(id)),
-            }
-        }
+        let (before, was_unfinished, was_vaulted) = (row.totals(), row.unfinished(), row.vaulted());
+        edit(&mut row);
         if let Some((owner, blobs)) = was_unfinished {
             recount_unfinished(update, owner, |count| count.saturating_sub(blobs))?;
         }
@@ -226,6 +250,8 @@ impl State {
             recount_unfinished(update, owner, |count| count + blobs)?;
         }
         let after = row.totals();
+        let vaulted = |mark: Option<_>, totals: Totals| mark.map_or(0, |_| totals.bytes);
+        self.vaults.recount(update, vaulted(was_vaulted, before), vaulted(row.vaulted(), after));
         self.totals.blobs = (self.totals.blobs + after.blobs).saturating_sub(before.blobs);
         self.totals.bytes = (self.totals.bytes + after.bytes).saturating_sub(before.bytes);
         update.tx.put(Table::Totals.key(()), &self.totals);

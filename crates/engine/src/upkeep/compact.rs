@@ -184,6 +184,7 @@ impl Space {
                 result.add_blob(size);
             }
         }
+        self.free_vaulted().await?;
         match self.repack(&sparse_blobs(&survey.uploads, &survey.census)).await {
             // What was freed may not be enough to make room for that.
             Err(error) if error.is_full() => {}
@@ -443,7 +444,7 @@ impl State {
         Ok(())
     }
 
-    fn archive_uploads(&self) -> BTreeSet<UploadId> {
+    pub(crate) fn archive_uploads(&self) -> BTreeSet<UploadId> {
         let closings = || self.archive.current.values();
         let layers =
             closings().flat_map(|closing| &closing.layers).flat_map(|layer| &layer.uploads);

@@ -50,6 +50,10 @@ pub(crate) enum Duty {
     FinishCompaction,
     Repacks,
     Omissions,
+    Lend,
+    Recall,
+    Shelve,
+    Sweeps,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -88,7 +92,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 26] = [
+    const ALL: [Self; 30] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -115,6 +119,10 @@ impl Duty {
         Self::FinishCompaction,
         Self::Repacks,
         Self::Omissions,
+        Self::Lend,
+        Self::Recall,
+        Self::Shelve,
+        Self::Sweeps,
     ];
 
     /// Where it stands when requests are scarce.
@@ -125,10 +133,13 @@ impl Duty {
             Self::Outbox | Self::Repacks | Self::Admit | Self::Forward | Self::Links => {
                 Urgency::Save
             }
-            Self::News | Self::Report => Urgency::News,
-            Self::Credentials | Self::Drain | Self::Archive | Self::Volunteer | Self::Clear => {
-                Urgency::Move
-            }
+            Self::News | Self::Report | Self::Lend => Urgency::News,
+            Self::Credentials
+            | Self::Drain
+            | Self::Archive
+            | Self::Volunteer
+            | Self::Clear
+            | Self::Recall => Urgency::Move,
             Self::Audit
             | Self::Trail
             | Self::Litter
@@ -137,6 +148,8 @@ impl Duty {
             | Self::Repair
             | Self::OwnLog
             | Self::Replenish
+            | Self::Shelve
+            | Self::Sweeps
             | Self::Omissions
             | Self::Compact
             | Self::FinishCompaction => Urgency::Upkeep,
@@ -183,6 +196,10 @@ impl Duty {
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
             Self::Omissions => Box::pin(space.mend_omissions()),
+            Self::Lend => Box::pin(space.lend()),
+            Self::Recall => Box::pin(space.recall()),
+            Self::Shelve => Box::pin(space.shelve_on_schedule()),
+            Self::Sweeps => Box::pin(space.look_at_sweeps()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
@@ -287,6 +304,7 @@ impl Space {
         Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.with(|state| state.chains.is_stranded())
+            || self.with(State::holds_up_done)
             || self.owes_archive_check() || !self.is_resident() && self.owes_omissions()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)

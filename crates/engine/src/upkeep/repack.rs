@@ -17,7 +17,7 @@ use super::{
     census::{Census, Document, live_files},
 };
 use crate::{
-    Error, Result, Space, VersionRef,
+    Error, Obstacle, Result, Space, VersionRef,
     blobs::Transfer,
     content::{self, Item, Wanted},
     logs::Draft,
@@ -205,6 +205,7 @@ impl Space {
                 }
                 // A damaged file stays as it is, for a repair to find.
                 Err(Error::Missing | Error::Format(_)) => {}
+                Err(error) if error == Obstacle::NoLender.error() => {}
                 Err(error) => return Err(error),
             }
         }

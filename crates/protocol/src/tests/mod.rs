@@ -6,6 +6,7 @@ mod mailbox;
 mod proven;
 mod roster;
 mod thief;
+mod vault;
 
 use std::collections::BTreeSet;
 

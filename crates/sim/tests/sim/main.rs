@@ -44,4 +44,5 @@ mod silence;
 mod takeovers;
 mod transfers;
 mod vandals;
+mod vaults;
 mod world;

@@ -149,6 +149,7 @@ pub fn epoch() -> Epoch {
         }],
         stores: vec![store()],
         settings,
+        lending: Default::default(),
     }
 }
 

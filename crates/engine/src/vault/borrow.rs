@@ -1,0 +1,386 @@
+//! Fetching a blob in a space with a vault. Places that are lent stay in memory, until their fetch ends.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cranny_format::{
+    DeviceId, VaultId,
+    document::{BlobId, Chunk},
+    vault::{ASKED_BLOBS_MAX, Answer, Ask, CALLS_MAX, Call, Knock, Places, Receipt},
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::sync::oneshot;
+
+use super::places::Item;
+use crate::{
+    Error, Obstacle, Result, Space, Traffic, VersionRef,
+    content::offload,
+    reach::Need,
+    state::{State, uploads::UploadRow},
+};
+
+/// How long an ask waits for more blobs and receipts to come together.
+const GATHERING: Duration = Duration::from_millis(20);
+const LOOK_PAUSE: Duration = Duration::from_millis(200);
+/// Another device's knock may have replaced this one's.
+const KNOCK_PAUSE: Duration = Duration::from_secs(2);
+/// How long a lender gets to answer, beyond 2S.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(9);
+/// For this long after no lender has answered, fetches fail at once.
+const SILENCE: Duration = Duration::from_secs(10);
+/// How long a blob waits for room in the window while no loan is made at all.
+const WINDOW_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a device that is closing gives its last receipts. They need no answer.
+const LAST_RECEIPTS: Duration = Duration::from_secs(2);
+/// A blob can move as it is looked for: into the vault, within it, and out again.
+const LOOKS_MAX: usize = 3;
+
+const WINDOW_FULL: Error = Error::Waiting(
+    "your devices have too many unfinished downloads from the vault; the lender frees them within 15 minutes",
+);
+
+/// This run's dealings with lenders.
+#[derive(Default)]
+pub(super) struct Borrower(Mutex<Dealings>);
+
+#[derive(Default)]
+struct Dealings {
+    wanted: Vec<Want>,
+    /// Receipts, by the lender that is owed them.
+    receipts: BTreeMap<DeviceId, BTreeMap<BlobId, Receipt>>,
+    is_asking: bool,
+    /// The lender that answered last.
+    favourite: Option<DeviceId>,
+    /// When the lenders were last found silent, unless one has answered since.
+    silent_at: Option<Duration>,
+    /// When the latest loan came.
+    lent_at: Duration,
+}
+
+struct Want {
+    blob: BlobId,
+    vault: VaultId,
+    since: Duration,
+    reply: oneshot::Sender<Result<Option<Borrowed>>>,
+}
+
+struct Borrowed {
+    lender: DeviceId,
+    vault: VaultId,
+    places: Places,
+}
+
+/// How an ask has ended.
+enum Outcome {
+    Answered(Answer),
+    Silence,
+    /// It may never have been read, so the next repeats its receipts.
+    GaveWay,
+}
+
+impl Borrower {
+    /// Whether the latest ask went unanswered.
+    pub fn is_waiting(&self) -> bool {
+        self.0.lock().silent_at.is_some()
+    }
+}
+
+impl Space {
+    /// Whether fetching this version is likely to need another device, as its lender.
+    pub fn needs_loan(&self, version: VersionRef) -> Result<bool> {
+        if !self.with(State::has_vault) {
+            return Ok(false);
+        }
+        let row = self.version_row(version)?;
+        let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
+        for id in BTreeSet::from_iter(chunks.map(|chunk: &Chunk| chunk.upload)) {
+            let row = self.upload_row(id)?;
+            let is_lent = |state: &State| {
+                let is_own = |vault| state.kept_vaults().iter().any(|it| it.id == vault);
+                row.vaulted().is_some_and(|(_, vault)| !is_own(vault))
+            };
+            if self.with(is_lent) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fetches a blob, whether it is common or vaulted by now.
+    pub(crate) async fn get_anywhere(
+        &self,
+        mut row: Arc<UploadRow>,
+        blob: BlobId,
+    ) -> Result<Bytes> {
+        for _ in 0..LOOKS_MAX {
+            let common = match row.vaulted() {
+                Some(_) => {
+                    self.read_first(
+                        self.with(|state| state.holders(&row)),
+                        &row,
+                        blob,
+                        Traffic::Content,
+                    )
+                    .await
+                }
+                None => match self.get_blob(&row, blob).await {
+                    Err(Error::Missing) => Ok(None),
+                    other => return other,
+                },
+            };
+            if let Ok(Some((_, plain))) = common {
+                return Ok(plain);
+            }
+            if !self.with(State::has_vault) {
+                break;
+            }
+            let vaulted = self.get_vaulted(&(row.clone(), blob)).await;
+            if let Ok(Some(plain)) = vaulted {
+                return Ok(plain);
+            }
+            // The last lender may have emptied the vault, and gone.
+            if vaulted.is_ok() {
+                self.refresh().await?;
+            }
+            let (before, was_vaulted) = (row.vaulting.shelves.clone(), row.vaulted().is_some());
+            row = self.upload_row(blob.upload)?;
+            if !was_vaulted || row.vaulted().is_some() {
+                vaulted.and(common)?;
+            }
+            if before.is_empty() && row.vaulting.shelves.is_empty() {
+                break;
+            }
+        }
+        self.claims.note_damaged([blob.upload]);
+        Err(Error::Missing)
+    }
+
+    /// Whether a vault may have a blob that is not common. It is asked, if a lender answers.
+    pub(crate) async fn may_be_vaulted(&self, row: &Arc<UploadRow>, blob: BlobId) -> bool {
+        !matches!(self.get_vaulted(&(row.clone(), blob)).await, Ok(None))
+    }
+
+    /// Fetches a blob from its vault, with this device's own key or by a loan.
+    pub(super) async fn get_vaulted(&self, item: &Item) -> Result<Option<Bytes>> {
+        let (row, blob) = item;
+        let Some(id) = self.with(|state| state.vault_of(row, *blob)) else { return Ok(None) };
+        if let Some(vault) = self.with(State::kept_vaults).into_iter().find(|it| it.id == id) {
+            let shelves = self.with(|state| state.shelves(&vault, row, *blob));
+            return self.read_shelves(&vault, &shelves, item, Traffic::Content).await;
+        }
+        let Some(Borrowed { lender, vault, places }) = self.borrow(id, *blob).await? else {
+            return Ok(None);
+        };
+        let Some(plain) = self.read_places(places, item, Traffic::Content).await? else {
+            return Ok(None);
+        };
+        let (key, bytes) = (self.content_key(), plain.clone());
+        let receipt = offload(&self.runtime(), move || key.receipt(vault, &bytes)).await;
+        self.desk.borrower.0.lock().receipts.entry(lender).or_default().insert(*blob, receipt);
+        self.start_asking();
+        Ok(Some(plain))
+    }
+
+    async fn borrow(&self, vault: VaultId, blob: BlobId) -> Result<Option<Borrowed>> {
+        let (reply, answer) = oneshot::channel();
+        {
+            let (since, mut dealings) = (self.now(), self.desk.borrower.0.lock());
+            if dealings.silent_at.is_some_and(|at| since < at + SILENCE) {
+                return Err(Obstacle::NoLender.error());
+            }
+            dealings.wanted.push(Want { blob, vault, since, reply });
+        }
+        self.start_asking();
+        answer.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// Lets the lenders have the last receipts before the space closes.
+    pub(crate) async fn hand_in_receipts(&self) {
+        let sent = async {
+            while !self.desk.borrower.0.lock().receipts.is_empty() {
+                self.clock().sleep(LOOK_PAUSE).await;
+            }
+        };
+        if !self.desk.borrower.0.lock().receipts.is_empty() {
+            self.clock().timeout(LAST_RECEIPTS, sent).await;
+        }
+    }
+
+    /// Has one task ask for whatever is wanted, and hand in receipts, until nothing is left.
+    fn start_asking(&self) {
+        if std::mem::replace(&mut self.desk.borrower.0.lock().is_asking, true) {
+            return;
+        }
+        let space = self.clone();
+        self.reach.spawn(async move {
+            let mut silent = BTreeSet::new();
+            loop {
+                space.clock().sleep(GATHERING).await;
+                let Some((lender, ask)) = space.next_ask(&silent) else { return };
+                match Box::pin(space.exchange(lender, &ask)).await {
+                    Ok(Outcome::GaveWay) => {}
+                    Ok(Outcome::Answered(answer)) => {
+                        silent.clear();
+                        let is_refused = answer.lent.is_empty() && !answer.later.is_empty();
+                        space.take_answer(lender, &ask, answer);
+                        if is_refused {
+                            space.clock().sleep(LOOK_PAUSE).await;
+                        }
+                    }
+                    // Without its receipts, a lender only has more to move.
+                    Ok(Outcome::Silence) => {
+                        silent.insert(lender);
+                        space.desk.borrower.0.lock().receipts.remove(&lender);
+                    }
+                    Err(error) => {
+                        let mut dealings = space.desk.borrower.0.lock();
+                        for want in dealings.wanted.drain(..) {
+                            let _ = want.reply.send(Err(error.clone()));
+                        }
+                        dealings.is_asking = false;
+                        return;
+                    }
+                }
+            }
+        });
+    }
+
+    /// The next ask and its lender. It fails the wants whose lenders are all `silent`.
+    fn next_ask(&self, silent: &BTreeSet<DeviceId>) -> Option<(DeviceId, Ask)> {
+        let mut lenders = self.with(|state| {
+            BTreeMap::from_iter(state.vaults.all.keys().map(|id| (*id, state.lenders(*id))))
+        });
+        lenders
+            .values_mut()
+            .for_each(|all| all.retain(|it| *it != self.me && !silent.contains(it)));
+        let of = |want: &Want| lenders.get(&want.vault).map_or(&[][..], Vec::as_slice);
+        let mut dealings = self.desk.borrower.0.lock();
+        dealings.wanted.retain(|want| !want.reply.is_closed());
+        for want in Vec::from_iter(dealings.wanted.extract_if(.., |want| of(want).is_empty())) {
+            dealings.silent_at = Some(self.now());
+            let _ = want.reply.send(Err(Obstacle::NoLender.error()));
+        }
+        let favourite = dealings.favourite;
+        let best = |want| of(want).iter().copied().max_by_key(|it| Some(*it) == favourite);
+        let lender = dealings.wanted.first().and_then(best);
+        let Some(lender) = lender.or(dealings.receipts.keys().next().copied()) else {
+            dealings.is_asking = false;
+            return None;
+        };
+        let blobs = dealings.wanted.iter().filter(|want| of(want).contains(&lender));
+        let receipts = dealings.receipts.get(&lender).into_iter().flatten();
+        let ask = Ask {
+            nonce: self.rng().random(),
+            blobs: blobs.map(|want| want.blob).take(ASKED_BLOBS_MAX).collect(),
+            receipts: receipts.map(|(blob, it)| (*blob, *it)).take(ASKED_BLOBS_MAX).collect(),
+        };
+        Some((lender, ask))
+    }
+
+    /// Puts an ask, and knocks until it is answered or the lender has had its time. One that only
+    /// hands in receipts gives way as soon as there is more to say.
+    async fn exchange(&self, lender: DeviceId, ask: &Ask) -> Result<Outcome> {
+        let Some((question, reply)) = self.loan_places(self.me, lender) else {
+            return Ok(Outcome::Silence);
+        };
+        let patience = ANSWER_PATIENCE + 2 * self.staleness() + 8 * self.reach.best_round_trip();
+        let (deadline, mut knock_at, mut asked_in) = (self.now() + patience, Duration::ZERO, None);
+        while self.now() < deadline {
+            let lease = self.hold_epoch().await?;
+            let homes = &lease.epoch.stratum.homes;
+            if asked_in.replace(lease.epoch.id()) != Some(lease.epoch.id()) {
+                let sealed = question.seal(ask, &mut self.rng());
+                self.reach.put_quorum(&self.cover(&lease), homes, question.name, sealed).await?;
+                knock_at = Duration::ZERO;
+            }
+            if self.now() >= knock_at {
+                // A lender that had stopped listening takes only a new call for news.
+                let call = Call { borrower: self.me, lender, nonce: self.rng().random() };
+                let place = lease.epoch.stratum.key.knock();
+                let open = |bytes| place.open::<Knock>(bytes).ok();
+                let old = self.reach.find(homes, place.name, Need::One, Traffic::Control, open);
+                let knock = with_call(old.await?.values.pop(), call);
+                self.put_leased(&lease, place.name, place.seal(&knock, &mut self.rng())).await?;
+                knock_at = self.now() + KNOCK_PAUSE;
+            }
+            self.clock().sleep(LOOK_PAUSE).await;
+            let open = |bytes| Answer::open(&reply, &self.keys, bytes).ok();
+            let found = self.reach.find(homes, reply.name, Need::Quorum, Traffic::Control, open);
+            let mut answers = found.await?.values.into_iter();
+            if let Some(answer) = answers.find(|answer| answer.nonce == ask.nonce) {
+                return Ok(Outcome::Answered(answer));
+            }
+            if ask.blobs.is_empty() && self.has_more_than(lender, ask) {
+                return Ok(Outcome::GaveWay);
+            }
+        }
+        Ok(Outcome::Silence)
+    }
+
+    fn has_more_than(&self, lender: DeviceId, ask: &Ask) -> bool {
+        let dealings = self.desk.borrower.0.lock();
+        let receipts = dealings.receipts.get(&lender).map_or(0, BTreeMap::len);
+        !dealings.wanted.is_empty() || receipts.min(ASKED_BLOBS_MAX) > ask.receipts.len()
+    }
+
+    fn take_answer(&self, lender: DeviceId, ask: &Ask, answer: Answer) {
+        let (now, mut dealings) = (self.now(), self.desk.borrower.0.lock());
+        (dealings.favourite, dealings.silent_at) = (Some(lender), None);
+        if let Some(receipts) = dealings.receipts.get_mut(&lender) {
+            ask.receipts.iter().for_each(|(blob, _)| _ = receipts.remove(blob));
+        }
+        dealings.receipts.retain(|_, receipts| !receipts.is_empty());
+        if !answer.lent.is_empty() {
+            dealings.lent_at = now;
+        }
+        let asked = BTreeSet::from_iter(&ask.blobs);
+        let lent = BTreeMap::from_iter(answer.lent.iter().map(|it| (it.0, it)));
+        for want in std::mem::take(&mut dealings.wanted) {
+            let is_later = answer.later.contains(&want.blob);
+            let is_patient = now < want.since.max(dealings.lent_at) + WINDOW_PATIENCE;
+            if !asked.contains(&want.blob) || is_later && is_patient {
+                dealings.wanted.push(want);
+                continue;
+            }
+            let borrowed = lent.get(&want.blob).map(|(_, vault, places)| Borrowed {
+                lender,
+                vault: *vault,
+                places: places.clone(),
+            });
+            let _ = want.reply.send(if is_later { Err(WINDOW_FULL) } else { Ok(borrowed) });
+        }
+    }
+}
+
+/// A knock that keeps the latest of the other devices' calls, which their lenders may not have read.
+fn with_call(old: Option<Knock>, call: Call) -> Knock {
+    let mut calls = old.unwrap_or_default().0;
+    calls.retain(|it| it.borrower != call.borrower);
+    calls.push(call);
+    Knock(calls.split_off(calls.len().saturating_sub(CALLS_MAX)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_knock_keeps_the_latest_call_of_the_latest_devices() {
+        let call = |id: usize, nonce| Call {
+            borrower: DeviceId([id as u8; 16]),
+            lender: DeviceId::default(),
+            nonce,
+        };
+        let full = (0..=CALLS_MAX).fold(None, |old, id| Some(with_call(old, call(id, 0))));
+        let Knock(calls) = with_call(full, call(1, 7));
+        assert_eq!(
+            (calls.len(), calls[0], calls[CALLS_MAX - 1]),
+            (CALLS_MAX, call(2, 0), call(1, 7))
+        );
+    }
+}

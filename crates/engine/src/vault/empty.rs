@@ -1,0 +1,111 @@
+//! Emptying a closed vault: every kept blob becomes common again, and every place is destroyed.
+//!
+//! This is how the vault is turned off, and how a lost lender is shut out. It goes by the logs alone,
+//! since that lender's thief can erase the ledgers.
+
+use std::sync::Arc;
+
+use cranny_format::{document::UploadId, manifest::Fact, vault::Recall};
+
+use super::{
+    custody::Kept,
+    places::{Item, is_batch_full, size_of},
+    recall::Recalls,
+};
+use crate::{
+    Event, Result, Space, Traffic,
+    logs::Draft,
+    state::{State, uploads::UploadRow},
+    tables::{self, Table},
+    upkeep::Next,
+};
+
+impl Space {
+    /// Empties one batch, or says that the vault is empty.
+    pub(super) async fn empty_step(&self, vault: &Kept, recalls: &mut Recalls) -> Result<Next> {
+        let closed_in = *recalls.closed_in.entry(vault.id).or_insert(self.top().id());
+        let is_due = |state: &State| {
+            // Until those epochs are closed, another lender may still be putting blobs in.
+            let is_open = |epoch| state.standing.open.contains(epoch);
+            state.live_vaults().any(|(id, _)| id == vault.id)
+                && !state.epochs.ancestors(closed_in).iter().any(is_open)
+        };
+        if !self.with(is_due) {
+            return Ok(Next::Idle);
+        }
+        self.settle().await?;
+        let rows = self.next_rows(vault, self.held(vault.id, |held| held.emptied_to))?;
+        let Some(last) = rows.last().map(|row| row.id) else {
+            self.inspect_markers(vault, self.top().stratum.stores.clone()).await?;
+            self.give_word(vault, self.top().id(), Recall::Emptied).await?;
+            if self.held(vault.id, |held| held.restored.is_empty()) {
+                self.reach.rare("a vault was emptied");
+                self.edit_held(vault.id, |held| held.emptied_to = None)?;
+            }
+            return Ok(Next::Again);
+        };
+        let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
+        let all = Vec::from_iter(all);
+        self.make_common(vault, &rows, &all).await?;
+        let sites = all.iter().flat_map(|(row, blob)| {
+            let shelves = self.with(|state| state.shelves(vault, row, *blob));
+            shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
+        });
+        self.destroy(vault, sites.collect()).await?;
+        self.edit_held(vault.id, |held| held.emptied_to = Some(last)).map(|()| Next::Again)
+    }
+
+    /// The next batch of uploads that a vault may hold any of.
+    pub(super) fn next_rows(
+        &self,
+        vault: &Kept,
+        after: Option<UploadId>,
+    ) -> Result<Vec<Arc<UploadRow>>> {
+        let all = Table::Upload.key(());
+        let start = after.map_or(all.clone(), |id| Table::Upload.key((id, true)));
+        let (mut rows, mut blobs, mut bytes) = (Vec::new(), 0, 0);
+        for row in tables::rows_from(&self.db, start, &all) {
+            let row: UploadRow = tables::parse(&row?.1)?;
+            let marked = row.vaulting.mark.map(|(_, id)| id);
+            if row.vaulting.shelves.keys().map(|it| it.0).chain(marked).any(|it| it == vault.id) {
+                blobs += row.blobs().count();
+                bytes += row.complete.as_ref().map_or(0, |(size, _)| *size);
+                rows.push(Arc::new(row));
+            }
+            if is_batch_full(blobs, bytes) {
+                break;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Gives each of these blobs that is kept a common copy.
+    async fn make_common(&self, vault: &Kept, rows: &[Arc<UploadRow>], all: &[Item]) -> Result<()> {
+        let is_here = |row: &UploadRow| row.vaulting.mark.is_none_or(|(_, id)| id == vault.id);
+        let draft = |state: &State| {
+            state.check_writable()?;
+            let epoch = state.standing.top.id();
+            let due = rows.iter().filter(|row| is_here(row) && !row.epochs.contains(&epoch));
+            Ok(Draft::from(Vec::from_iter(due.map(|row| Fact::Copied { upload: row.id, epoch }))))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await?;
+        let kept = all.iter().filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
+        let copies = self
+            .for_each_blob(&Vec::from_iter(kept.cloned()), |space, item| {
+                let vault = vault.clone();
+                async move {
+                    let shelves = space.with(|state| state.shelves(&vault, &item.0, item.1));
+                    let found = space.read_shelves(&vault, &shelves, &item, Traffic::Move).await?;
+                    let Some(plain) = found else { return Ok(Some(item)) };
+                    space.copy_blob(item.1, plain, None).await?;
+                    space.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(&item) });
+                    Ok(None)
+                }
+            })
+            .await?;
+        // A lost lender's thief can delete any of it. Otherwise these are common already.
+        self.restore_blobs(&mut copies.into_iter().flatten().map(|it| it.1).collect())
+            .await
+            .map(drop)
+    }
+}

@@ -1,0 +1,272 @@
+//! The record of loans. Each lender has a ledger on the home stores, under names from the vault's key,
+//! so that no borrower can erase a loan.
+//!
+//! Entries are put once, in order, and every lender keeps them all. The first is empty, and a store
+//! gets it last when it is refilled. So a store that has the first has lost none.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use cranny_format::{
+    DeviceId, StoreId, VaultId,
+    pickup::{read_quorum, write_quorum},
+    vault::{LedgerEntry, Loan, LoanState},
+};
+
+use super::custody::{Kept, Part};
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    reach::{Cover, Need},
+    state::State,
+    tables::{self, Key, KeyPart},
+    tasks::try_concurrently,
+};
+
+const ENTRIES_AT_ONCE: u64 = 64;
+
+pub(super) const STATES: [LoanState; 4] =
+    [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
+
+const LEDGER_LOST: Error = Error::Waiting(
+    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost",
+);
+
+/// How much of its own ledgers this run has seen acknowledged. It is held while one is written.
+#[derive(Default)]
+pub(super) struct Ledgers(tokio::sync::Mutex<BTreeMap<VaultId, u64>>);
+
+fn loan_key(vault: VaultId, state: LoanState, rest: impl KeyPart) -> Key {
+    Part::Loan.key((vault, state as u64, rest))
+}
+
+impl Space {
+    /// The loans in one state whose keys go on with `prefix`: nothing, or a borrower.
+    pub(super) fn loans(
+        &self,
+        vault: VaultId,
+        state: LoanState,
+        prefix: impl KeyPart,
+    ) -> Result<Vec<Loan>> {
+        tables::values(&self.db, loan_key(vault, state, prefix)).collect()
+    }
+
+    /// The next device after this one that has a loan in some state.
+    pub(super) fn next_borrower(
+        &self,
+        vault: VaultId,
+        state: LoanState,
+        after: Option<DeviceId>,
+    ) -> Result<Option<DeviceId>> {
+        let all = loan_key(vault, state, ());
+        let start = after.map_or(all.clone(), |it| Key(loan_key(vault, state, it).end()));
+        let row = tables::rows_from(&self.db, start, &all).next().transpose()?;
+        row.map(|(_, value)| Ok(tables::parse::<Loan>(&value)?.borrower)).transpose()
+    }
+
+    /// Puts the first entry of this device's ledger.
+    pub(super) async fn begin_ledger(&self, vault: &Kept) -> Result<()> {
+        // One that an earlier appointment began must not pass for whole on a store that has lost it.
+        let is_begun = |state: &State| {
+            state.vaults.all.get(&vault.id).is_some_and(|it| it.was_appointed(self.me))
+        };
+        if self.with(is_begun) {
+            return Ok(());
+        }
+        self.put_entry(vault, (self.me, 0), &self.top().stratum.homes, None).await
+    }
+
+    /// Adds to this device's ledger, and returns once a quorum has all of that.
+    pub(super) async fn write_ledger(&self, vault: &Kept, entry: LedgerEntry) -> Result<()> {
+        self.settle_to_write().await?;
+        let mut all = self.desk.ledgers.0.lock().await;
+        let acknowledged = match all.entry(vault.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                // The disk may be a backup. The last entry may have reached a single store, and a put
+                // that it has forgotten may still land after that.
+                self.read_ledger(vault, self.me, Need::Wary).await?;
+                let length = self.ledger_length(vault, self.me);
+                self.take_entries(vault, self.me, length, vec![LedgerEntry::new()])?;
+                new.insert(self.first_doubted(vault, length)?)
+            }
+        };
+        self.flush_ledger(vault, acknowledged).await?;
+        if !entry.is_empty() {
+            // A copy of this disk may have written before it stopped.
+            self.read_ledger(vault, self.me, Need::Quorum).await?;
+            self.take_entries(vault, self.me, self.ledger_length(vault, self.me), vec![entry])?;
+        }
+        self.flush_ledger(vault, acknowledged).await
+    }
+
+    /// Where earlier runs may have stopped between this disk and the stores: at the last entry that
+    /// says anything, after which each has added only its blank.
+    fn first_doubted(&self, vault: &Kept, length: u64) -> Result<u64> {
+        for position in (1..length).rev() {
+            if !self.ledger_entry(vault, self.me, position)?.is_empty() {
+                return Ok(position);
+            }
+        }
+        Ok(1)
+    }
+
+    fn ledger_entry(&self, vault: &Kept, lender: DeviceId, position: u64) -> Result<LedgerEntry> {
+        let key = Part::Entry.key((vault.id, lender, position));
+        Ok(tables::get(&*self.db, &key)?.unwrap_or_default())
+    }
+
+    async fn flush_ledger(&self, vault: &Kept, acknowledged: &mut u64) -> Result<()> {
+        // Putting the first again would hide that a store has been wiped.
+        for position in (*acknowledged).max(1)..self.ledger_length(vault, self.me) {
+            self.put_entry(vault, (self.me, position), &self.top().stratum.homes, None).await?;
+            *acknowledged = position + 1;
+        }
+        Ok(())
+    }
+
+    /// Reads every ledger to its end on every home store, and fails if an entry may be gone from all.
+    pub(super) async fn read_ledgers(&self, vault: &Kept) -> Result<()> {
+        let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
+        let reads = lenders.iter().map(async |lender| {
+            if *lender == self.me {
+                let _alone = self.desk.ledgers.0.lock().await;
+                return self.read_ledger(vault, self.me, Need::All).await;
+            }
+            if !self.keeps(Safeguard::LedgerRead) {
+                return Ok(());
+            }
+            // A store that is wiped after its read has been heard, and one that is refilled before it
+            // has everything.
+            self.check_whole(vault, *lender).await?;
+            self.read_ledger(vault, *lender, Need::All).await?;
+            self.check_whole(vault, *lender).await
+        });
+        try_concurrently(lenders.len(), reads).await.map(drop)
+    }
+
+    /// Fails unless enough home stores have lost nothing of a ledger for one to have each entry.
+    async fn check_whole(&self, vault: &Kept, lender: DeviceId) -> Result<()> {
+        let needed = self.with(|state| {
+            let last = state.vaults.all[&vault.id].words().find(|it| it.lender == self.me);
+            let since = state.epochs.strata.range(last.map(|it| it.below).unwrap_or_default()..);
+            let sizes = since.map(|(_, stratum)| stratum.homes.len());
+            let most = sizes.map(|homes| homes - write_quorum(homes) + 1).max().unwrap_or(1);
+            // What a lender has put on the present homes itself is whole, however few they are.
+            let top = &state.standing.top;
+            let has_spread = state.vaults.all[&vault.id]
+                .words()
+                .any(|it| it.lender == lender && it.below == top.id());
+            if has_spread { read_quorum(top.stratum.homes.len()) } else { most }
+        });
+        let (homes, name) = (&self.top().stratum.homes, vault.key.ledger(lender, 0).name);
+        let found = self.reach.find(homes, name, Need::All, Traffic::Control, |_| Some(())).await?;
+        (found.holders.len() >= needed).then_some(()).ok_or(LEDGER_LOST)
+    }
+
+    async fn read_ledger(&self, vault: &Kept, lender: DeviceId, need: Need) -> Result<()> {
+        let homes = &self.top().stratum.homes;
+        if self.ledger_length(vault, lender) == 0 {
+            self.take_entries(vault, lender, 0, vec![LedgerEntry::new()])?;
+        }
+        let mut count = 1;
+        loop {
+            let first = self.ledger_length(vault, lender);
+            let reads = (first..first + count).map(async |position| {
+                let place = vault.key.ledger(lender, position);
+                let open = |bytes| place.open::<LedgerEntry>(bytes).ok();
+                let found =
+                    self.reach.find(homes, place.name, need, Traffic::Control, open).await?;
+                found.doubt.map_or(Ok((position, found.values)), Err)
+            });
+            let read = BTreeMap::from_iter(try_concurrently(count as usize, reads).await?);
+            let found = read.into_values().take_while(|values| !values.is_empty());
+            let entries = Vec::from_iter(found.map(|values| values.concat()));
+            let is_end = (entries.len() as u64) < count;
+            self.take_entries(vault, lender, first, entries)?;
+            if is_end {
+                return Ok(());
+            }
+            count = ENTRIES_AT_ONCE.min(2 * count);
+        }
+    }
+
+    /// Gives each home store what it may lack of this device's ledger, and of those that nobody adds to.
+    pub(super) async fn spread_ledgers(&self, vault: &Kept) -> Result<()> {
+        let mut lenders = self.held(vault.id, |held| held.lengths.clone());
+        let others = self.with(|state| state.lenders(vault.id));
+        lenders.retain(|lender, _| *lender == self.me || !others.contains(lender));
+        for home in self.reach.existing(&self.top().stratum.homes) {
+            for (&lender, &length) in &lenders {
+                let known = self.held(vault.id, |held| held.spread.get(&(lender, home)).copied());
+                let first = vault.key.ledger(lender, 0).name;
+                let is_begun = self.reach.holds(home, first, Traffic::Move).await?;
+                let from = known.filter(|_| is_begun).unwrap_or(0);
+                if from == length {
+                    continue;
+                }
+                let put = async |at| self.put_entry(vault, (lender, at), &[home], Some(1)).await;
+                try_concurrently(ENTRIES_AT_ONCE as usize, (from.max(1)..length).map(put)).await?;
+                if from == 0 {
+                    self.put_entry(vault, (lender, 0), &[home], Some(1)).await?;
+                }
+                self.edit_held(vault.id, |held| _ = held.spread.insert((lender, home), length))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn ledger_length(&self, vault: &Kept, lender: DeviceId) -> u64 {
+        self.held(vault.id, |held| held.lengths.get(&lender).copied().unwrap_or(0))
+    }
+
+    /// Puts an entry on `needed` of these stores, or else on a quorum.
+    async fn put_entry(
+        &self,
+        vault: &Kept,
+        (lender, position): (DeviceId, u64),
+        stores: &[StoreId],
+        needed: Option<usize>,
+    ) -> Result<()> {
+        let entry = self.ledger_entry(vault, lender, position)?;
+        let place = vault.key.ledger(lender, position);
+        let (sealed, needed) =
+            (place.seal(&entry, &mut self.rng()), needed.unwrap_or(write_quorum(stores.len())));
+        self.reach.put_until(&Cover::READ_LEASE, stores, place.name, sealed, needed).await.map(drop)
+    }
+
+    /// Keeps a ledger's entries from `first` on, and advances their loans.
+    fn take_entries(
+        &self,
+        vault: &Kept,
+        lender: DeviceId,
+        first: u64,
+        entries: Vec<LedgerEntry>,
+    ) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.update(|state, update| {
+            let custody = &mut state.vaults.custody;
+            let held = custody.held.get_mut(&vault.id);
+            let held = held.ok_or(Error::Waiting("this device lends no more"))?;
+            let length = held.lengths.entry(lender).or_default();
+            *length = (first + entries.len() as u64).max(*length);
+            update.tx.put(Part::Custody.key(()), custody);
+            for (position, entry) in (first..).zip(&entries) {
+                update.tx.put(Part::Entry.key((vault.id, lender, position)), entry);
+                for (loan, new) in entry {
+                    let key =
+                        |state| loan_key(vault.id, state, (loan.borrower, loan.blob, loan.id));
+                    let mut latest = *new;
+                    for state in STATES {
+                        if update.tx.get::<Loan>(&key(state))?.is_some() {
+                            latest = latest.max(state);
+                            update.tx.remove(key(state));
+                        }
+                    }
+                    update.tx.put(key(latest), loan);
+                }
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,284 @@
+//! Answering asks.
+//!
+//! A loan is made as a write is saved: its record is acknowledged within a lease on an epoch that its
+//! borrower is in. So whoever reads the ledgers once that epoch is closed finds it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, Hash, MemberId, VaultId,
+    document::BlobId,
+    envelope::Place,
+    epoch::EpochId,
+    vault::{Answer, Ask, Call, Knock, LedgerEntry, Loan, LoanState},
+};
+use cranny_protocol::vault::Window;
+use parking_lot::Mutex;
+use rand::RngExt;
+
+use super::{
+    custody::{Kept, Part},
+    places::{Item, KEYS_CHANGED, size_of},
+};
+use crate::{
+    Result, Safeguard, Space, Traffic,
+    reach::{Cover, Need},
+    state::{State, standing::FORKED},
+    tables,
+    tasks::concurrently,
+    upkeep::Next,
+};
+
+/// The pause between looks for asks: while nobody borrows, and while somebody does.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(200)];
+/// For how long, beyond S, a device's ask is read after its knock or its answer.
+const ATTENTION: Duration = Duration::from_secs(5);
+const BORROWERS_AT_ONCE: usize = 64;
+/// A loan with no receipt after this many seconds was given up.
+pub(super) const ABANDONED_SECONDS: u64 = 600;
+
+/// Whom this run is listening to.
+#[derive(Default)]
+pub(super) struct Lender(Mutex<Listening>);
+
+#[derive(Default)]
+struct Listening {
+    /// The calls that the knock has held lately, with when each was last seen.
+    calls: BTreeMap<Call, Duration>,
+    /// Until when each device's ask is read.
+    until: BTreeMap<DeviceId, Duration>,
+    /// The asks that have been answered lately.
+    answered: BTreeMap<(DeviceId, u64), Duration>,
+    turn: usize,
+}
+
+/// What one round of asks comes to.
+#[derive(Default)]
+struct Round {
+    entries: BTreeMap<VaultId, LedgerEntry>,
+    /// Each vault's open loans, as of those entries.
+    open: BTreeMap<VaultId, Vec<Loan>>,
+    answers: Vec<(DeviceId, Answer)>,
+    /// Whether abandoned loans keep a member from borrowing.
+    is_clogged: bool,
+}
+
+impl Space {
+    /// Looks for asks, and answers those that are new.
+    pub(crate) async fn lend(&self) -> Result<Next> {
+        let vaults = self.with(State::live_kept_vaults);
+        if vaults.is_empty() || !self.is_caught_up() {
+            return Ok(Next::Idle);
+        }
+        let is_busy = !self.desk.lender.0.lock().until.is_empty();
+        self.clock().sleep(PAUSES[usize::from(is_busy)]).await;
+        let borrowers = self.listen_for_knocks().await?;
+        let reads = borrowers.into_iter().map(|borrower| self.read_asks(borrower));
+        let asks = concurrently(BORROWERS_AT_ONCE, reads).await;
+        let asks = Vec::from_iter(asks.into_iter().flatten().flatten());
+        if !asks.is_empty() {
+            self.answer_asks(&vaults, asks).await?;
+        }
+        Ok(Next::Again)
+    }
+
+    /// Reads the knock, and returns the devices whose asks are to be read.
+    async fn listen_for_knocks(&self) -> Result<Vec<DeviceId>> {
+        let lease = self.hold_epoch().await?;
+        let (homes, place) = (&lease.epoch.stratum.homes, lease.epoch.stratum.key.knock());
+        let need = Need::Peek(self.desk.lender.0.lock().turn);
+        let open = |bytes| place.open::<Knock>(bytes).ok();
+        let knocks = self.reach.find(homes, place.name, need, Traffic::Control, open).await?.values;
+        let (now, attention) = (self.now(), ATTENTION + self.staleness());
+        let mut listening = self.desk.lender.0.lock();
+        listening.turn += 1;
+        for call in knocks.into_iter().flat_map(|it| it.0).filter(|it| it.lender == self.me) {
+            if listening.calls.insert(call, now).is_none() {
+                listening.until.insert(call.borrower, now + attention);
+            }
+        }
+        // A stale store can show either again.
+        listening.calls.retain(|_, seen| now < *seen + 4 * attention);
+        listening.answered.retain(|_, seen| now < *seen + 4 * attention);
+        listening.until.retain(|_, until| now < *until);
+        Ok(listening.until.keys().copied().collect())
+    }
+
+    async fn read_asks(&self, borrower: DeviceId) -> Result<Vec<(DeviceId, Ask)>> {
+        let Some((place, _)) = self.loan_places(borrower, self.me) else { return Ok(Vec::new()) };
+        let (homes, open) = (&self.top().stratum.homes, |bytes| place.open::<Ask>(bytes).ok());
+        let found =
+            self.reach.find(homes, place.name, Need::Quorum, Traffic::Control, open).await?;
+        let (now, mut listening) = (self.now(), self.desk.lender.0.lock());
+        let is_new = |ask: &Ask| {
+            listening.answered.get_mut(&(borrower, ask.nonce)).map(|seen| *seen = now).is_none()
+        };
+        // Where the stores differ, the other is read again at the next look.
+        Ok(found.values.into_iter().find(is_new).map(|ask| (borrower, ask)).into_iter().collect())
+    }
+
+    /// The places of the ask and of the answer between two devices, of which this is one.
+    pub(super) fn loan_places(
+        &self,
+        borrower: DeviceId,
+        lender: DeviceId,
+    ) -> Option<(Place, Place)> {
+        let other = if lender == self.me { borrower } else { lender };
+        let pair = self.reach.pair(&self.keys, &self.with(|state| state.identity(other))?);
+        Some((pair.ask(borrower, lender), pair.answer(borrower, lender)))
+    }
+
+    async fn answer_asks(&self, vaults: &[Kept], asks: Vec<(DeviceId, Ask)>) -> Result<()> {
+        self.settle_to_write().await?;
+        let lease = self.hold_epoch().await?;
+        if self.with(|state| state.authority.is_forked) {
+            return Err(FORKED);
+        }
+        // A stolen admin may have shown this epoch to this device alone.
+        if !self.report_epoch(&lease).await? {
+            return Ok(());
+        }
+        let mut round = Round::default();
+        for vault in vaults {
+            round.open.insert(vault.id, self.loans(vault.id, LoanState::Open, ())?);
+        }
+        for (borrower, ask) in &asks {
+            self.take_receipts(&mut round, *borrower, ask)?;
+            self.weigh(&mut round, (vaults, lease.epoch.id()), *borrower, ask)?;
+        }
+        // A closed vault is emptied whole, whoever has borrowed what.
+        for vault in vaults.iter().filter(|it| self.with(|state| state.is_vault_open(it.id))) {
+            self.write_ledger(vault, round.entries.remove(&vault.id).unwrap_or_default()).await?;
+        }
+        let is_leased = self.keeps(Safeguard::LoanLease);
+        if is_leased && !self.landed_in_time(&lease).await? {
+            return Err(KEYS_CHANGED);
+        }
+        let cover = &if is_leased { self.cover(&lease) } else { Cover::READ_LEASE };
+        let homes = &lease.epoch.stratum.homes;
+        let puts = round.answers.iter().map(async |(borrower, answer)| {
+            let place = self.loan_places(*borrower, self.me).map(|(_, answer)| answer);
+            let Some((place, key)) = place.zip(self.wrap_key_of(*borrower)?) else { return Ok(()) };
+            // A device whose key does not work has only itself to blame.
+            let Ok(sealed) = answer.seal(&place, &key, &mut self.rng()) else { return Ok(()) };
+            self.reach.put_quorum(cover, homes, place.name, sealed).await.map(drop)
+        });
+        concurrently(BORROWERS_AT_ONCE, puts).await.into_iter().collect::<Result<()>>()?;
+        let (now, attention) = (self.now(), ATTENTION + self.staleness());
+        for (borrower, ask) in asks {
+            let mut listening = self.desk.lender.0.lock();
+            listening.answered.insert((borrower, ask.nonce), now);
+            listening.until.insert(borrower, now + attention);
+        }
+        if round.is_clogged && self.with(State::are_keys_at_rest) {
+            // The recall that follows any rotation takes abandoned loans back.
+            self.reach.rare("abandoned loans filled a window");
+            self.edit_local(|local| local.rotate_from = Some(lease.epoch.id()))?;
+        }
+        Ok(())
+    }
+
+    fn take_receipts(&self, round: &mut Round, borrower: DeviceId, ask: &Ask) -> Result<()> {
+        let mut checks = BTreeMap::new();
+        for (vault, open) in &mut round.open {
+            for (blob, receipt) in &ask.receipts {
+                let is_its = |loan: &Loan| (loan.borrower, loan.blob) == (borrower, *blob);
+                if !open.iter().any(is_its) {
+                    continue;
+                }
+                let key = Part::Checks.key((*vault, blob.upload));
+                if !checks.contains_key(&key) {
+                    checks.insert(key.clone(), tables::get::<Vec<Hash>>(&*self.db, &key)?);
+                }
+                let check = checks[&key].as_ref().and_then(|all| all.get(blob.index as usize));
+                if check == Some(&receipt.check()) || !self.keeps(Safeguard::ReceiptCheck) {
+                    let fetched = open.extract_if(.., |loan| is_its(loan));
+                    let fetched = fetched.map(|loan| (loan, LoanState::Fetched));
+                    round.entries.entry(*vault).or_default().extend(fetched);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides what to lend for one ask.
+    fn weigh(
+        &self,
+        round: &mut Round,
+        (vaults, epoch): (&[Kept], EpochId),
+        borrower: DeviceId,
+        ask: &Ask,
+    ) -> Result<()> {
+        let Some(member) = self.with(|state| state.member_to_lend_to(borrower)) else {
+            return Ok(());
+        };
+        let Some((_, place)) = self.loan_places(borrower, self.me) else { return Ok(()) };
+        let owed = self.with(|state| {
+            let is_members = |loan: &&Loan| state.member_to_lend_to(loan.borrower) == Some(member);
+            let loans = round.open.values().flatten().filter(is_members);
+            BTreeMap::from_iter(loans.map(|loan| (loan.blob, loan.time)))
+        });
+        let sizes = self.items(owed.keys().copied())?;
+        let sizes = sizes.iter().map(|item| (item.1, size_of(item)));
+        let mut window = Window::new(self.reach.env.loan_bytes, sizes);
+        let mut answer = Answer { nonce: ask.nonce, lent: Vec::new(), later: Vec::new() };
+        for item in self.items(BTreeSet::from_iter(ask.blobs.iter().copied()))? {
+            let blob = item.1;
+            let Some((vault, places)) = self.with(|state| state.to_lend(vaults, epoch, &item))?
+            else {
+                continue;
+            };
+            if !window.admit(blob, size_of(&item)) {
+                answer.later.push(blob);
+                continue;
+            }
+            let lent = places.iter().map(|it| (*it, vault.key.blob(*it, blob)));
+            answer.lent.push((blob, vault.id, lent.collect()));
+            let open = round.open.entry(vault.id).or_default();
+            let is_same = |it: &Loan| {
+                (it.borrower, it.blob, it.epoch, it.answer) == (borrower, blob, epoch, place.name)
+                    && it.places == places
+            };
+            if !open.iter().any(is_same) {
+                let (id, time, answer) = (self.rng().random(), self.wall(), place.name);
+                let loan = Loan { id, borrower, blob, places, epoch, answer, time };
+                round.entries.entry(vault.id).or_default().push((loan.clone(), LoanState::Open));
+                open.push(loan);
+            }
+        }
+        let is_abandoned = |time: &u64| time.abs_diff(self.wall()) > ABANDONED_SECONDS;
+        round.is_clogged |= !answer.later.is_empty() && owed.values().any(is_abandoned);
+        round.answers.push((borrower, answer));
+        Ok(())
+    }
+}
+
+impl State {
+    /// A device's owner, if it is in and nobody has asked to revoke it.
+    fn member_to_lend_to(&self, device: DeviceId) -> Option<MemberId> {
+        let is_out =
+            self.standing.revoked.contains(&device) || self.local.intents.contains_key(&device);
+        let known = self.authority.roster().devices().get(&device);
+        known.filter(|it| !is_out && it.revoked.is_none()).map(|it| it.member)
+    }
+
+    /// The vault and the places of a kept blob, for a loan in `epoch`.
+    fn to_lend<'a>(
+        &self,
+        vaults: &'a [Kept],
+        epoch: EpochId,
+        (row, blob): &Item,
+    ) -> Result<Option<(&'a Kept, Vec<EpochId>)>> {
+        // A place in a later epoch is where the recall of this loan would move the blob.
+        if self.standing.top.id() != epoch {
+            return Err(KEYS_CHANGED);
+        }
+        let is_kept = |blob: &BlobId| row.complete.is_some() && row.is_kept(blob.index);
+        let id = self.vault_of(row, *blob).filter(|_| is_kept(blob));
+        let vault = vaults.iter().find(|vault| Some(vault.id) == id);
+        Ok(vault.map(|vault| (vault, self.shelves(vault, row, *blob))))
+    }
+}

@@ -1,0 +1,322 @@
+//! Looking after a vault: noticing stores that were wiped or restored, checking and repairing its
+//! blobs, and deleting those that compaction has freed.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    StoreId, document::BlobId, encode, limits::SMALL_RECORD_BYTES_MAX, manifest::Fact,
+    vault::LoanState,
+};
+
+use super::{
+    custody::{Kept, Part},
+    places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full},
+    shelve::Passes,
+};
+use crate::{
+    Batch, Check, Error, Result, Space, Traffic,
+    reach::Cover,
+    state::{State, uploads},
+    tasks::{concurrently, try_concurrently},
+};
+
+const INSPECTION_PAUSE: Duration = Duration::from_secs(3600);
+
+impl Space {
+    /// Looks at the markers hourly, and refills the stores that have lost something.
+    pub(super) async fn watch_vaults(&self, passes: &mut Passes) -> Result<()> {
+        for vault in self.with(State::kept_vaults) {
+            if self.now() >= passes.inspect_at {
+                let stores = self.reach.existing(&self.top().stratum.stores);
+                let looks = stores.into_iter().map(|it| self.inspect_markers(&vault, vec![it]));
+                // One that is out is looked at when it comes back.
+                concurrently(BLOBS_AT_ONCE, looks).await;
+                if self.with(|state| state.is_recalled(vault.id)) {
+                    let _ = self.spread_ledgers(&vault).await;
+                }
+            }
+            let depleted = self.held(vault.id, |held| held.depleted.clone());
+            if !depleted.is_empty() && self.with(|state| state.is_recalled(vault.id)) {
+                self.reach.rare("a store was refilled with vaulted blobs");
+                self.spread_ledgers(&vault).await?;
+                let (check, lost) = self.check_vault(&vault, Some(&depleted), true).await?;
+                if check.unchecked == 0 && check.repaired + lost.len() as u64 >= check.bad_copies {
+                    self.edit_held(vault.id, |held| held.depleted = &held.depleted - &depleted)?;
+                }
+            }
+        }
+        if self.now() >= passes.inspect_at {
+            passes.inspect_at = self.now() + INSPECTION_PAUSE;
+        }
+        Ok(())
+    }
+
+    /// Looks at this lender's markers on a store that has come back.
+    pub(crate) async fn inspect_vaults_on(&self, store: StoreId) -> Result<()> {
+        for vault in self.with(State::kept_vaults) {
+            self.inspect_markers(&vault, vec![store]).await?;
+        }
+        Ok(())
+    }
+
+    /// Notes the stores whose markers are gone or old, and gives those and any new store a marker.
+    pub(super) async fn inspect_markers(&self, vault: &Kept, stores: Vec<StoreId>) -> Result<()> {
+        self.mark_stores(vault, self.reach.existing(&stores), false).await
+    }
+
+    /// Raises the markers after a deletion. Each is read first, since it may show an earlier loss.
+    pub(super) async fn raise_markers(
+        &self,
+        vault: &Kept,
+        stores: BTreeSet<StoreId>,
+    ) -> Result<()> {
+        self.mark_stores(vault, stores.into_iter().collect(), true).await
+    }
+
+    async fn mark_stores(&self, vault: &Kept, stores: Vec<StoreId>, raises: bool) -> Result<()> {
+        let _alone = self.desk.marking.lock().await;
+        let place = &vault.key.marker(self.me);
+        let read = async |store| {
+            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Move);
+            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
+        };
+        let marks = stores.into_iter().map(async |store| {
+            let expected = self.held(vault.id, |held| held.marks.get(&store).copied());
+            let mut found = read(store).await?;
+            if found < expected {
+                self.clock().sleep_until(self.now() + self.staleness_on(&[store].into())).await;
+                found = read(store).await?;
+            }
+            if found < expected {
+                self.reach.rare("a store had lost a lender's marker");
+                self.edit_held(vault.id, |held| {
+                    held.restored.insert(store);
+                    held.depleted.insert(store);
+                    held.spread.retain(|(_, home), _| *home != store);
+                })?;
+            }
+            if !raises && found.is_some() && found == expected {
+                return Ok(None);
+            }
+            let count = found.max(expected).map_or(0, |count| count.saturating_add(1));
+            let marker = place.seal(&count, &mut self.rng());
+            self.reach.put(&Cover::READ_LEASE, store, place.name, marker, Traffic::Move).await?;
+            Ok(Some((store, count)))
+        });
+        let marks =
+            Vec::from_iter(try_concurrently(BLOBS_AT_ONCE, marks).await?.into_iter().flatten());
+        if marks.is_empty() {
+            Ok(())
+        } else {
+            self.edit_held(vault.id, |held| held.marks.extend(marks))
+        }
+    }
+
+    /// Deletes again, from the stores that may have brought them back, the places that revoked devices
+    /// may know. Until then this device shows none of their revocations as done.
+    pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<()> {
+        let stores = self.held(vault.id, |held| held.restored.clone());
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let here =
+            |epoch, blob| self.vault_sites(vault, epoch, blob).filter(|it| stores.contains(&it.0));
+        let mut sites = BTreeSet::new();
+        for state in [LoanState::Withdrawn, LoanState::Returned] {
+            for loan in self.loans(vault.id, state, ())? {
+                let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
+                sites.extend(
+                    loan.places.into_iter().filter(is_known).flat_map(|it| here(it, loan.blob)),
+                );
+                if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
+                    sites.extend(stores.iter().map(|store| (*store, loan.answer)));
+                }
+            }
+        }
+        self.destroy(vault, sites).await?;
+        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
+        let (emptied_to, mut after) = (self.held(vault.id, |held| held.emptied_to), None);
+        while (is_emptied || after < emptied_to)
+            && let rows @ [.., last] = &self.next_rows(vault, after)?[..]
+        {
+            let rows = rows.iter().filter(|row| is_emptied || Some(row.id) <= emptied_to);
+            let sites = rows.flat_map(|row| {
+                let places = |blob| self.with(|state| state.shelves(vault, row, blob));
+                let blobs = row.blobs().map(|blob| (blob, places(blob)));
+                Vec::from_iter(
+                    blobs
+                        .flat_map(|(blob, all)| all.into_iter().flat_map(move |it| here(it, blob))),
+                )
+            });
+            self.destroy(vault, sites.collect()).await?;
+            after = Some(last.id);
+        }
+        self.reach.rare("a restored store was swept of recalled places");
+        self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)
+    }
+
+    /// Deletes the places of the blobs that compaction has freed, in every vault of this lender's.
+    pub(crate) async fn free_vaulted(&self) -> Result<()> {
+        for vault in self.with(State::live_kept_vaults) {
+            self.delete_freed(&vault).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn delete_freed(&self, vault: &Kept) -> Result<()> {
+        let (mut sites, mut deleted) = (BTreeSet::new(), Batch::new());
+        let mut rows = uploads::stored(&self.db).peekable();
+        while let Some(row) = rows.next() {
+            let row = row?;
+            for blob in row.freed.keys().map(|index| row.id.blob(*index)) {
+                let shelves = self.with(|state| state.shelves(vault, &row, blob));
+                // A recall that had not heard of the compaction may have given it another place.
+                let (key, newest) = (Part::Freed.key((vault.id, blob)).0, encode(&shelves.first()));
+                if !shelves.is_empty() && self.db.get(&key)?.as_ref() != Some(&newest) {
+                    sites.extend(
+                        shelves.into_iter().flat_map(|it| self.vault_sites(vault, it, blob)),
+                    );
+                    deleted.insert(key, Some(newest));
+                }
+            }
+            if is_batch_full(deleted.len(), 0) || rows.peek().is_none() && !deleted.is_empty() {
+                let deletions = std::mem::take(&mut sites)
+                    .into_iter()
+                    .map(|(store, name)| self.reach.delete(store, name, Traffic::Move));
+                try_concurrently(BLOBS_AT_ONCE, deletions).await?;
+                self.db.write(std::mem::take(&mut deleted), false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what the vaults hold, as far as this device lends from them. Returns the blobs that are lost.
+    pub(crate) async fn check_vaults(&self, repair: bool) -> Result<(Check, BTreeSet<BlobId>)> {
+        let (mut check, mut lost) = (Check::default(), BTreeSet::new());
+        if !self.with(State::has_vault) {
+            return Ok((check, lost));
+        }
+        let vaults = self.with(State::live_kept_vaults);
+        for vault in &vaults {
+            if repair && self.with(|state| state.is_vault_open(vault.id)) {
+                // A store that is out prevents these, and shows in the check.
+                let _ = self.inspect_markers(vault, self.top().stratum.stores.clone()).await;
+                let patience = 3 * self.with(State::drain_time);
+                self.clock().timeout(patience, self.bring_vault_to_rest()).await;
+                let _ = self.spread_ledgers(vault).await;
+            }
+            let (one, missing) = self.check_vault(vault, None, repair).await?;
+            check.add_vaulted(one);
+            lost.extend(missing);
+        }
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            if row.vaulted().is_some_and(|(_, id)| vaults.iter().all(|it| it.id != id)) {
+                check.in_vault += row.blobs().filter(|it| row.is_kept(it.index)).count() as u64;
+            }
+        }
+        Ok((check, lost))
+    }
+
+    /// Checks the blobs that belong on some stores, or on any. Returns those that stay lost.
+    async fn check_vault(
+        &self,
+        vault: &Kept,
+        stores: Option<&BTreeSet<StoreId>>,
+        repair: bool,
+    ) -> Result<(Check, BTreeSet<BlobId>)> {
+        let (mut check, mut lost, mut after) = (Check::default(), Vec::new(), None);
+        while let rows @ [.., last] = &self.next_rows(vault, after)?[..] {
+            after = Some(last.id);
+            let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
+            let is_due = |(row, blob): &Item| {
+                let shelves = self.with(|state| state.shelves(vault, row, *blob));
+                let mut sites =
+                    shelves.into_iter().flat_map(|it| self.vault_sites(vault, it, *blob));
+                row.is_kept(blob.index)
+                    && sites.any(|it| stores.is_none_or(|all| all.contains(&it.0)))
+            };
+            let items = Vec::from_iter(all.filter(is_due));
+            let checks = self.for_each_blob(&items, |space, item| {
+                let vault = vault.clone();
+                async move { space.check_vaulted(&vault, item, repair).await }
+            });
+            for (one, missing) in checks.await? {
+                check.add_vaulted(one);
+                lost.extend(missing);
+            }
+        }
+        if !lost.is_empty() {
+            // Another lender may have moved them meanwhile, or another admin freed them.
+            self.refresh().await?;
+        }
+        let mut gone = Vec::new();
+        for item in self.items(lost)? {
+            let is_owed = item.0.vaulted().is_some() && item.0.is_kept(item.1.index);
+            if is_owed && self.check_vaulted(vault, item.clone(), false).await?.1.is_some() {
+                gone.push(item);
+            }
+        }
+        check.bad_copies += gone.len() as u64;
+        let mut lost = BTreeSet::from_iter(gone.iter().map(|(_, blob)| *blob));
+        if repair && !gone.is_empty() {
+            self.give_up_vaulted(&gone).await?;
+            check.repaired += self.restore_blobs(&mut lost).await?;
+        }
+        Ok((check, lost))
+    }
+
+    /// Makes the uploads of lost blobs common again, so that any device with the files can put them back.
+    async fn give_up_vaulted(&self, lost: &[Item]) -> Result<()> {
+        let top = self.top().id();
+        if lost.iter().any(|(row, _)| row.vaulted().is_some_and(|(since, _)| since >= top)) {
+            // Only a copy in a later epoch undoes a vaulting.
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+            self.work_while(|| Ok(self.owes_decision())).await?;
+        }
+        let epoch = self.hold_clean_epoch().await?.epoch.id();
+        let uploads = BTreeSet::from_iter(lost.iter().map(|(row, _)| row.id));
+        let facts = uploads.into_iter().map(|upload| Fact::Copied { upload, epoch });
+        self.publish(Vec::from_iter(facts)).await
+    }
+
+    /// Checks the newest place that has a blob, and returns the blob if none does.
+    async fn check_vaulted(
+        &self,
+        vault: &Kept,
+        (row, blob): Item,
+        repair: bool,
+    ) -> Result<(Check, Option<BlobId>)> {
+        let mut check = Check { objects: 1, ..Check::default() };
+        // A repair must never bring back a place that a recall is about to destroy, or has just.
+        let at_rest =
+            self.with(|it| (repair && it.is_recalled(vault.id)).then(|| it.standing.top.id()));
+        for epoch in self.with(|state| state.shelves(vault, &row, blob)) {
+            let layout = self.vault_layout(vault, epoch, blob);
+            let found = self.holdings(&layout, &row, blob).await?;
+            check.unchecked += found.unchecked as u64;
+            let Some(plain) = found.plain else { continue };
+            check.bad_copies = found.bad.len() as u64;
+            if at_rest.is_some() && !found.bad.is_empty() {
+                let lease = self.hold_epoch().await?;
+                if Some(lease.epoch.id()) != at_rest {
+                    return Err(KEYS_CHANGED);
+                }
+                let puts = self.put_pieces(&lease, &layout, plain, found.bad).await?;
+                check.repaired = puts.iter().flatten().count() as u64;
+            }
+            return Ok((check, None));
+        }
+        let is_lost = check.unchecked == 0 && row.vaulted().is_some();
+        Ok((check, is_lost.then_some(blob)))
+    }
+}
+
+impl Check {
+    fn add_vaulted(&mut self, other: Self) {
+        self.objects += other.objects;
+        self.bad_copies += other.bad_copies;
+        self.repaired += other.repaired;
+        self.unchecked += other.unchecked;
+    }
+}

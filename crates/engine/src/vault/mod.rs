@@ -1,0 +1,80 @@
+//! The vault, which keeps old content out of most devices' reach, so that a revocation need not move it.
+//!
+//! | module | job |
+//! |---|---|
+//! | `appoint` | becoming a lender, and giving that up |
+//! | `shelve` | copying old content in, and having its common copies deleted |
+//! | `borrow`, `lend` | the two ends of a loan |
+//! | `ledger` | the record of loans, which only lenders can name |
+//! | `recall` | moving what revoked devices borrowed |
+//! | `empty` | making everything common again |
+//! | `mend` | checks, repairs, and deleting what compaction has freed |
+//! | `places`, `custody` | a blob's objects on the stores; what a lender's disk holds |
+//! | `report` | what the user is told |
+//!
+//! In a space that has never had a lender, nothing here makes a request.
+
+mod appoint;
+mod borrow;
+mod custody;
+mod empty;
+mod ledger;
+mod lend;
+mod mend;
+mod places;
+mod recall;
+mod report;
+mod shelve;
+
+pub(crate) use self::custody::{Custody, Part};
+pub use self::{
+    custody::vault_keys,
+    report::{Lent, VaultStatus},
+};
+use crate::{Result, Space, state::State};
+
+/// What one run keeps about vaults.
+#[derive(Default)]
+pub(crate) struct Desk {
+    borrower: borrow::Borrower,
+    lender: lend::Lender,
+    ledgers: ledger::Ledgers,
+    /// Held for a step of a recall or an emptying.
+    recalling: tokio::sync::Mutex<recall::Recalls>,
+    /// Held for a pass over the catalogue.
+    shelving: tokio::sync::Mutex<shelve::Passes>,
+    /// Held while the markers are read or raised.
+    marking: tokio::sync::Mutex<()>,
+}
+
+impl Space {
+    /// Does all that is due of a lender now, as [`Self::run`] would in its own time: finishes recalls,
+    /// vaults what is old enough and has its common copies deleted, or empties a closed vault.
+    pub async fn tend_vault(&self) -> Result<()> {
+        self.refresh().await?;
+        while self.with(|state| !state.kept_vaults().is_empty()) {
+            self.bring_vault_to_rest().await?;
+            if !self.shelve_now().await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Performs every duty until the epochs have settled and every recall is finished.
+    async fn bring_vault_to_rest(&self) -> Result<()> {
+        let is_busy = |state: &State| {
+            state.is_acting_admin()
+                && !state.authority.is_forked
+                && (!state.are_keys_at_rest() || state.owes_recall())
+        };
+        self.work_while(|| Ok(self.with(is_busy))).await
+    }
+}
+
+impl State {
+    /// Whether no rotation, closing or move is under way or due.
+    fn are_keys_at_rest(&self) -> bool {
+        self.standing.is_settled() && !self.owes_move() && !self.wants_rotation()
+    }
+}

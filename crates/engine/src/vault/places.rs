@@ -1,0 +1,283 @@
+//! A vaulted blob's objects on the stores: putting, finding and deleting them.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use cranny_format::{
+    Name, StoreId,
+    document::{BlobId, UploadId},
+    epoch::EpochId,
+    layout::Layout,
+    manifest::Fact,
+    vault::{Places, Recall, Statement},
+};
+
+use super::custody::Kept;
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    blobs::Recipes,
+    content::offload,
+    logs::{Draft, EpochLease},
+    state::{State, epochs::must_leave, uploads::UploadRow},
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+/// The most blobs that a lender works on at once. Memory sets a lower limit for large ones.
+pub(super) const BLOBS_AT_ONCE: usize = 64;
+const DELETIONS_AT_ONCE: usize = 256;
+/// The most work that is announced, or read back, in one step.
+const BATCH_BLOBS_MAX: usize = 4096;
+const BATCH_BYTES_MAX: u64 = 2 << 30;
+
+pub(super) const KEYS_CHANGED: Error = Error::Waiting("the keys changed during work on the vault");
+
+/// A blob with its upload's record.
+pub(super) type Item = (Arc<UploadRow>, BlobId);
+
+/// Takes as many items from the front as one step should work on.
+pub(super) fn take_batch<T>(
+    items: &mut impl Iterator<Item = T>,
+    size: impl Fn(&T) -> u64,
+) -> Vec<T> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while !is_batch_full(batch.len(), bytes)
+        && let Some(item) = items.next()
+    {
+        bytes += size(&item);
+        batch.push(item);
+    }
+    batch
+}
+
+pub(super) fn is_batch_full(blobs: usize, bytes: u64) -> bool {
+    blobs >= BATCH_BLOBS_MAX || bytes >= BATCH_BYTES_MAX
+}
+
+pub(super) fn size_of((row, blob): &Item) -> u64 {
+    row.blob_size(blob.index).unwrap_or(0)
+}
+
+impl State {
+    /// The epochs in which a vault may have a blob, newest first. Those on stores that have been left
+    /// are not among them once a lender has moved everything off.
+    pub(super) fn shelves(&self, vault: &Kept, row: &UploadRow, blob: BlobId) -> Vec<EpochId> {
+        let mut epochs = row.vaulting.places(vault.id, blob.index);
+        epochs.retain(|epoch| self.is_shelf_in_use(vault, *epoch));
+        epochs
+    }
+
+    pub(super) fn is_shelf_in_use(&self, vault: &Kept, epoch: EpochId) -> bool {
+        let Some(stratum) = self.epochs.strata.get(&epoch) else { return false };
+        // A vault that is closed may be so because a thief has spoken for it.
+        let is_honest = |lender| self.authority.roster().is_in(lender);
+        let mut words = self.vaults.all.get(&vault.id).into_iter().flat_map(|it| it.words());
+        let moved = words.find(|it| {
+            it.recall == Recall::Moved && is_honest(it.lender) && !self.is_astray(it.below)
+        });
+        moved.is_none_or(|it| {
+            it.below <= epoch || !must_leave(stratum, &self.epochs.strata[&it.below])
+        })
+    }
+}
+
+impl Space {
+    pub(super) fn upload_row(&self, id: UploadId) -> Result<Arc<UploadRow>> {
+        let row = tables::get(&*self.db, &Table::Upload.key(id))?;
+        Ok(Arc::new(row.unwrap_or_else(|| UploadRow::new(id))))
+    }
+
+    /// These blobs with their records, each of which is read once if its blobs come together.
+    pub(super) fn items(&self, blobs: impl IntoIterator<Item = BlobId>) -> Result<Vec<Item>> {
+        let mut items = Vec::<Item>::new();
+        for blob in blobs {
+            let last = items.last().filter(|(row, _)| row.id == blob.upload);
+            let row = last.map_or_else(|| self.upload_row(blob.upload), |it| Ok(it.0.clone()))?;
+            items.push((row, blob));
+        }
+        Ok(items)
+    }
+
+    pub(super) fn vault_layout(&self, vault: &Kept, epoch: EpochId, blob: BlobId) -> Arc<Layout> {
+        Arc::new(Layout::at(vault.key.blob(epoch, blob), &self.stratum(epoch).stores, blob))
+    }
+
+    /// The name of a blob's place, on every store that may hold a piece.
+    pub(super) fn vault_sites(
+        &self,
+        vault: &Kept,
+        epoch: EpochId,
+        blob: BlobId,
+    ) -> impl Iterator<Item = (StoreId, Name)> + use<> {
+        let layout = self.vault_layout(vault, epoch, blob);
+        self.reach.existing(&layout.stores).into_iter().map(move |store| (store, layout.name()))
+    }
+
+    /// Fetches a blob from the first of these places that has it.
+    pub(super) async fn read_places(
+        &self,
+        places: Places,
+        (row, blob): &Item,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        let mut result = Ok(None);
+        for (epoch, place) in places {
+            let Some(stratum) = self.with(|state| state.epochs.strata.get(&epoch).cloned()) else {
+                continue;
+            };
+            let layout = Arc::new(Layout::at(place, &stratum.stores, *blob));
+            match self.read_laid_out(&layout, row, *blob, traffic, None).await {
+                Ok(None) => {}
+                Err(error) => result = Err(error),
+                found => return found,
+            }
+        }
+        result
+    }
+
+    /// Fetches a blob from the first of these epochs' places that has it.
+    pub(super) async fn read_shelves(
+        &self,
+        vault: &Kept,
+        epochs: &[EpochId],
+        item: &Item,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        let places = epochs.iter().map(|epoch| (*epoch, vault.key.blob(*epoch, item.1)));
+        self.read_places(places.collect(), item, traffic).await
+    }
+
+    /// How to make these blobs from this device's files.
+    pub(super) async fn recipes_of(&self, items: &[Item]) -> Result<Recipes> {
+        if items.is_empty() {
+            return Ok(Recipes::default());
+        }
+        let wanted = BTreeSet::from_iter(items.iter().map(|(_, blob)| *blob));
+        self.recipes(move |blob| wanted.contains(&blob).then_some(0)).await
+    }
+
+    /// Has it on record that these blobs may be put in the newest epoch, and returns that.
+    pub(super) async fn announce_shelving(&self, vault: &Kept, items: &[Item]) -> Result<EpochId> {
+        let epoch = self.hold_clean_epoch().await?.epoch.id();
+        let mut spans = Vec::<(UploadId, Range<u32>)>::new();
+        for (row, BlobId { upload, index }) in items {
+            match spans.last_mut() {
+                _ if row.vaulting.places(vault.id, *index).contains(&epoch) => {}
+                Some((last, span)) if last == upload && span.end == *index => span.end += 1,
+                _ => spans.push((*upload, *index..index + 1)),
+            }
+        }
+        match spans.is_empty() {
+            true => self.flush().await?,
+            false => self.state_in(epoch, vault, Statement::Shelving(spans)).await?,
+        }
+        Ok(epoch)
+    }
+
+    /// Publishes a statement that holds only in one epoch.
+    pub(super) async fn state_in(&self, epoch: EpochId, vault: &Kept, it: Statement) -> Result<()> {
+        let draft = |state: &State| {
+            state.check_shelvable(vault, epoch)?;
+            Ok(Draft::from(vec![Fact::Vault(vault.id, it)]))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await
+    }
+
+    /// Puts every piece of a blob at its place in `epoch`, which has been announced.
+    pub(super) async fn shelve_blob(
+        &self,
+        vault: &Kept,
+        epoch: EpochId,
+        blob: BlobId,
+        plain: Bytes,
+    ) -> Result<()> {
+        let layout = self.vault_layout(vault, epoch, blob);
+        let mut ranks = self.ranks_to_try(&layout);
+        let mut lacking = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);
+        let mut failure = Error::Waiting("too many stores are destroyed");
+        while lacking > 0 {
+            if ranks.len() < lacking {
+                return Err(failure);
+            }
+            let lease = self.hold_epoch().await?;
+            self.with(|state| state.check_shelvable(vault, epoch))?;
+            let next = Vec::from_iter(ranks.drain(..lacking));
+            for put in self.put_pieces(&lease, &layout, plain.clone(), next).await? {
+                put.map_or_else(|error| failure = error, |()| lacking -= 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the pieces of these ranks, and fails unless the epoch was still the newest by the end.
+    pub(super) async fn put_pieces(
+        &self,
+        lease: &EpochLease,
+        layout: &Arc<Layout>,
+        plain: Bytes,
+        ranks: Vec<usize>,
+    ) -> Result<Vec<Result<()>>> {
+        let (shared, mut rng, cover) = (layout.clone(), self.rng(), &self.cover(lease));
+        let pieces = offload(&self.runtime(), move || shared.seal(&plain, &ranks, &mut rng)).await;
+        self.reach.hold_lease().await?;
+        let puts = pieces.into_iter().map(|(rank, bytes)| {
+            self.reach.put(cover, layout.stores[rank], layout.name(), bytes, Traffic::Move)
+        });
+        let puts = concurrently(layout.stores.len(), puts).await;
+        self.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)
+    }
+
+    /// Runs `work` on each item in a task of its own, within the memory and the rate of a move.
+    pub(super) async fn for_each_blob<T: Send + 'static, F>(
+        &self,
+        items: &[Item],
+        work: impl Fn(Space, Item) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (window, work) = (&self.freight.budget.for_move(), &work);
+        let steps = items.iter().cloned().map(|item| async move {
+            // It comes down once, and goes up at most three times.
+            self.spend_on_move(4 * size_of(&item)).await;
+            let _room = window.admit_blob(item.1).await;
+            self.reach.apart(work(self.clone(), item)).await
+        });
+        try_concurrently(BLOBS_AT_ONCE, steps).await
+    }
+
+    /// Deletes objects, raises the markers, and reads the deletions back.
+    pub(super) async fn destroy(
+        &self,
+        vault: &Kept,
+        sites: BTreeSet<(StoreId, Name)>,
+    ) -> Result<()> {
+        if sites.is_empty() {
+            return Ok(());
+        }
+        let deletions =
+            sites.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
+        try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
+        // A backup from before now shows in the read-back or, if it is restored later, by its marker.
+        self.raise_markers(vault, sites.iter().map(|(store, _)| *store).collect()).await?;
+        if self.keeps(Safeguard::StalenessWait) {
+            let stores = BTreeSet::from_iter(sites.iter().map(|(store, _)| *store));
+            self.clock().sleep_until(self.now() + self.staleness_on(&stores)).await;
+        }
+        self.confirm_gone(sites.into_iter().collect(), Traffic::Move).await
+    }
+
+    pub(super) fn staleness_on(&self, stores: &BTreeSet<StoreId>) -> std::time::Duration {
+        let bounds = stores.iter().filter_map(|store| self.reach.spec(*store));
+        bounds.map(|spec| spec.staleness).fold(self.staleness(), Ord::max)
+    }
+}
+
+impl State {
+    /// Whether blobs may be put in a vault in this epoch.
+    fn check_shelvable(&self, vault: &Kept, epoch: EpochId) -> Result<()> {
+        self.check_writable()?;
+        let is_current = self.standing.top.id() == epoch && self.is_vault_open(vault.id);
+        is_current.then_some(()).ok_or(KEYS_CHANGED)
+    }
+}

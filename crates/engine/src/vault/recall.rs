@@ -1,0 +1,357 @@
+//! The recall: once an epoch's ancestors are closed, moving the blobs whose places a revoked device
+//! may know. Those that it gave no receipt for go first, since `done` waits only for them.
+//!
+//! Any lender may do this beside another. A place is deleted only after its epoch has closed, and only
+//! once the blob has been put in the newest, so the last copy is never the one that goes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, VaultId,
+    document::BlobId,
+    epoch::EpochId,
+    manifest::Fact,
+    vault::{Loan, LoanState, Recall, Statement},
+};
+
+use super::{
+    custody::Kept,
+    lend::ABANDONED_SECONDS,
+    places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
+};
+use crate::{
+    Error, Event, Result, Safeguard, Space, Traffic,
+    state::{State, epochs::must_leave, uploads},
+    tasks::try_concurrently,
+    upkeep::Next,
+};
+
+/// How long each lender leaves a recall to the one before it.
+const TURN: Duration = Duration::from_secs(10);
+
+const UNKNOWN_EPOCH: Error =
+    Error::Waiting("another lender has lent under keys that this device has not seen yet");
+
+/// How far this run has come with each vault.
+#[derive(Default)]
+pub(super) struct Recalls {
+    /// The closing that a recall is due for, since when, and whether the ledgers have been read for it.
+    due: BTreeMap<VaultId, (EpochId, Duration, bool)>,
+    /// The last blob that has been moved off the stores that this epoch has left.
+    moved_to: BTreeMap<(VaultId, EpochId), BlobId>,
+    /// The first epoch in which each closed vault was seen to be so.
+    pub closed_in: BTreeMap<VaultId, EpochId>,
+}
+
+/// The places to give up, by blob.
+type Vacancies = BTreeMap<BlobId, BTreeSet<EpochId>>;
+
+impl State {
+    /// Whether this lender has a recall or an emptying to finish.
+    pub(crate) fn owes_recall(&self) -> bool {
+        self.live_kept_vaults().iter().any(|vault| {
+            !self.is_vault_open(vault.id)
+                || self.recall_due(vault.id, self.closed_below()).is_some()
+        }) || self
+            .vaults
+            .custody
+            .held
+            .iter()
+            .any(|(id, held)| !held.restored.is_empty() && self.lenders(*id).contains(&self.me))
+    }
+
+    /// Whether a revocation waits for this lender, and it can go on.
+    pub(crate) fn holds_up_done(&self) -> bool {
+        self.owes_recall()
+            && self.check_writable().is_ok()
+            && self.standing.revoked.iter().any(|id| self.awaits_recall(*id))
+    }
+
+    /// The latest epoch of this device's chain whose ancestors are closed.
+    pub(super) fn closed_below(&self) -> Option<EpochId> {
+        self.archive.belows().filter(|below| !self.is_astray(*below)).max()
+    }
+
+    /// What this lender has yet to say of the loans below an epoch.
+    fn recall_due(&self, id: VaultId, below: Option<EpochId>) -> Option<(EpochId, Recall)> {
+        let vault = self.vaults.all.get(&id)?;
+        let below = below.filter(|below| vault.predates(*below))?;
+        let said = vault.words().filter(|it| it.lender == self.me && it.below == below);
+        match said.map(|word| word.recall).max() {
+            None => Some((below, Recall::Done)),
+            Some(Recall::Done) => Some((below, Recall::Moved)),
+            Some(Recall::Moved | Recall::Emptied) => None,
+        }
+    }
+
+    /// Whether this lender has finished the recall of the newest epoch, so that no revoked device
+    /// knows where any kept blob lies.
+    pub(super) fn is_recalled(&self, vault: VaultId) -> bool {
+        let top = Some(self.standing.top.id());
+        self.is_vault_open(vault)
+            && self.standing.is_settled()
+            && self.recall_due(vault, top).is_none()
+    }
+
+    /// Whether nothing can be put or lent in an epoch any more, given the ancestors of a closing.
+    pub(super) fn is_past(&self, epoch: EpochId, closed: &BTreeSet<EpochId>) -> bool {
+        closed.contains(&epoch) || self.is_astray(epoch)
+    }
+}
+
+impl Space {
+    /// Takes each vault's recall or emptying one step on.
+    pub(crate) async fn recall(&self) -> Result<Next> {
+        let vaults = self.with(State::kept_vaults);
+        if vaults.is_empty() || !self.is_caught_up() {
+            return Ok(Next::Idle);
+        }
+        let mut recalls = self.desk.recalling.lock().await;
+        let mut next = Next::Idle;
+        for vault in &vaults {
+            if self.with(|state| !state.knows_roster() || state.check_writable().is_err()) {
+                break;
+            }
+            self.sweep_restored_stores(vault).await?;
+            let step = match self.with(|state| state.is_vault_open(vault.id)) {
+                true => self.recall_step(vault, &mut recalls).await?,
+                false => self.empty_step(vault, &mut recalls).await?,
+            };
+            if !matches!((&step, &next), (Next::Idle, _) | (_, Next::Again)) {
+                next = step;
+            }
+        }
+        Ok(next)
+    }
+
+    async fn recall_step(&self, vault: &Kept, recalls: &mut Recalls) -> Result<Next> {
+        let below = match self.keeps(Safeguard::RecallDrain) {
+            true => self.with(State::closed_below),
+            false => Some(self.top().id()),
+        };
+        let Some((below, due)) = self.with(|state| state.recall_due(vault.id, below)) else {
+            return Ok(Next::Idle);
+        };
+        let noticed = recalls.due.entry(vault.id).or_insert((below, self.now(), false));
+        if noticed.0 != below {
+            *noticed = (below, self.now(), false);
+        }
+        let turn = noticed.1 + TURN * self.with(|state| state.turn_to_recall(vault.id, below));
+        if let Some(wait) = turn.checked_sub(self.now()).filter(|it| !it.is_zero()) {
+            return Ok(Next::After(wait));
+        }
+        if !noticed.2 {
+            self.settle().await?;
+            let looks = self.inspect_markers(vault, self.top().stratum.stores.clone());
+            tokio::try_join!(biased; self.read_ledgers(vault), looks)?;
+            noticed.2 = true;
+            return Ok(Next::Again);
+        }
+        let closed = self.with(|state| state.epochs.ancestors(below));
+        let urgent = self.burnt_loans(vault, &closed, LoanState::Open)?;
+        if !urgent.is_empty() {
+            return self.take_back(vault, urgent, LoanState::Withdrawn).await.map(|()| Next::Again);
+        }
+        let fetched = self.burnt_loans(vault, &closed, LoanState::Fetched)?;
+        let mut abandoned = self.loans(vault.id, LoanState::Open, ())?;
+        abandoned.retain(|loan| {
+            loan.time.abs_diff(self.wall()) > ABANDONED_SECONDS
+                && self.with(|state| state.is_past(loan.epoch, &closed))
+        });
+        let moved_to = recalls.moved_to.get(&(vault.id, below)).copied();
+        let misplaced = self.misplaced(vault, (below, &closed), moved_to)?;
+        let is_finished = fetched.is_empty() && abandoned.is_empty() && misplaced.is_empty();
+        if due == Recall::Done {
+            self.delete_answers(vault, below, &fetched).await?;
+        }
+        if is_finished || due == Recall::Done {
+            if is_finished {
+                self.spread_ledgers(vault).await?;
+            }
+            let recall = if is_finished { Recall::Moved } else { Recall::Done };
+            self.give_word(vault, below, recall).await?;
+        } else if !fetched.is_empty() {
+            self.take_back(vault, fetched, LoanState::Returned).await?;
+        } else if !abandoned.is_empty() {
+            self.take_back(vault, abandoned, LoanState::Withdrawn).await?;
+        } else {
+            let last = misplaced.keys().next_back().copied();
+            self.vacate(vault, misplaced).await?;
+            recalls.moved_to.extend(last.map(|blob| ((vault.id, below), blob)));
+        }
+        Ok(Next::Again)
+    }
+
+    /// Publishes a word, unless a store has just been found to have brought deleted places back.
+    pub(super) async fn give_word(
+        &self,
+        vault: &Kept,
+        below: EpochId,
+        recall: Recall,
+    ) -> Result<()> {
+        if self.held(vault.id, |held| held.restored.is_empty()) {
+            self.publish(vec![Fact::Vault(vault.id, Statement::Recalled(below, recall))]).await?;
+        }
+        Ok(())
+    }
+
+    /// The loans in one state that were made, in these epochs, to devices that are not in.
+    fn burnt_loans(
+        &self,
+        vault: &Kept,
+        closed: &BTreeSet<EpochId>,
+        state: LoanState,
+    ) -> Result<Vec<Loan>> {
+        let (mut burnt, mut after) = (Vec::new(), None);
+        while let Some(borrower) = self.next_borrower(vault.id, state, after)? {
+            after = Some(borrower);
+            // One that this chain has never admitted was let in by a thief's.
+            if !self.with(|it| it.authority.roster().is_in(borrower)) {
+                burnt.extend(self.loans(vault.id, state, borrower)?);
+            }
+        }
+        self.with(|state| burnt.retain(|loan| state.is_past(loan.epoch, closed)));
+        Ok(burnt)
+    }
+
+    /// Moves the blobs of as many of these loans as one step takes, and records that.
+    async fn take_back(&self, vault: &Kept, loans: Vec<Loan>, state: LoanState) -> Result<()> {
+        let loans = take_batch(&mut loans.into_iter(), |loan| loan.blob.upload.blob_size() as u64);
+        let mut vacancies = Vacancies::new();
+        for loan in &loans {
+            let places = self.with(|state| {
+                if loan.places.iter().any(|it| !state.epochs.strata.contains_key(it)) {
+                    return Err(UNKNOWN_EPOCH);
+                }
+                let places = loan.places.iter().copied();
+                Ok(Vec::from_iter(places.filter(|it| state.is_shelf_in_use(vault, *it))))
+            })?;
+            vacancies.entry(loan.blob).or_default().extend(places);
+        }
+        let homes = self.reach.existing(&self.top().stratum.homes);
+        let is_out = |loan: &&Loan| !self.with(|it| it.authority.roster().is_in(loan.borrower));
+        let answers = loans.iter().filter(is_out).map(|loan| loan.answer);
+        let answers = answers.flat_map(|name| homes.iter().map(move |home| (*home, name)));
+        let answers = self.destroy(vault, answers.collect());
+        tokio::try_join!(biased; self.vacate(vault, vacancies), answers)?;
+        self.reach.rare("loans were recalled");
+        self.write_ledger(vault, loans.into_iter().map(|loan| (loan, state)).collect()).await
+    }
+
+    /// Deletes what this lender last answered to the devices that have just gone, and what any
+    /// lender answered with these loans.
+    async fn delete_answers(&self, vault: &Kept, below: EpochId, loans: &[Loan]) -> Result<()> {
+        let (leavers, homes) = self.with(|state| {
+            let last = state.vaults.all[&vault.id].words().find(|it| it.lender == self.me);
+            let (chain, last) = (state.authority.roster(), last.map(|word| word.below));
+            let is_new = |id: &DeviceId| {
+                last.is_none_or(|last| chain.epochs_held_by(*id).any(|held| held == last))
+            };
+            let since = state.epochs.strata.range(last.unwrap_or(below).min(below)..);
+            let homes = BTreeSet::from_iter(since.flat_map(|(_, it)| it.homes.clone()));
+            (Vec::from_iter(chain.revoked().filter(is_new)), Vec::from_iter(homes))
+        });
+        let own = leavers.into_iter().filter_map(|id| self.loan_places(id, self.me));
+        let names = own.map(|(_, answer)| answer.name).chain(loans.iter().map(|it| it.answer));
+        let homes = self.reach.existing(&homes);
+        let sites = names.flat_map(|name| homes.iter().map(move |home| (*home, name)));
+        let deletions = BTreeSet::from_iter(sites)
+            .into_iter()
+            .map(|(home, name)| self.reach.delete(home, name, Traffic::Move));
+        try_concurrently(BLOBS_AT_ONCE, deletions).await.map(drop)
+    }
+
+    /// The next blobs after `moved_to` that lie on stores which `below` has left, or in a branch that
+    /// has been given up.
+    fn misplaced(
+        &self,
+        vault: &Kept,
+        (below, closed): (EpochId, &BTreeSet<EpochId>),
+        moved_to: Option<BlobId>,
+    ) -> Result<Vacancies> {
+        let wrong = self.with(|state| {
+            let is_wrong = |epoch: &EpochId| {
+                let (old, new) = (&state.epochs.strata[epoch], &state.epochs.strata[&below]);
+                let is_left = closed.contains(epoch) && must_leave(old, new);
+                (is_left || state.standing.shunned.contains(epoch))
+                    && state.is_shelf_in_use(vault, *epoch)
+            };
+            BTreeSet::from_iter(state.epochs.strata.keys().copied().filter(is_wrong))
+        });
+        let (mut found, mut bytes) = (Vacancies::new(), 0);
+        for row in uploads::stored(&self.db).take_while(|_| !wrong.is_empty()) {
+            let row = row?;
+            for blob in row.blobs().filter(|blob| Some(*blob) > moved_to) {
+                let places = row.vaulting.places(vault.id, blob.index).into_iter();
+                let places = BTreeSet::from_iter(places.filter(|it| wrong.contains(it)));
+                if !places.is_empty() {
+                    bytes += row.blob_size(blob.index).unwrap_or(0);
+                    found.insert(blob, places);
+                }
+                if is_batch_full(found.len(), bytes) {
+                    return Ok(found);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Puts each blob that these places hold in the newest epoch, and then destroys them.
+    async fn vacate(&self, vault: &Kept, vacancies: Vacancies) -> Result<()> {
+        let mut items = self.items(vacancies.keys().copied())?;
+        items.retain(|(row, blob)| row.is_kept(blob.index) && !vacancies[blob].is_empty());
+        if !items.is_empty() {
+            let epoch = self.announce_shelving(vault, &items).await?;
+            let moves = self.for_each_blob(&items, |space, item| {
+                let (vault, from) = (vault.clone(), vacancies[&item.1].iter().rev().copied());
+                let from = Vec::from_iter(from);
+                async move { space.move_within(&vault, &from, epoch, item).await }
+            });
+            // A thief can delete what it has borrowed.
+            let lost = Vec::from_iter(moves.await?.into_iter().flatten());
+            let recipes = self.recipes_of(&lost).await?;
+            for (row, blob) in lost {
+                if let Some(plain) = self.rebuild(&recipes, &row, blob).await {
+                    self.shelve_blob(vault, epoch, blob, plain).await?;
+                }
+            }
+        }
+        let places =
+            vacancies.iter().flat_map(|(blob, all)| all.iter().map(move |it| (*it, *blob)));
+        let sites = places.flat_map(|(epoch, blob)| self.vault_sites(vault, epoch, blob));
+        self.destroy(vault, sites.collect()).await
+    }
+
+    /// Copies a blob to its place in `to`. Returns it if none of `from` has it: it is lost, or has moved.
+    async fn move_within(
+        &self,
+        vault: &Kept,
+        from: &[EpochId],
+        to: EpochId,
+        item: Item,
+    ) -> Result<Option<Item>> {
+        assert!(!from.contains(&to), "a place that is given up is in an epoch that has ended");
+        let Some(plain) = self.read_shelves(vault, from, &item, Traffic::Move).await? else {
+            return Ok(Some(item));
+        };
+        self.shelve_blob(vault, to, item.1, plain).await?;
+        self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(&item) });
+        Ok(None)
+    }
+}
+
+impl State {
+    /// How many lenders go before this one. None does once one of them has finished.
+    fn turn_to_recall(&self, vault: VaultId, below: EpochId) -> u32 {
+        let mut words = self.vaults.all[&vault].words();
+        if words.any(|it| it.below == below && (it.recall == Recall::Moved || it.lender == self.me))
+        {
+            return 0;
+        }
+        let place = |lender: DeviceId| (lender != self.standing.top.issuer, lender);
+        self.lenders(vault).into_iter().filter(|it| place(*it) < place(self.me)).count() as u32
+    }
+}

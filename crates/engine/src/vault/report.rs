@@ -1,0 +1,130 @@
+//! What a device tells its user about the vault.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    DeviceId, DocPath, StoreId,
+    document::{BlobId, Chunk},
+    vault::{LoanState, Recall},
+};
+use cranny_protocol::vault::Exposure;
+use serde::{Deserialize, Serialize};
+
+use super::{custody::Kept, ledger::STATES};
+use crate::{Result, Space, VersionRef, state::State, tables::Table};
+
+/// Where a space's content lies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VaultStatus {
+    /// The bytes that any device can fetch unaided, and that each revocation moves.
+    pub common_bytes: u64,
+    /// The bytes that need a lender.
+    pub vaulted_bytes: u64,
+    /// The devices that lend.
+    pub lenders: Vec<DeviceId>,
+    /// At a lender, how old content is when it is vaulted.
+    pub after: Option<Duration>,
+    /// Whether a closed vault is still to be emptied.
+    pub is_emptying: bool,
+    /// Whether a lender has yet to finish what the latest change of keys asks of it: taking back
+    /// revoked devices' loans, and moving blobs off stores that are retired.
+    pub is_moving: bool,
+}
+
+/// A version of which some device has borrowed a blob. Small files share blobs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lent {
+    /// Its path.
+    pub path: DocPath,
+    /// The version.
+    pub version: VersionRef,
+    /// When it was last lent, in seconds from 1970.
+    pub at: u64,
+    /// Whether a receipt came. Without one it may have been fetched all the same.
+    pub is_fetched: bool,
+}
+
+impl State {
+    pub(crate) fn vault_status(&self) -> VaultStatus {
+        let lenders = BTreeSet::from_iter(self.live_vaults().flat_map(|(id, _)| self.lenders(id)));
+        let top = self.standing.top.id();
+        let is_behind = self.live_vaults().any(|(_, vault)| {
+            !vault.words().any(|it| it.below == top && it.recall == Recall::Moved)
+        });
+        VaultStatus {
+            common_bytes: self.totals.bytes.saturating_sub(self.vaults.bytes),
+            vaulted_bytes: self.vaults.bytes,
+            lenders: lenders.into_iter().collect(),
+            after: (!self.live_kept_vaults().is_empty()).then_some(self.vaults.custody.after),
+            is_emptying: self.live_vaults().any(|(id, _)| !self.is_vault_open(id)),
+            is_moving: is_behind,
+        }
+    }
+
+    /// Whether `done` for a device waits for a lender.
+    pub(crate) fn awaits_recall(&self, device: DeviceId) -> bool {
+        self.exposure_here(device) < Exposure::Fetched
+    }
+
+    /// Whether a vault may still have blobs on a store, which no lender has said that it has left.
+    pub(crate) fn may_vault_use(&self, store: StoreId) -> bool {
+        self.live_vaults().any(|(_, vault)| {
+            let moved = vault.words().find(|it| it.recall == Recall::Moved).map(|it| it.below);
+            let mut since = self.epochs.strata.range(moved.unwrap_or_default()..);
+            since.any(|(id, stratum)| vault.predates(*id) && stratum.stores.contains(&store))
+        })
+    }
+
+    /// [`Self::vault_exposure`], which is worse while this lender has a restored store to sweep.
+    pub(crate) fn exposure_here(&self, device: DeviceId) -> Exposure {
+        let is_restored = |vault: &Kept| !self.vaults.custody.held[&vault.id].restored.is_empty();
+        let bound = self.kept_vaults().iter().any(is_restored).then_some(Exposure::Loans);
+        self.vault_exposure(device).min(bound.unwrap_or(Exposure::Nothing))
+    }
+}
+
+impl Space {
+    /// Whether this device's latest ask for a loan went unanswered.
+    pub(crate) fn awaits_lender(&self, state: &State) -> bool {
+        self.desk.borrower.is_waiting() && state.live_vaults().next().is_some()
+    }
+
+    /// The kept versions that a device has borrowed any of. Only a lender knows.
+    pub async fn lent_to(&self, device: DeviceId) -> Result<Option<Vec<Lent>>> {
+        let vaults = self.with(State::kept_vaults);
+        if vaults.is_empty() {
+            return Ok(None);
+        }
+        let mut blobs = BTreeMap::<BlobId, (u64, bool)>::new();
+        for vault in &vaults {
+            if self.with(|state| state.is_vault_open(vault.id)) {
+                self.read_ledgers(vault).await?;
+            }
+            for state in STATES {
+                let is_fetched = matches!(state, LoanState::Fetched | LoanState::Returned);
+                for loan in self.loans(vault.id, state, device)? {
+                    let known = blobs.entry(loan.blob).or_default();
+                    *known = (known.0.max(loan.time), known.1 || is_fetched);
+                }
+            }
+        }
+        let mut lent = Vec::new();
+        for row in self.version_rows(Table::Version.key(())).take_while(|_| !blobs.is_empty()) {
+            let (version, row) = row?;
+            let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
+            let loans = chunks.flat_map(Chunk::blobs).filter_map(|blob| blobs.get(&blob).copied());
+            let loan = loans.reduce(|all, one| (all.0.max(one.0), all.1 || one.1));
+            let found = row.path().cloned().zip(loan);
+            lent.extend(found.map(|(path, (at, is_fetched))| Lent {
+                path,
+                version,
+                at,
+                is_fetched,
+            }));
+        }
+        Ok(Some(lent))
+    }
+}

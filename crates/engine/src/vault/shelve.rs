@@ -1,0 +1,312 @@
+//! Copying old content into the vault, and having a move delete its common copies.
+//!
+//! Nothing is deleted here. Once an upload is said to be vaulted, the next move deletes it like a freed
+//! one, and later moves pass it over.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{
+    Hash,
+    document::{BlobId, UploadId},
+    encode,
+    manifest::{Job, Vector},
+    vault::Statement,
+};
+
+use super::{
+    custody::{Kept, Part},
+    places::{Item, is_batch_full, size_of, take_batch},
+};
+use crate::{
+    Batch, Error, Event, Result, Safeguard, Space, Traffic,
+    content::offload,
+    state::{State, doubts::Evidence, uploads, uploads::UploadRow},
+    tables::{self, Table},
+    upkeep::Next,
+};
+
+/// The shortest and the longest pause between passes over the catalogue.
+const PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(900)];
+/// A revocation inherits the deletion of at most this many common copies. Each sweep costs a
+/// rotation, and a move of what is recent.
+const UNSWEPT_BLOBS_MAX: usize = 20_000;
+/// Nor do they wait longer than this, since they are paid for twice meanwhile.
+const UNSWEPT_TIME_MAX: Duration = Duration::from_secs(24 * 3600);
+/// A lender leaves vaulting to one before it that it has heard from this lately.
+const DEFERENCE: Duration = Duration::from_secs(600);
+
+/// What this run knows from its passes over the catalogue.
+#[derive(Default)]
+pub(super) struct Passes {
+    next_at: Duration,
+    /// What had been read by the last pass that left nothing to wait for.
+    rested_on: Option<Vector>,
+    unswept_since: Option<Duration>,
+    /// When the stores' markers are next looked at.
+    pub inspect_at: Duration,
+}
+
+/// What one pass has found.
+#[derive(Default)]
+struct Survey {
+    /// The uploads that are old enough, and not vaulted.
+    due: Vec<UploadId>,
+    has_young: bool,
+    vaulted_blobs: usize,
+    /// How many of those still have common copies.
+    unswept_blobs: usize,
+}
+
+impl Space {
+    /// Vaults what has become old enough, and looks after what is vaulted.
+    pub(crate) async fn shelve_on_schedule(&self) -> Result<Next> {
+        if self.with(|it| it.kept_vaults().is_empty())
+            || !self.is_resident()
+            || !self.is_caught_up()
+        {
+            return Ok(Next::Idle);
+        }
+        let mut passes = self.desk.shelving.lock().await;
+        if let Some(wait) = passes.next_at.checked_sub(self.now()).filter(|it| !it.is_zero()) {
+            return Ok(Next::After(wait));
+        }
+        self.watch_vaults(&mut passes).await?;
+        let (after, defers) = self.with(|state| {
+            let is_heard =
+                |id| state.chains.heard.get(&id).is_some_and(|at| self.now() < *at + DEFERENCE);
+            let lenders = state.kept_vaults().into_iter().flat_map(|it| state.lenders(it.id));
+            (state.vaults.custody.after, lenders.filter(|id| *id < self.me).any(is_heard))
+        });
+        let is_busy = passes.rested_on != Some(self.heads())
+            && !defers
+            && self.pass(&mut passes, false).await?;
+        let pause = if is_busy { PAUSES[0] } else { (after / 4).clamp(PAUSES[0], PAUSES[1]) };
+        passes.next_at = self.now() + pause;
+        Ok(Next::Again)
+    }
+
+    /// Has a running admin see for itself that each sweep has left nothing. It would otherwise have to
+    /// once a helper is lost, and that `done` would grow with the vault.
+    pub(crate) async fn look_at_sweeps(&self) -> Result<Next> {
+        let unseen = self.with(|state| {
+            let is_due = self.is_resident() && state.is_acting_admin() && state.are_keys_at_rest();
+            let below = state.vaults.lending.sweep_below.filter(|_| is_due)?;
+            let is_seen = |it| matches!(state.doubts.evidence.get(it), Some(Evidence::Seen));
+            state.standing.emptied.range(..below).find(|it| !is_seen(*it)).copied()
+        });
+        let Some(epoch) = unseen else { return Ok(Next::Idle) };
+        match self.look_at_emptied(vec![epoch], &[]).await {
+            // A store that is out holds up nothing else.
+            Err(error) if error.is_transient() => self.clock().sleep(PAUSES[1]).await,
+            outcome => outcome?,
+        }
+        Ok(Next::Again)
+    }
+
+    /// Fails if a helper that is about to put a common copy has slept through the end of its job. The
+    /// upload may have been vaulted since, and no later move would look for that copy.
+    pub(crate) fn check_move_is_current(&self, job: &Job) -> Result<()> {
+        let is_over = |state: &State| {
+            state.has_vault() && job.from.iter().all(|it| state.standing.emptied.contains(it))
+        };
+        match self.with(is_over) && self.keeps(Safeguard::VaultedOnce) {
+            true => Err(Error::Waiting("another device has finished this move")),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes a pass now, and asks for any sweep at once. Returns whether another should follow.
+    pub(super) async fn shelve_now(&self) -> Result<bool> {
+        let mut passes = self.desk.shelving.lock().await;
+        passes.inspect_at = Duration::ZERO;
+        self.watch_vaults(&mut passes).await?;
+        self.with(State::check_writable)?;
+        Ok(self.pass(&mut passes, true).await? || self.with(State::owes_recall))
+    }
+
+    /// Returns whether it has left something that it can soon go on with.
+    async fn pass(&self, passes: &mut Passes, is_eager: bool) -> Result<bool> {
+        let Some(vault) = self.with(State::vault_to_fill) else { return Ok(false) };
+        if !self.with(|state| state.check_writable().is_ok() && !state.owes_move()) {
+            return Ok(true);
+        }
+        let heads = self.heads();
+        self.delete_freed(&vault).await?;
+        let survey = self.survey_for_vault().await?;
+        let mut is_stated = false;
+        let mut due = survey.due.iter().peekable();
+        while due.peek().is_some() {
+            let (mut rows, mut blobs, mut bytes) = (Vec::new(), 0, 0);
+            while !is_batch_full(blobs, bytes)
+                && let Some(id) = due.next()
+            {
+                let row = self.upload_row(*id)?;
+                blobs += row.blobs().count();
+                bytes += row.complete.as_ref().map_or(0, |(size, _)| *size);
+                rows.push(row);
+            }
+            let whole = self.shelve_uploads(&vault, &rows).await?;
+            if whole.is_empty() {
+                continue;
+            }
+            let top = self.top();
+            if top.stratum.receives_moves {
+                // The terms of the next epoch will show that move finished, which stops any helper
+                // that has slept through its end from putting a common copy there.
+                if self.with(State::are_keys_at_rest) {
+                    self.edit_local(|local| local.rotate_from = Some(top.id()))?;
+                }
+                return Ok(true);
+            }
+            self.state_in(top.id(), &vault, Statement::Vaulted(whole.clone())).await?;
+            let blobs = rows.iter().filter(|row| whole.iter().any(|(id, _)| *id == row.id));
+            let keys =
+                blobs.flat_map(|row| row.blobs()).map(|it| Part::Shelved.key((vault.id, it)));
+            self.db.write(keys.map(|key| (key.0, None)).collect::<Batch>(), false)?;
+            self.reach.announce_change();
+            is_stated = true;
+        }
+        if is_stated {
+            return Ok(true);
+        }
+        if survey.unswept_blobs == 0 {
+            passes.unswept_since = None;
+            passes.rested_on = Some(heads).filter(|_| !survey.has_young && survey.due.is_empty());
+            return Ok(false);
+        }
+        let waited = self.now() - *passes.unswept_since.get_or_insert(self.now());
+        let is_sweep_due = is_eager
+            || survey.unswept_blobs >= UNSWEPT_BLOBS_MAX.min(survey.vaulted_blobs.div_ceil(2))
+            || waited >= UNSWEPT_TIME_MAX;
+        if is_sweep_due && self.with(State::are_keys_at_rest) {
+            let top = self.top().id();
+            self.edit_custody(|custody| custody.sweep_from = Some(top))?;
+        }
+        Ok(is_sweep_due)
+    }
+
+    async fn survey_for_vault(&self) -> Result<Survey> {
+        let cutoff = self.wall().saturating_sub(self.with(|it| it.vaults.custody.after.as_secs()));
+        let rows = self.version_rows(Table::Version.key(()));
+        let space = self.clone();
+        offload(&self.runtime(), move || {
+            let (mut survey, mut common) = (Survey::default(), BTreeSet::new());
+            for row in uploads::stored(&space.db) {
+                let row = row?;
+                let blobs = row.blobs().filter(|blob| row.is_kept(blob.index)).count();
+                space.with(|state| match state.common_until(&row) {
+                    Some(_) => {
+                        survey.vaulted_blobs += blobs;
+                        let is_swept =
+                            !state.live_epochs().any(|it| state.may_have_tried(&row, it));
+                        survey.unswept_blobs += if is_swept { 0 } else { blobs };
+                    }
+                    None => common.extend((blobs > 0 && state.may_vault(&row)).then_some(row.id)),
+                });
+            }
+            // Only what a version names is vaulted. An archive's pages must stay within everyone's reach.
+            common = &common - &space.with(State::archive_uploads);
+            let mut ages = BTreeMap::new();
+            for row in rows.take_while(|_| !common.is_empty()) {
+                let (_, row) = row?;
+                let Some((body, content)) = row.body.as_ref().zip(row.content()) else { continue };
+                for chunk in content.chunks.iter().filter(|it| common.contains(&it.upload)) {
+                    *ages.entry(chunk.upload).or_default() |= body.origin.seen_at <= cutoff;
+                }
+            }
+            survey.has_young = ages.values().any(|is_old: &bool| !is_old);
+            survey.due = ages.into_iter().filter_map(|(id, is_old)| is_old.then_some(id)).collect();
+            Ok(survey)
+        })
+        .await
+    }
+
+    /// Puts the blobs that the vault lacks, and returns the uploads that it then holds whole.
+    async fn shelve_uploads(
+        &self,
+        vault: &Kept,
+        rows: &[Arc<UploadRow>],
+    ) -> Result<Vec<(UploadId, Vec<Hash>)>> {
+        let (mut whole, mut lacking, mut begun) = (Vec::new(), Vec::new(), Vec::new());
+        let shelved = |blob| tables::get::<Hash>(&*self.db, &Part::Shelved.key((vault.id, blob)));
+        for row in rows {
+            // After a fork it has only to be said again.
+            let checks = tables::get(&*self.db, &Part::Checks.key((vault.id, row.id)))?;
+            if let Some(checks) =
+                checks.filter(|_| row.vaulted().is_some_and(|it| it.1 == vault.id))
+            {
+                whole.push((row.id, checks));
+                continue;
+            }
+            for blob in row.blobs().filter(|blob| row.is_kept(blob.index)) {
+                lacking.extend(shelved(blob)?.is_none().then(|| (row.clone(), blob)));
+            }
+            begun.push(row);
+        }
+        let mut lacking = lacking.into_iter();
+        while let batch @ [_, ..] = &take_batch(&mut lacking, size_of)[..] {
+            self.shelve_batch(vault, batch).await?;
+        }
+        for row in begun {
+            let check = |blob: BlobId| match row.is_kept(blob.index) {
+                true => shelved(blob),
+                false => Ok(Some(Hash::default())),
+            };
+            let checks = row.blobs().map(check).collect::<Result<Option<Vec<_>>>>()?;
+            whole.extend(checks.map(|checks| (row.id, checks)));
+        }
+        Ok(whole)
+    }
+
+    async fn shelve_batch(&self, vault: &Kept, batch: &[Item]) -> Result<()> {
+        let recipes = Arc::new(self.recipes_of(batch).await?);
+        let epoch = self.announce_shelving(vault, batch).await?;
+        let copy = |space: Space, item: Item| {
+            let (vault, recipes) = (vault.clone(), recipes.clone());
+            async move {
+                let (row, blob) = &item;
+                let mut plain = space.rebuild(&recipes, row, *blob).await;
+                if plain.is_none() {
+                    plain = space.find_blob(row, *blob, Traffic::Move).await?.map(|it| it.1);
+                }
+                if plain.is_none() {
+                    let shelves = space.with(|state| state.shelves(&vault, row, *blob));
+                    plain = space.read_shelves(&vault, &shelves, &item, Traffic::Move).await?;
+                }
+                // One that is lost keeps its upload common, where a repair can find that out.
+                let Some(plain) = plain else { return Ok(()) };
+                let (key, bytes, id) = (space.content_key(), plain.clone(), vault.id);
+                let check =
+                    offload(&space.runtime(), move || key.receipt(id, &bytes).check()).await;
+                space.shelve_blob(&vault, epoch, *blob, plain).await?;
+                space.reach.emit(Event::Transferred { up: size_of(&item), down: 0, moved: 0 });
+                let row = (Part::Shelved.key((id, *blob)).0, Some(encode(&check)));
+                space.db.write(Batch::from([row]), false).map_err(Error::from)
+            }
+        };
+        self.for_each_blob(batch, copy).await.map(drop)
+    }
+}
+
+impl State {
+    /// The vault that this lender puts content in. None does while another is being emptied, whose
+    /// content every sweep would have to move.
+    fn vault_to_fill(&self) -> Option<Kept> {
+        let all_open = self.live_vaults().all(|(id, _)| self.is_vault_open(id));
+        self.live_kept_vaults().into_iter().next().filter(|_| all_open)
+    }
+
+    /// Whether an upload is finished for good, and a statement in the newest epoch would count.
+    fn may_vault(&self, row: &UploadRow) -> bool {
+        // The device that an id names can still replace what another has said of that upload.
+        let is_final = row.reserved.is_some_and(|(owner, _, born)| {
+            row.id.names(owner) || !self.standing.open.contains(&born)
+        });
+        let is_behind = row.epochs.last().is_none_or(|last| *last <= self.standing.top.id());
+        row.complete.is_some() && is_final && is_behind
+    }
+}

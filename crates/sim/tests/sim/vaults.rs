@@ -1,0 +1,178 @@
+//! A vault from its first lender to its end: what stays readable, and what a revocation moves.
+
+use std::time::Duration;
+
+use cranny_engine::{Obstacle, Stage, VaultStatus};
+use cranny_format::enrolment::Role;
+use cranny_sim::{Action, Cluster, Exchange, Node, Setup, Verb};
+
+use crate::script::*;
+
+const OLD: [(&str, usize); 3] = [("old/large", 9 << 20), ("old/small", 300_000), ("old/note", 90)];
+
+async fn lend(cluster: &Cluster, node: &Node) {
+    let kit = cluster.kit();
+    node.insist(async |space| space.start_lending(&kit, Duration::ZERO).await).await.unwrap();
+    tend(node).await;
+    node.insist(async |space| space.start_lending(&kit, secs(3600)).await).await.unwrap();
+}
+
+async fn tend(node: &Node) {
+    node.insist(async |space| space.tend_vault().await).await.unwrap();
+}
+
+fn vault(node: &Node) -> VaultStatus {
+    node.space().status().vault
+}
+
+async fn reads_all(node: &Node) {
+    node.sync().await.unwrap();
+    for (path, size) in OLD {
+        assert!(node.read(path).await.unwrap() == noise(size), "{node} reads {path}");
+    }
+}
+
+/// The founder lends, and has vaulted [`OLD`].
+async fn vaulted<const N: usize>(cluster: &Cluster, roles: [Role; N]) -> (Node, [Node; N]) {
+    let (lender, members) = team(cluster, roles).await;
+    for (path, size) in OLD {
+        lender.write(path, noise(size)).await.unwrap();
+    }
+    lend(cluster, &lender).await;
+    let status = vault(&lender);
+    assert!(status.vaulted_bytes > 9 << 20 && status.common_bytes < 200_000, "{status:?}");
+    (lender, members)
+}
+
+/// Counts the puts of more than a catalogue's bytes.
+fn large_puts(cluster: &Cluster) -> usize {
+    let is_large = |it: &&Exchange| it.request.verb == Verb::Put && it.size > Some(200_000);
+    cluster.world().with_log(|log| log.iter().filter(is_large).count())
+}
+
+#[test]
+fn a_revocation_moves_only_what_its_device_borrowed() {
+    for stores in [3, 9] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let (lender, [idle, reader, other]) = vaulted(cluster, [Role::Writer; 3]).await;
+            assert!(reader.read("old/small").await.unwrap() == noise(300_000));
+            let puts = large_puts(cluster);
+            revoke(&lender, &idle).await;
+            assert_eq!(large_puts(cluster) - puts, 0);
+            revoke(&lender, &reader).await;
+            tend(&lender).await;
+            assert!(lender.space().revocation(reader.id()).unwrap().is_moved);
+            assert_eq!(large_puts(cluster) - puts, 3);
+            let lent = lender.call(async |space| space.lent_to(reader.id()).await).await;
+            let lent = Vec::from_iter(
+                lent.unwrap().unwrap().into_iter().map(|it| (it.path, it.is_fetched)),
+            );
+            assert_eq!(lent, [("old/small".parse().unwrap(), true)]);
+            reads_all(&other).await;
+        });
+    }
+}
+
+#[test]
+fn old_content_and_done_wait_for_a_lender_and_recent_content_does_not() {
+    play(setup(), async |cluster| {
+        let (lender, [admin, lost]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+        lender.go_away();
+        lost.write("new", "today").await.unwrap();
+        sees(cluster, &admin, "new").await;
+        assert_eq!(admin.read("new").await.unwrap(), b"today");
+        let old = admin.entry("old/note").unwrap().version;
+        let read = admin.call(async |space| space.read(old).await).await;
+        assert_eq!(read, Err(Obstacle::NoLender.error()));
+        admin.revoke(&lost).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(admin.stage(&lost), Some(Stage::CutOff));
+        lender.revive();
+        admin.reach(&lost, Stage::Done).await;
+        reads_all(&admin).await;
+    });
+}
+
+#[test]
+fn turning_the_vault_off_makes_everything_common() {
+    play(setup(), async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        lender.insist(async |space| space.stop_lending().await).await.unwrap();
+        tend(&lender).await;
+        let status = vault(&lender);
+        assert!(status.vaulted_bytes == 0 && status.lenders.is_empty(), "{status:?}");
+        lender.go_away();
+        reads_all(&reader).await;
+        lender.revive();
+    });
+}
+
+#[test]
+fn the_kit_shuts_out_the_only_lender() {
+    play(setup(), async |cluster| {
+        let (lender, [admin, reader]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+        admin.revoke(&lender).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(admin.stage(&lender), Some(Stage::CutOff));
+        lend(cluster, &admin).await;
+        admin.reach(&lender, Stage::Done).await;
+        assert!(vault(&admin).vaulted_bytes > 9 << 20);
+        reads_all(&reader).await;
+    });
+}
+
+#[test]
+fn a_second_lender_lends_recalls_and_outlives_the_first() {
+    play(setup(), async |cluster| {
+        let roles = [Role::Admin, Role::Writer, Role::Writer];
+        let (first, [second, lost, reader]) = vaulted(cluster, roles).await;
+        reads_all(&lost).await;
+        lend(cluster, &second).await;
+        first.go_away();
+        reads_all(&reader).await;
+        revoke(&second, &lost).await;
+        tend(&second).await;
+        assert!(took(cluster, "loans were recalled"));
+        revoke(&second, &first).await;
+        reads_all(&reader).await;
+    });
+}
+
+#[test]
+fn a_lender_refills_a_wiped_store_and_leaves_a_retired_one() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        cluster.store(0).wipe();
+        cluster.world().sleep(secs(2 * 3600)).await;
+        let check = lender.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!((check.bad_copies, check.in_vault), (0, 0));
+        let check = reader.call(async |space| space.check(false).await).await.unwrap();
+        assert!(check.in_vault > 0 && check.damaged.is_empty());
+
+        let state = cranny_format::epoch::StoreState::Retired;
+        let retired = cranny_format::epoch::StoreSpec { state, ..cluster.store(3).spec() };
+        lender.space().set_store(retired).unwrap();
+        tend(&lender).await;
+        assert!(!vault(&lender).is_moving);
+        cluster.store(3).stop();
+        let check = lender.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!((check.bad_copies, check.unchecked), (0, 0));
+        reads_all(&reader).await;
+        cluster.store(3).start();
+    });
+}
+
+#[test]
+fn compaction_frees_vaulted_blobs() {
+    play(setup(), async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        let stored = cluster.world().rule(Action::Watch, |it| it.verb == Verb::Delete);
+        reader.sync().await.unwrap();
+        reader.delete("old/large").await.unwrap();
+        lender.sync().await.unwrap();
+        let freed = compact(cluster, &lender).await;
+        assert!(freed.bytes_freed >= 9 << 20 && vault(&lender).vaulted_bytes < 1 << 20);
+        assert!(stored.caught().len() >= 3 * freed.blobs_freed as usize);
+        assert!(reader.read("old/small").await.unwrap() == noise(300_000));
+    });
+}
