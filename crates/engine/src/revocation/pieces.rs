@@ -198,7 +198,8 @@ impl Space {
             .into_iter()
             .flat_map(|(device, length)| (0..=length).map(move |position| (device, position)));
         let entries = entries.map(|(device, position)| stratum.key.log(device, position).name);
-        Ok(entries.chain(self.with(|state| state.hint_names(stratum))).collect())
+        let knock = self.with(State::has_vault).then(|| stratum.key.knock().name);
+        Ok(entries.chain(knock).chain(self.with(|state| state.hint_names(stratum))).collect())
     }
 }
 
@@ -297,6 +298,7 @@ impl Round {
         if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
             return Err(KEYS_CHANGED);
         }
+        space.check_move_is_current(&self.job)?;
         let sealed = space.seal_blob(&lease, blob, plain).await;
         if !space.spread_blob(&lease, sealed, Traffic::Move).await? {
             return Err(KEYS_CHANGED);

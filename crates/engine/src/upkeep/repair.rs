@@ -67,6 +67,9 @@ impl Space {
             }
             self.refresh().await?;
         };
+        let (vaulted, lost) = self.check_vaults(repair).await?;
+        check.add(vaulted);
+        check.damaged.extend(self.note_damage(&lost)?);
         if repair
             && check.unchecked == 0
             && self.with(|it| it.is_acting_admin() && it.standing.is_settled())
@@ -106,6 +109,7 @@ impl Space {
             let looks =
                 self.reach.existing(&Vec::from_iter(stores)).into_iter().map(|store| async move {
                     let looked = async {
+                        self.inspect_vaults_on(store).await?;
                         self.sweep_if_restored(store, Search::Markers).await?;
                         if is_admin { self.refill_if_wiped(store).await } else { Ok(()) }
                     };
@@ -342,10 +346,11 @@ impl Space {
 }
 
 impl Check {
-    fn add(&mut self, other: Self) {
+    pub(crate) fn add(&mut self, other: Self) {
         self.objects += other.objects;
         self.bad_copies += other.bad_copies;
         self.repaired += other.repaired;
         self.unchecked += other.unchecked;
+        self.in_vault += other.in_vault;
     }
 }
