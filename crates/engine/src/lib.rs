@@ -45,7 +45,6 @@ mod tasks;
 mod trace;
 mod upgrade;
 mod upkeep;
-#[allow(dead_code)]
 mod vault;
 mod waits;
 mod warning;

@@ -206,7 +206,7 @@ impl Space {
                 let _ = self.spread_ledgers(vault).await;
             }
             let (one, missing) = self.check_vault(vault, None, repair).await?;
-            check.add_vaulted(one);
+            check.add(one);
             lost.extend(missing);
         }
         for row in uploads::stored(&self.db) {
@@ -242,7 +242,7 @@ impl Space {
                 async move { space.check_vaulted(&vault, item, repair).await }
             });
             for (one, missing) in checks.await? {
-                check.add_vaulted(one);
+                check.add(one);
                 lost.extend(missing);
             }
         }
@@ -309,14 +309,5 @@ impl Space {
         }
         let is_lost = check.unchecked == 0 && row.vaulted().is_some();
         Ok((check, is_lost.then_some(blob)))
-    }
-}
-
-impl Check {
-    fn add_vaulted(&mut self, other: Self) {
-        self.objects += other.objects;
-        self.bad_copies += other.bad_copies;
-        self.repaired += other.repaired;
-        self.unchecked += other.unchecked;
     }
 }
