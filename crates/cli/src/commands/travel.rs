@@ -231,6 +231,8 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
             Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
                 .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
         }
+        Some(Hindrance::Lender) => Failure::error(format!("this device lends the older files of {folder}"))
+            .hint("Nothing was removed. Run `cranny lender off` first, or add --force if you have the kit."),
         Some(Hindrance::StoreOut) => Failure::unfinished(format!(
             "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
         ))

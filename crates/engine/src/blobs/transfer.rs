@@ -219,8 +219,16 @@ impl Blobs for Transfer {
 
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
         let (space, row) = (self.space.clone(), self.row(blob.upload)?);
-        let plain =
-            self.space.reach.apart(async move { space.get_anywhere(row, blob).await }).await?;
+        // An archive is never vaulted, and its reader cannot stop to read the news.
+        let is_archive = !self.described.is_empty();
+        let get = async move {
+            if is_archive {
+                space.get_blob(&row, blob).await
+            } else {
+                space.get_anywhere(row, blob).await
+            }
+        };
+        let plain = self.space.reach.apart(get).await?;
         self.space.reach.emit(Event::Transferred { up: 0, down: plain.len() as u64, moved: 0 });
         Ok(plain)
     }

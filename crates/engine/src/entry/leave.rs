@@ -22,6 +22,8 @@ pub enum Hindrance {
     /// Too few of the stores that keep its pickup answer. One that is half destroyed no longer opens,
     /// so the device could never learn that the rest is gone for good.
     StoreOut,
+    /// It is a lender, whose key to the vault would go with its database.
+    Lender,
 }
 
 /// What has become of the pickups that a device had before its last, when it leaves.
@@ -47,6 +49,9 @@ impl Space {
         };
         if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device)) {
             return Ok(Some(Hindrance::Revocation));
+        }
+        if status.vault.lenders.contains(&self.me) {
+            return Ok(Some(Hindrance::Lender));
         }
         if !self.can_destroy_pickup().await? {
             return Ok(Some(Hindrance::StoreOut));

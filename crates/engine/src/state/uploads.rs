@@ -189,6 +189,12 @@ impl State {
     ) -> Result<()> {
         let id = match fact {
             Fact::Upload(upload) => upload.id,
+            // An epoch that has not begun holds no copy, and would keep the upload out of any vault.
+            Fact::Copied { epoch, .. }
+                if self.epochs.strata.keys().all(|it| it.depth < epoch.depth) =>
+            {
+                return Ok(());
+            }
             Fact::Release(upload)
             | Fact::Reserve { upload, .. }
             | Fact::Copied { upload, .. }

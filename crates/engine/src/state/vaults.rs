@@ -193,7 +193,8 @@ impl State {
     /// proves nothing of the moves on another side of a fork, and nothing once the lender is lost.
     pub fn common_until(&self, row: &UploadRow) -> Option<EpochId> {
         let (since, vault) = row.vaulted()?;
-        (since.depth >= self.vaults.reset_depth && self.is_vault_open(vault)).then_some(since)
+        let is_on_one_line = since.depth >= self.vaults.reset_depth && !self.is_astray(since);
+        (is_on_one_line && self.is_vault_open(vault)).then_some(since)
     }
 
     /// Applies a statement that `author` signed in `epoch`.
@@ -204,7 +205,11 @@ impl State {
         id: VaultId,
         statement: &Statement,
     ) -> Result<()> {
-        let Some(vault) = self.vaults.all.get_mut(&id).filter(|it| it.was_appointed(author)) else {
+        // An archive shows who signed a manifest, and not that it was ever in that epoch's log.
+        let was_in =
+            self.epochs.strata.get(&epoch).is_some_and(|it| !it.excluded.contains(&author));
+        let vault = self.vaults.all.get_mut(&id).filter(|it| was_in && it.was_appointed(author));
+        let Some(vault) = vault else {
             return Ok(());
         };
         match statement {

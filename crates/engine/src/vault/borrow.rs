@@ -145,7 +145,7 @@ impl Space {
             }
             // The last lender may have emptied the vault, and gone.
             if vaulted.is_ok() {
-                self.refresh().await?;
+                self.catch_up_after_miss().await?;
             }
             let (before, was_vaulted) = (row.vaulting.shelves.clone(), row.vaulted().is_some());
             row = self.upload_row(blob.upload)?;
@@ -158,6 +158,19 @@ impl Space {
         }
         self.claims.note_damaged([blob.upload]);
         Err(Error::Missing)
+    }
+
+    /// Sees all that was saved before now. Blobs that are missed together share one reading.
+    async fn catch_up_after_miss(&self) -> Result<()> {
+        let visible = self.now() + self.staleness();
+        self.clock().sleep_until(visible).await;
+        let mut read_from = self.desk.catching_up.lock().await;
+        if *read_from < visible {
+            let began = self.now();
+            self.catch_up().await?;
+            *read_from = began;
+        }
+        Ok(())
     }
 
     /// Whether a vault may have a blob that is not common. It is asked, if a lender answers.

@@ -173,7 +173,8 @@ impl Space {
             listening.answered.insert((borrower, ask.nonce), now);
             listening.until.insert(borrower, now + attention);
         }
-        if round.is_clogged && self.with(State::are_keys_at_rest) {
+        let is_at_rest = |state: &State| state.are_keys_at_rest() && !state.owes_recall();
+        if round.is_clogged && self.with(is_at_rest) {
             // The recall that follows any rotation takes abandoned loans back.
             self.reach.rare("abandoned loans filled a window");
             self.edit_local(|local| local.rotate_from = Some(lease.epoch.id()))?;

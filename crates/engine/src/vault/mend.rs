@@ -121,6 +121,7 @@ impl Space {
         }
         let here =
             |epoch, blob| self.vault_sites(vault, epoch, blob).filter(|it| stores.contains(&it.0));
+        let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
         let mut sites = BTreeSet::new();
         for state in [LoanState::Withdrawn, LoanState::Returned] {
             for loan in self.loans(vault.id, state, ())? {
@@ -129,7 +130,7 @@ impl Space {
                     loan.places.into_iter().filter(is_known).flat_map(|it| here(it, loan.blob)),
                 );
                 if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
-                    sites.extend(stores.iter().map(|store| (*store, loan.answer)));
+                    sites.extend(existing.iter().map(|store| (*store, loan.answer)));
                 }
             }
         }

@@ -26,6 +26,8 @@ mod recall;
 mod report;
 mod shelve;
 
+use std::time::Duration;
+
 pub(crate) use self::custody::{Custody, Part};
 pub use self::{
     custody::vault_keys,
@@ -43,6 +45,8 @@ pub(crate) struct Desk {
     recalling: tokio::sync::Mutex<recall::Recalls>,
     /// Held for a pass over the catalogue.
     shelving: tokio::sync::Mutex<shelve::Passes>,
+    /// When the logs were last read for a blob that was missed.
+    catching_up: tokio::sync::Mutex<Duration>,
     /// Held while the markers are read or raised.
     marking: tokio::sync::Mutex<()>,
 }

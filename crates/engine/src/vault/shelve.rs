@@ -19,13 +19,14 @@ use cranny_format::{
 
 use super::{
     custody::{Kept, Part},
-    places::{Item, is_batch_full, size_of, take_batch},
+    places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
 };
 use crate::{
     Batch, Error, Event, Result, Safeguard, Space, Traffic,
     content::offload,
     state::{State, doubts::Evidence, uploads, uploads::UploadRow},
     tables::{self, Table},
+    tasks::concurrently,
     upkeep::Next,
 };
 
@@ -201,8 +202,7 @@ impl Space {
                 space.with(|state| match state.common_until(&row) {
                     Some(_) => {
                         survey.vaulted_blobs += blobs;
-                        let is_swept =
-                            !state.live_epochs().any(|it| state.may_have_tried(&row, it));
+                        let is_swept = !state.live_epochs().any(|it| state.may_hold(&row, it));
                         survey.unswept_blobs += if is_swept { 0 } else { blobs };
                     }
                     None => common.extend((blobs > 0 && state.may_vault(&row)).then_some(row.id)),
@@ -288,7 +288,11 @@ impl Space {
                 space.db.write(Batch::from([row]), false).map_err(Error::from)
             }
         };
-        self.for_each_blob(batch, copy).await.map(drop)
+        self.for_each_blob(batch, copy).await?;
+        // A backup from before now lacks these. A store that is out has been given none.
+        let stores = self.reach.existing(&self.top().stratum.stores).into_iter();
+        concurrently(BLOBS_AT_ONCE, stores.map(|it| self.raise_markers(vault, [it].into()))).await;
+        Ok(())
     }
 }
 
@@ -306,7 +310,8 @@ impl State {
         let is_final = row.reserved.is_some_and(|(owner, _, born)| {
             row.id.names(owner) || !self.standing.open.contains(&born)
         });
-        let is_behind = row.epochs.last().is_none_or(|last| *last <= self.standing.top.id());
+        let latest = row.epochs.last().copied().max(row.vaulting.mark.map(|(since, _)| since));
+        let is_behind = latest <= Some(self.standing.top.id());
         row.complete.is_some() && is_final && is_behind
     }
 }
