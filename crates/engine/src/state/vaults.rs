@@ -42,7 +42,7 @@ pub(crate) struct Vaults {
 }
 
 /// What lenders have said of one upload.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vaulting {
     /// The latest epoch in which a vault was said to hold all of it.
     pub mark: Option<(EpochId, VaultId)>,

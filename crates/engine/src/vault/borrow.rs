@@ -38,7 +38,9 @@ const WINDOW_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a device that is closing gives its last receipts. They need no answer.
 const LAST_RECEIPTS: Duration = Duration::from_secs(2);
 /// A blob can move as it is looked for: into the vault, within it, and out again.
-const LOOKS_MAX: usize = 3;
+const LOOKS_MAX: usize = 6;
+
+const LENDER_BEHIND: Error = Error::Waiting("an older file is being moved in the vault");
 
 const WINDOW_FULL: Error = Error::Waiting(
     "your devices have too many unfinished downloads from the vault; the lender frees them within 15 minutes",
@@ -117,47 +119,50 @@ impl Space {
         mut row: Arc<UploadRow>,
         blob: BlobId,
     ) -> Result<Bytes> {
+        let mut misses = 0;
         for _ in 0..LOOKS_MAX {
-            let common = match row.vaulted() {
-                Some(_) => {
-                    self.read_first(
-                        self.with(|state| state.holders(&row)),
-                        &row,
-                        blob,
-                        Traffic::Content,
-                    )
-                    .await
-                }
-                None => match self.get_blob(&row, blob).await {
-                    Err(Error::Missing) => Ok(None),
-                    other => return other,
-                },
+            let common = match self.get_common(&row, blob).await {
+                Ok(Some(plain)) => return Ok(plain),
+                Ok(None) if !self.with(State::has_vault) => return Err(Error::Missing),
+                Err(error) if row.vaulting.shelves.is_empty() => return Err(error),
+                nothing => nothing,
             };
-            if let Ok(Some((_, plain))) = common {
-                return Ok(plain);
-            }
-            if !self.with(State::has_vault) {
-                break;
-            }
-            let vaulted = self.get_vaulted(&(row.clone(), blob)).await;
-            if let Ok(Some(plain)) = vaulted {
-                return Ok(plain);
-            }
-            // The last lender may have emptied the vault, and gone.
-            if vaulted.is_ok() {
+            let vaulted = match self.get_vaulted(&(row.clone(), blob)).await {
+                Ok(Some(plain)) => return Ok(plain),
+                nothing => nothing,
+            };
+            let miss = vaulted.and(common);
+            if miss.as_ref().err().is_none_or(|error| *error == LENDER_BEHIND) {
                 self.catch_up_after_miss().await?;
             }
-            let (before, was_vaulted) = (row.vaulting.shelves.clone(), row.vaulted().is_some());
-            row = self.upload_row(blob.upload)?;
-            if !was_vaulted || row.vaulted().is_some() {
-                vaulted.and(common)?;
+            let before = std::mem::replace(&mut row, self.upload_row(blob.upload)?);
+            match miss {
+                _ if (&before.vaulting, &before.epochs) != (&row.vaulting, &row.epochs) => {
+                    misses = 0
+                }
+                Ok(_) => misses += 1,
+                Err(error) if error == LENDER_BEHIND => {}
+                Err(error) => return Err(error),
             }
-            if before.is_empty() && row.vaulting.shelves.is_empty() {
-                break;
+            // One look can pass a blob as it moves between places that were known before.
+            if misses > usize::from(!row.vaulting.shelves.is_empty()) {
+                self.claims.note_damaged([blob.upload]);
+                return Err(Error::Missing);
             }
         }
-        self.claims.note_damaged([blob.upload]);
-        Err(Error::Missing)
+        Err(LENDER_BEHIND)
+    }
+
+    /// Looks for a common copy: once if the blob is vaulted, and otherwise until none can turn up.
+    async fn get_common(&self, row: &UploadRow, blob: BlobId) -> Result<Option<Bytes>> {
+        if row.vaulted().is_some() {
+            let holders = self.with(|state| state.holders(row));
+            return Ok(self.read_first(holders, row, blob, Traffic::Content).await?.map(|it| it.1));
+        }
+        match self.get_blob(row, blob).await {
+            Err(Error::Missing) => Ok(None),
+            other => other.map(Some),
+        }
     }
 
     /// Sees all that was saved before now. Blobs that are missed together share one reading.
@@ -183,14 +188,19 @@ impl Space {
         let (row, blob) = item;
         let Some(id) = self.with(|state| state.vault_of(row, *blob)) else { return Ok(None) };
         if let Some(vault) = self.with(State::kept_vaults).into_iter().find(|it| it.id == id) {
-            let shelves = self.with(|state| state.shelves(&vault, row, *blob));
+            let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
             return self.read_shelves(&vault, &shelves, item, Traffic::Content).await;
         }
-        let Some(Borrowed { lender, vault, places }) = self.borrow(id, *blob).await? else {
+        let newest = self.with(|state| state.shelves(id, row, *blob).first().copied());
+        let Some(newest) = newest.filter(|_| row.complete.is_some() && row.is_kept(blob.index))
+        else {
             return Ok(None);
         };
+        let Borrowed { lender, vault, places } =
+            self.borrow(id, *blob).await?.ok_or(LENDER_BEHIND)?;
+        let is_current = vault == id && places.iter().any(|(epoch, _)| *epoch == newest);
         let Some(plain) = self.read_places(places, item, Traffic::Content).await? else {
-            return Ok(None);
+            return if is_current { Ok(None) } else { Err(LENDER_BEHIND) };
         };
         let (key, bytes) = (self.content_key(), plain.clone());
         let receipt = offload(&self.runtime(), move || key.receipt(vault, &bytes)).await;

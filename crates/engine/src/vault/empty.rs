@@ -48,7 +48,7 @@ impl Space {
         let all = Vec::from_iter(all);
         self.make_common(vault, &rows, &all).await?;
         let sites = all.iter().flat_map(|(row, blob)| {
-            let shelves = self.with(|state| state.shelves(vault, row, *blob));
+            let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
             shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
         });
         self.destroy(vault, sites.collect()).await?;
@@ -94,7 +94,7 @@ impl Space {
             .for_each_blob(&Vec::from_iter(kept.cloned()), |space, item| {
                 let vault = vault.clone();
                 async move {
-                    let shelves = space.with(|state| state.shelves(&vault, &item.0, item.1));
+                    let shelves = space.with(|state| state.shelves(vault.id, &item.0, item.1));
                     let found = space.read_shelves(&vault, &shelves, &item, Traffic::Move).await?;
                     let Some(plain) = found else { return Ok(Some(item)) };
                     space.copy_blob(item.1, plain, None).await?;

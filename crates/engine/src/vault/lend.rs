@@ -280,6 +280,6 @@ impl State {
         let is_kept = |blob: &BlobId| row.complete.is_some() && row.is_kept(blob.index);
         let id = self.vault_of(row, *blob).filter(|_| is_kept(blob));
         let vault = vaults.iter().find(|vault| Some(vault.id) == id);
-        Ok(vault.map(|vault| (vault, self.shelves(vault, row, *blob))))
+        Ok(vault.map(|vault| (vault, self.shelves(vault.id, row, *blob))))
     }
 }

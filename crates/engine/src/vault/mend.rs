@@ -142,7 +142,7 @@ impl Space {
         {
             let rows = rows.iter().filter(|row| is_emptied || Some(row.id) <= emptied_to);
             let sites = rows.flat_map(|row| {
-                let places = |blob| self.with(|state| state.shelves(vault, row, blob));
+                let places = |blob| self.with(|state| state.shelves(vault.id, row, blob));
                 let blobs = row.blobs().map(|blob| (blob, places(blob)));
                 Vec::from_iter(
                     blobs
@@ -170,7 +170,7 @@ impl Space {
         while let Some(row) = rows.next() {
             let row = row?;
             for blob in row.freed.keys().map(|index| row.id.blob(*index)) {
-                let shelves = self.with(|state| state.shelves(vault, &row, blob));
+                let shelves = self.with(|state| state.shelves(vault.id, &row, blob));
                 // A recall that had not heard of the compaction may have given it another place.
                 let (key, newest) = (Part::Freed.key((vault.id, blob)).0, encode(&shelves.first()));
                 if !shelves.is_empty() && self.db.get(&key)?.as_ref() != Some(&newest) {
@@ -231,7 +231,7 @@ impl Space {
             after = Some(last.id);
             let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
             let is_due = |(row, blob): &Item| {
-                let shelves = self.with(|state| state.shelves(vault, row, *blob));
+                let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
                 let mut sites =
                     shelves.into_iter().flat_map(|it| self.vault_sites(vault, it, *blob));
                 row.is_kept(blob.index)
@@ -292,7 +292,7 @@ impl Space {
         // A repair must never bring back a place that a recall is about to destroy, or has just.
         let at_rest =
             self.with(|it| (repair && it.is_recalled(vault.id)).then(|| it.standing.top.id()));
-        for epoch in self.with(|state| state.shelves(vault, &row, blob)) {
+        for epoch in self.with(|state| state.shelves(vault.id, &row, blob)) {
             let layout = self.vault_layout(vault, epoch, blob);
             let found = self.holdings(&layout, &row, blob).await?;
             check.unchecked += found.unchecked as u64;

@@ -1,10 +1,10 @@
 //! A vaulted blob's objects on the stores: putting, finding and deleting them.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    Name, StoreId, VaultId,
     document::{BlobId, UploadId},
     epoch::EpochId,
     layout::Layout,
@@ -61,17 +61,17 @@ pub(super) fn size_of((row, blob): &Item) -> u64 {
 impl State {
     /// The epochs in which a vault may have a blob, newest first. Those on stores that have been left
     /// are not among them once a lender has moved everything off.
-    pub(super) fn shelves(&self, vault: &Kept, row: &UploadRow, blob: BlobId) -> Vec<EpochId> {
-        let mut epochs = row.vaulting.places(vault.id, blob.index);
+    pub(super) fn shelves(&self, vault: VaultId, row: &UploadRow, blob: BlobId) -> Vec<EpochId> {
+        let mut epochs = row.vaulting.places(vault, blob.index);
         epochs.retain(|epoch| self.is_shelf_in_use(vault, *epoch));
         epochs
     }
 
-    pub(super) fn is_shelf_in_use(&self, vault: &Kept, epoch: EpochId) -> bool {
+    pub(super) fn is_shelf_in_use(&self, vault: VaultId, epoch: EpochId) -> bool {
         let Some(stratum) = self.epochs.strata.get(&epoch) else { return false };
         // A vault that is closed may be so because a thief has spoken for it.
         let is_honest = |lender| self.authority.roster().is_in(lender);
-        let mut words = self.vaults.all.get(&vault.id).into_iter().flat_map(|it| it.words());
+        let mut words = self.vaults.all.get(&vault).into_iter().flat_map(|it| it.words());
         let moved = words.find(|it| {
             it.recall == Recall::Moved && is_honest(it.lender) && !self.is_astray(it.below)
         });
@@ -267,7 +267,7 @@ impl Space {
         self.confirm_gone(sites.into_iter().collect(), Traffic::Move).await
     }
 
-    pub(super) fn staleness_on(&self, stores: &BTreeSet<StoreId>) -> std::time::Duration {
+    pub(super) fn staleness_on(&self, stores: &BTreeSet<StoreId>) -> Duration {
         let bounds = stores.iter().filter_map(|store| self.reach.spec(*store));
         bounds.map(|spec| spec.staleness).fold(self.staleness(), Ord::max)
     }

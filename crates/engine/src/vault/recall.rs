@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, VaultId,
+    DeviceId, Name, StoreId, VaultId,
     document::BlobId,
     epoch::EpochId,
     manifest::Fact,
@@ -20,12 +20,11 @@ use cranny_format::{
 use super::{
     custody::Kept,
     lend::ABANDONED_SECONDS,
-    places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
+    places::{Item, is_batch_full, size_of, take_batch},
 };
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     state::{State, epochs::must_leave, uploads},
-    tasks::try_concurrently,
     upkeep::Next,
 };
 
@@ -38,12 +37,18 @@ const UNKNOWN_EPOCH: Error =
 /// How far this run has come with each vault.
 #[derive(Default)]
 pub(super) struct Recalls {
-    /// The closing that a recall is due for, since when, and whether the ledgers have been read for it.
-    due: BTreeMap<VaultId, (EpochId, Duration, bool)>,
-    /// The last blob that has been moved off the stores that this epoch has left.
-    moved_to: BTreeMap<(VaultId, EpochId), BlobId>,
+    due: BTreeMap<VaultId, Due>,
     /// The first epoch in which each closed vault was seen to be so.
     pub closed_in: BTreeMap<VaultId, EpochId>,
+}
+
+/// The recall that follows one closing.
+struct Due {
+    below: EpochId,
+    noticed_at: Duration,
+    has_read_ledgers: bool,
+    /// The last blob that has been moved off the stores that this epoch has left.
+    moved_to: Option<BlobId>,
 }
 
 /// The places to give up, by blob.
@@ -132,57 +137,62 @@ impl Space {
             true => self.with(State::closed_below),
             false => Some(self.top().id()),
         };
-        let Some((below, due)) = self.with(|state| state.recall_due(vault.id, below)) else {
+        let Some((below, word)) = self.with(|state| state.recall_due(vault.id, below)) else {
             return Ok(Next::Idle);
         };
-        let noticed = recalls.due.entry(vault.id).or_insert((below, self.now(), false));
-        if noticed.0 != below {
-            *noticed = (below, self.now(), false);
-        }
-        let turn = noticed.1 + TURN * self.with(|state| state.turn_to_recall(vault.id, below));
+        recalls.due.retain(|id, due| *id != vault.id || due.below == below);
+        let new = Due { below, noticed_at: self.now(), has_read_ledgers: false, moved_to: None };
+        let due = recalls.due.entry(vault.id).or_insert(new);
+        let turn = due.noticed_at + TURN * self.with(|state| state.turn_to_recall(vault.id, below));
         if let Some(wait) = turn.checked_sub(self.now()).filter(|it| !it.is_zero()) {
             return Ok(Next::After(wait));
         }
-        if !noticed.2 {
+        if !due.has_read_ledgers {
             self.settle().await?;
             let looks = self.inspect_markers(vault, self.top().stratum.stores.clone());
             tokio::try_join!(biased; self.read_ledgers(vault), looks)?;
-            noticed.2 = true;
+            due.has_read_ledgers = true;
             return Ok(Next::Again);
         }
-        let closed = self.with(|state| state.epochs.ancestors(below));
-        let urgent = self.burnt_loans(vault, &closed, LoanState::Open)?;
-        if !urgent.is_empty() {
-            return self.take_back(vault, urgent, LoanState::Withdrawn).await.map(|()| Next::Again);
+        let closed = &self.with(|state| state.epochs.ancestors(below));
+        if word == Recall::Done {
+            let urgent = async {
+                while let loans @ [_, ..] = &self.burnt_loans(vault, closed, LoanState::Open)?[..] {
+                    self.take_back(vault, loans, LoanState::Withdrawn).await?;
+                }
+                Ok(())
+            };
+            let answers = self.destroy(vault, self.answers_to_leavers(vault, closed)?);
+            tokio::try_join!(biased; answers, urgent)?;
+            return self.give_word(vault, below, Recall::Done).await.map(|()| Next::Again);
         }
-        let fetched = self.burnt_loans(vault, &closed, LoanState::Fetched)?;
+        // One batch at a time, so that the next revocation's `done` goes first.
+        let fetched = self.burnt_loans(vault, closed, LoanState::Fetched)?;
+        if !fetched.is_empty() {
+            return self
+                .take_back(vault, &fetched, LoanState::Returned)
+                .await
+                .map(|()| Next::Again);
+        }
         let mut abandoned = self.loans(vault.id, LoanState::Open, ())?;
         abandoned.retain(|loan| {
             loan.time.abs_diff(self.wall()) > ABANDONED_SECONDS
-                && self.with(|state| state.is_past(loan.epoch, &closed))
+                && self.with(|state| state.is_past(loan.epoch, closed))
         });
-        let moved_to = recalls.moved_to.get(&(vault.id, below)).copied();
-        let misplaced = self.misplaced(vault, (below, &closed), moved_to)?;
-        let is_finished = fetched.is_empty() && abandoned.is_empty() && misplaced.is_empty();
-        if due == Recall::Done {
-            self.delete_answers(vault, below, &fetched).await?;
+        if !abandoned.is_empty() {
+            return self
+                .take_back(vault, &abandoned, LoanState::Withdrawn)
+                .await
+                .map(|()| Next::Again);
         }
-        if is_finished || due == Recall::Done {
-            if is_finished {
-                self.spread_ledgers(vault).await?;
-            }
-            let recall = if is_finished { Recall::Moved } else { Recall::Done };
-            self.give_word(vault, below, recall).await?;
-        } else if !fetched.is_empty() {
-            self.take_back(vault, fetched, LoanState::Returned).await?;
-        } else if !abandoned.is_empty() {
-            self.take_back(vault, abandoned, LoanState::Withdrawn).await?;
-        } else {
-            let last = misplaced.keys().next_back().copied();
+        let misplaced = self.misplaced(vault, (below, closed), due.moved_to)?;
+        if let Some(last) = misplaced.keys().next_back().copied() {
             self.vacate(vault, misplaced).await?;
-            recalls.moved_to.extend(last.map(|blob| ((vault.id, below), blob)));
+            due.moved_to = Some(last);
+            return Ok(Next::Again);
         }
-        Ok(Next::Again)
+        self.spread_ledgers(vault).await?;
+        self.give_word(vault, below, Recall::Moved).await.map(|()| Next::Again)
     }
 
     /// Publishes a word, unless a store has just been found to have brought deleted places back.
@@ -218,8 +228,9 @@ impl Space {
     }
 
     /// Moves the blobs of as many of these loans as one step takes, and records that.
-    async fn take_back(&self, vault: &Kept, loans: Vec<Loan>, state: LoanState) -> Result<()> {
-        let loans = take_batch(&mut loans.into_iter(), |loan| loan.blob.upload.blob_size() as u64);
+    async fn take_back(&self, vault: &Kept, loans: &[Loan], state: LoanState) -> Result<()> {
+        let loans =
+            take_batch(&mut loans.iter().cloned(), |loan| loan.blob.upload.blob_size() as u64);
         let mut vacancies = Vacancies::new();
         for loan in &loans {
             let places = self.with(|state| {
@@ -227,41 +238,39 @@ impl Space {
                     return Err(UNKNOWN_EPOCH);
                 }
                 let places = loan.places.iter().copied();
-                Ok(Vec::from_iter(places.filter(|it| state.is_shelf_in_use(vault, *it))))
+                Ok(Vec::from_iter(places.filter(|it| state.is_shelf_in_use(vault.id, *it))))
             })?;
             vacancies.entry(loan.blob).or_default().extend(places);
         }
-        let homes = self.reach.existing(&self.top().stratum.homes);
-        let is_out = |loan: &&Loan| !self.with(|it| it.authority.roster().is_in(loan.borrower));
-        let answers = loans.iter().filter(is_out).map(|loan| loan.answer);
-        let answers = answers.flat_map(|name| homes.iter().map(move |home| (*home, name)));
-        let answers = self.destroy(vault, answers.collect());
-        tokio::try_join!(biased; self.vacate(vault, vacancies), answers)?;
+        self.vacate(vault, vacancies).await?;
         self.reach.rare("loans were recalled");
         self.write_ledger(vault, loans.into_iter().map(|loan| (loan, state)).collect()).await
     }
 
-    /// Deletes what this lender last answered to the devices that have just gone, and what any
-    /// lender answered with these loans.
-    async fn delete_answers(&self, vault: &Kept, below: EpochId, loans: &[Loan]) -> Result<()> {
+    /// What this lender last answered to the devices that have just gone, and what any lender answered
+    /// with their loans.
+    fn answers_to_leavers(
+        &self,
+        vault: &Kept,
+        closed: &BTreeSet<EpochId>,
+    ) -> Result<BTreeSet<(StoreId, Name)>> {
         let (leavers, homes) = self.with(|state| {
-            let last = state.vaults.all[&vault.id].words().find(|it| it.lender == self.me);
-            let (chain, last) = (state.authority.roster(), last.map(|word| word.below));
-            let is_new = |id: &DeviceId| {
-                last.is_none_or(|last| chain.epochs_held_by(*id).any(|held| held == last))
-            };
-            let since = state.epochs.strata.range(last.unwrap_or(below).min(below)..);
+            let known = &state.vaults.all[&vault.id];
+            let last = known.words().find(|it| it.lender == self.me).map(|word| word.below);
+            let is_since = |epoch: &EpochId| known.predates(*epoch) && Some(*epoch) >= last;
+            let chain = state.authority.roster();
+            let is_new = |id: &DeviceId| chain.epochs_held_by(*id).any(|it| is_since(&it));
+            let since = state.epochs.strata.iter().filter(|(id, _)| is_since(id));
             let homes = BTreeSet::from_iter(since.flat_map(|(_, it)| it.homes.clone()));
             (Vec::from_iter(chain.revoked().filter(is_new)), Vec::from_iter(homes))
         });
         let own = leavers.into_iter().filter_map(|id| self.loan_places(id, self.me));
-        let names = own.map(|(_, answer)| answer.name).chain(loans.iter().map(|it| it.answer));
-        let homes = self.reach.existing(&homes);
-        let sites = names.flat_map(|name| homes.iter().map(move |home| (*home, name)));
-        let deletions = BTreeSet::from_iter(sites)
-            .into_iter()
-            .map(|(home, name)| self.reach.delete(home, name, Traffic::Move));
-        try_concurrently(BLOBS_AT_ONCE, deletions).await.map(drop)
+        let mut names = BTreeSet::from_iter(own.map(|(_, answer)| answer.name));
+        for state in [LoanState::Open, LoanState::Fetched] {
+            names.extend(self.burnt_loans(vault, closed, state)?.iter().map(|loan| loan.answer));
+        }
+        let homes = &self.reach.existing(&homes);
+        Ok(names.into_iter().flat_map(|name| homes.iter().map(move |home| (*home, name))).collect())
     }
 
     /// The next blobs after `moved_to` that lie on stores which `below` has left, or in a branch that
@@ -277,7 +286,7 @@ impl Space {
                 let (old, new) = (&state.epochs.strata[epoch], &state.epochs.strata[&below]);
                 let is_left = closed.contains(epoch) && must_leave(old, new);
                 (is_left || state.standing.shunned.contains(epoch))
-                    && state.is_shelf_in_use(vault, *epoch)
+                    && state.is_shelf_in_use(vault.id, *epoch)
             };
             BTreeSet::from_iter(state.epochs.strata.keys().copied().filter(is_wrong))
         });

@@ -274,7 +274,7 @@ impl Space {
                     plain = space.find_blob(row, *blob, Traffic::Move).await?.map(|it| it.1);
                 }
                 if plain.is_none() {
-                    let shelves = space.with(|state| state.shelves(&vault, row, *blob));
+                    let shelves = space.with(|state| state.shelves(vault.id, row, *blob));
                     plain = space.read_shelves(&vault, &shelves, &item, Traffic::Move).await?;
                 }
                 // One that is lost keeps its upload common, where a repair can find that out.
