@@ -40,6 +40,10 @@ impl Blobs {
         Ok(())
     }
 
+    pub(crate) fn whole(&self, blob: BlobId) -> Option<&Bytes> {
+        self.whole.get(&blob)
+    }
+
     /// Every known version that these blobs hold in full.
     pub(crate) fn documents(&self, loot: &Loot) -> Vec<Document> {
         let files = loot.files.iter().filter(|(_, (_, content))| !content.chunks.is_empty());

@@ -38,6 +38,7 @@ pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
         loot.learn_history(&history);
         newest.iter().for_each(|epoch| loot.learn_epoch(epoch));
     }
+    loot.loans.keys.extend(cranny_engine::vault_keys(&*db).ok()?);
     rows::<Enrolment>(&db, Table::Application).for_each(|papers| loot.learn_enrolment(&papers));
     rows::<Stratum>(&db, Table::Stratum).for_each(|stratum| loot.learn_stratum(&stratum));
     rows::<Invite>(&db, Table::Invite).for_each(|invite| loot.learn_invite(invite));

@@ -6,12 +6,14 @@
 //!
 //! A [`Loot`] holds what the thief knows, and grows each time [`crack`] runs. A fresh one stands for
 //! a stolen disk, which `cut off` must defeat. One that was cracked before the cut-off stands for
-//! live keys, which `done` must defeat.
+//! live keys, which `done` must defeat. A [`Borrower`] adds all that a space's lenders will give those.
 
+mod borrow;
 mod content;
 mod database;
 #[cfg(feature = "home")]
 mod home;
+mod loans;
 mod loot;
 mod report;
 mod scan;
@@ -19,6 +21,7 @@ mod targets;
 mod vandal;
 mod walk;
 
+pub use borrow::{Borrower, Takings};
 #[cfg(feature = "home")]
 pub use home::StolenHome;
 pub use loot::Loot;

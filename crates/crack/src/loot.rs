@@ -21,9 +21,12 @@ use cranny_format::{
     names::EpochKey,
     news::Digest,
     pickup::{Anchor, SealedTicket, Ticket},
+    vault::Statement,
 };
 use cranny_protocol::{letter::Records, proven::Proven};
 use serde::{Deserialize, Serialize};
+
+use crate::loans::Loans;
 
 /// Every key, name and credential that the thief has found.
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ pub struct Loot {
     pub(crate) files: BTreeMap<VersionRef, (DocPath, Content)>,
     /// The control objects that were served and opened, as stored.
     pub(crate) captured: BTreeSet<(Name, Bytes)>,
+    pub(crate) loans: Loans,
 }
 
 impl Loot {
@@ -94,6 +98,7 @@ impl Loot {
             titles: BTreeSet::new(),
             files: BTreeMap::new(),
             captured: BTreeSet::new(),
+            loans: Loans::default(),
             anchor,
         }
     }
@@ -126,11 +131,13 @@ impl Loot {
     /// Keeps every key and name, and throws the objects away, so that each counts as a gain again.
     pub fn discard_objects(&mut self) {
         self.captured.clear();
+        self.loans.fetched.clear();
     }
 
     pub(crate) fn learn_epoch(&mut self, epoch: &Epoch) {
         epoch.strata().for_each(|stratum| self.learn_stratum(stratum));
         self.learn_stores(&epoch.stores);
+        self.learn_lenders(epoch);
         self.learn_admins(&[&epoch.admins[..], &[epoch.settings.kit.0]].concat(), &BTreeMap::new());
         self.content_key = Some(epoch.settings.content_key.0.clone());
         epoch.roots.iter().for_each(|root| self.learn_enrolment(root));
@@ -214,7 +221,13 @@ impl Loot {
             _ if !fact.is_valid() => {}
             Fact::Version(version) => self.learn_version(version),
             Fact::Reserve { upload, blobs, .. } => self.learn_upload(*upload, *blobs),
-            Fact::Upload(upload) => self.learn_upload(upload.id, upload.blobs.len() as u32),
+            Fact::Upload(upload) => {
+                self.learn_upload(upload.id, upload.blobs.len() as u32);
+                self.learn_hashes(upload.id, &upload.blobs);
+            }
+            Fact::Vault(_, Statement::Vaulted(uploads)) => {
+                uploads.iter().for_each(|(upload, checks)| self.learn_hashes(*upload, checks));
+            }
             Fact::Enrol(enrolment) => self.learn_enrolment(enrolment),
             Fact::Share(shared) => self.learn_link(shared),
             Fact::Pickup { ticket, .. } => self.learn_sealed_ticket(author, ticket),

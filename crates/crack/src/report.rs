@@ -70,6 +70,10 @@ pub enum Kind {
     Blob,
     /// Part of a link to one document.
     Link,
+    /// A request to a lender, or its answer. They hold only receipts and the places of loans.
+    Loan,
+    /// A blob in a vault, at a place that a lender named.
+    Lent,
 }
 
 /// A version that the thief read in full.

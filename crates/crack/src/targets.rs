@@ -16,7 +16,7 @@ use cranny_format::{
 use crate::{Kind, Loot};
 
 /// How far past the last known log entry or grant to look, so that a short gap hides nothing.
-const LOOKAHEAD: u32 = 4;
+pub(crate) const LOOKAHEAD: u32 = 4;
 
 /// Up to this many stores, each is asked for every blob, so that a stray copy is found too. With
 /// more, that would take millions of requests, and only those where it can be placed are asked.
@@ -53,6 +53,13 @@ pub(crate) enum Target {
     Link(Place),
     /// With the stores that may hold it, if not all are to be asked.
     Blob(Place, BlobId, Option<Vec<StoreId>>),
+    /// The same for a place that a lender named.
+    Lent(Place, BlobId, Option<Vec<StoreId>>),
+    Ask(Place),
+    /// A lender's answer.
+    Loan(Place),
+    /// With its lender and position.
+    Ledger(Place, DeviceId, u64),
 }
 
 impl Target {
@@ -73,6 +80,10 @@ impl Target {
             | Self::Digest(place)
             | Self::Marker(place)
             | Self::Link(place)
+            | Self::Lent(place, ..)
+            | Self::Ask(place)
+            | Self::Loan(place)
+            | Self::Ledger(place, ..)
             | Self::Blob(place, ..) => place.name,
         }
     }
@@ -99,6 +110,9 @@ impl Target {
             Self::Link(_) => Kind::Link,
             Self::Marker(_) => Kind::Marker,
             Self::Blob(..) => Kind::Blob,
+            Self::Lent(..) => Kind::Lent,
+            Self::Ask(_) | Self::Loan(_) => Kind::Loan,
+            Self::Ledger(..) => Kind::Log,
         }
     }
 }
@@ -110,10 +124,16 @@ impl Loot {
         target: &'a Target,
     ) -> impl Iterator<Item = (usize, &'a StoreSpec)> {
         self.stores.iter().enumerate().filter(move |(_, store)| match target {
-            Target::Blob(.., sites) => sites.as_ref().is_none_or(|sites| sites.contains(&store.id)),
+            Target::Blob(.., sites) | Target::Lent(.., sites) => {
+                sites.as_ref().is_none_or(|sites| sites.contains(&store.id))
+            }
             Target::Marker(_) | Target::Link(_) => true,
             _ => self.homes.contains(&store.id),
         })
+    }
+
+    pub(crate) fn asks_all_stores(&self) -> bool {
+        self.stores.len() <= ASK_ALL_STORES_MAX
     }
 
     /// Everything but blobs.
@@ -135,6 +155,7 @@ impl Loot {
             targets.extend(link.link_key().places().map(Target::Link));
         }
         self.add_grants(&mut targets);
+        self.add_vault_records(&mut targets);
         for key in self.keys.values() {
             targets.extend(key.commits().map(Target::Commit));
             targets.push(Target::Marker(key.marker()));
@@ -170,7 +191,7 @@ impl Loot {
         let blobs = Vec::from_iter(blobs);
         self.keys.values().flat_map(move |key| {
             let stratum = self.strata.values().find(|stratum| stratum.key == *key);
-            let stratum = stratum.filter(|_| self.stores.len() > ASK_ALL_STORES_MAX);
+            let stratum = stratum.filter(|_| !self.asks_all_stores());
             blobs.clone().into_iter().map(move |blob| {
                 Target::Blob(key.blob(blob), blob, stratum.map(|it| Layout::new(it, blob).stores))
             })

@@ -51,6 +51,7 @@ pub async fn vandalise(loot: &Loot, connector: &dyn Connector, plan: Vandalism) 
     targets.retain(|target| plan.pickups || !matches!(target.kind(), Kind::Share | Kind::Notice));
     if plan.blobs {
         targets.extend(loot.blob_targets(loot.all_blobs()));
+        targets.extend(loot.vault_targets());
     }
     let mut blows = Vec::new();
     for target in &targets {

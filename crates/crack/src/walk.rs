@@ -112,6 +112,9 @@ impl Walk {
             Reach::Keys => loot.archive_blobs(),
             Reach::Everything => loot.all_blobs(),
         }));
+        if reach == Reach::Everything {
+            targets.extend(loot.vault_targets());
+        }
         let mut requests = Vec::new();
         for (index, target) in targets.iter().enumerate() {
             let name = target.name();
@@ -134,10 +137,10 @@ impl Walk {
             let kind = target.kind_of(&bytes);
             let opened = self.open(loot, target, bytes.clone()).is_ok();
             let object = (name, bytes);
-            let fresh = !self.had.contains(&object);
+            let fresh = !self.had.contains(&object) && !loot.loans.fetched.contains(&name);
             let store = loot.stores[at].url.as_str().into();
             self.report.served.push(Served { store, name, kind, opened, fresh });
-            if opened && !matches!(kind, Kind::Blob | Kind::Link) {
+            if opened && !matches!(kind, Kind::Blob | Kind::Lent | Kind::Link) {
                 loot.captured.insert(object);
             }
         }
@@ -212,7 +215,14 @@ impl Walk {
             Target::Log(place) => loot.learn_entry(&place.open::<LogEntry>(bytes)?),
             Target::Board(place) => loot.learn_digest(&place.open::<Board>(bytes)?.digest),
             Target::Digest(place) => loot.learn_digest(&place.open(bytes)?),
-            Target::Blob(place, blob, _) => self.blobs.open(place, *blob, bytes)?,
+            Target::Blob(place, blob, _) | Target::Lent(place, blob, _) => {
+                self.blobs.open(place, *blob, bytes)?;
+            }
+            Target::Ask(place) => loot.learn_ask(place.open(bytes)?),
+            Target::Loan(place) => drop(loot.learn_answer(place, bytes)?),
+            Target::Ledger(place, lender, position) => {
+                loot.learn_ledger(*lender, *position, place.open(bytes)?);
+            }
         }
         Ok(())
     }

@@ -60,6 +60,10 @@ pub(crate) struct History {
     pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.
     pub compactors: BTreeSet<DeviceId>,
+    /// Those that a user has set out to make lenders.
+    pub lenders: BTreeSet<DeviceId>,
+    /// Since when users have seen a vault with no lender.
+    pub lenderless_since: Option<Duration>,
     /// Whether a thief has signed an epoch, which may describe the stores falsely.
     pub has_forged_epochs: bool,
     /// How many thieves have tricks left to play.
@@ -114,6 +118,9 @@ pub(crate) struct Case {
     pub stolen_at: u64,
     pub cut_off_at: Option<Duration>,
     pub done_at: Option<Duration>,
+    pub moved_at: Option<Duration>,
+    /// The other stolen devices whose receipts its thief has.
+    pub partners: BTreeSet<DeviceId>,
     /// What a thief with its live keys knows.
     pub loot: Option<Loot>,
     /// The keys that the thief has enrolled, or tried to.
@@ -127,6 +134,8 @@ pub(crate) struct Strike {
     pub at: Duration,
     /// When its last blow must have shown, once that is known.
     pub shown_at: Option<Duration>,
+    /// Whether it only asks lenders, which excuses no harm.
+    pub only_borrows: bool,
 }
 
 impl History {
@@ -283,9 +292,10 @@ impl History {
         self.strikes.iter().any(|strike| strike.from == machine)
     }
 
-    /// The attacks that were made before `done`, and so are allowed to do harm.
+    /// The attacks that were made before `moved`, which is `done` where no vault is. They may do harm.
     pub fn harmful_strikes(&self) -> impl Iterator<Item = &Strike> {
-        let done_at = |strike: &Strike| self.cases[&strike.keys_of].done_at;
-        self.strikes.iter().filter(move |strike| done_at(strike).is_none_or(|at| strike.at < at))
+        let done_at = |strike: &Strike| self.cases[&strike.keys_of].moved_at;
+        let blows = self.strikes.iter().filter(|strike| !strike.only_borrows);
+        blows.filter(move |strike| done_at(strike).is_none_or(|at| strike.at < at))
     }
 }

@@ -2,6 +2,7 @@
 
 mod forger;
 pub(crate) mod history;
+mod lending;
 mod links;
 mod node;
 mod past;

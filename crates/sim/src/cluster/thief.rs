@@ -74,7 +74,13 @@ impl Node {
     pub(super) fn begin_strike(&self) -> Process {
         let process = self.world().add_machine().boot();
         let (from, keys_of, at) = (process.machine().id(), self.id(), self.world().now());
-        self.history().strikes.push(Strike { from, keys_of, at, shown_at: None });
+        self.history().strikes.push(Strike {
+            from,
+            keys_of,
+            at,
+            shown_at: None,
+            only_borrows: false,
+        });
         process
     }
 }

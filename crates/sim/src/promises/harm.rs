@@ -153,7 +153,10 @@ impl Harm {
     pub(super) fn unrecorded(&self, name: Name) -> Option<(Hidden, DeviceId)> {
         let entries = self.records.entries.iter().filter(|entry| entry.name == name);
         let entries: Vec<_> = entries.map(|entry| entry.own.hash).collect();
-        let is_named = |blob| self.records.rotations.iter().any(|it| it.blob(blob) == name);
+        let is_named = |blob| {
+            self.records.rotations.iter().any(|it| it.blob(blob) == name)
+                || self.records.in_vaults(blob).any(|(it, _)| it == name)
+        };
         let upload = self.uploads().find(|blob| is_named(*blob)).map(|blob| blob.upload);
         let names_it = |statement: &Statement| {
             let uploads =
@@ -224,7 +227,9 @@ impl Harm {
         let closings = self.closings();
         let spoiled = blobs.iter().find_map(|blob| {
             let (name, epoch) = self.last_place(*blob)?;
-            let touched = self.is_touched(name).then_some(ThiefTouched);
+            let in_vault = self.last_used(self.records.in_vaults(*blob)).map(|(name, _)| name);
+            let touched = [name].into_iter().chain(in_vault).any(|name| self.is_touched(name));
+            let touched = touched.then_some(ThiefTouched);
             touched.or_else(|| self.lost_epoch(epoch, &closings))
         });
         // A copy gives up its twin's reservations, and its view lets go of chunks that the twin reuses.
@@ -377,7 +382,10 @@ impl Harm {
 
     /// The name that a blob was last moved to.
     fn last_place(&self, blob: BlobId) -> Option<(Name, &Rotation)> {
-        let places = self.records.rotations.iter().map(|epoch| (epoch.blob(blob), epoch));
+        self.last_used(self.records.rotations.iter().map(|epoch| (epoch.blob(blob), epoch)))
+    }
+
+    fn last_used<T>(&self, places: impl Iterator<Item = (Name, T)>) -> Option<(Name, T)> {
         let used = places.filter_map(|place| Some((self.first_puts.get(&place.0)?, place)));
         used.max_by_key(|(at, _)| **at).map(|(_, place)| place)
     }

@@ -8,6 +8,7 @@ mod harm;
 mod leftovers;
 mod limits;
 pub(crate) mod links;
+mod loans;
 pub(crate) mod past;
 pub(crate) mod retention;
 pub(crate) mod revocation;

@@ -18,6 +18,7 @@ use super::{
     judge,
     leftovers::{Moment, excuse_for, tell_writes},
     limits::may_be_unenrolled,
+    loans,
 };
 use crate::{
     Exchange, Mark, Node, Verb, World,
@@ -33,18 +34,21 @@ pub(crate) fn check_reports(node: &Node, space: &Space) {
     let machine = node.machine().id();
     let open: Vec<_> = (node.history().cases.iter())
         .filter(|(_, case)| {
-            case.asked_at.is_some() && case.done_at.is_none() || case.askers.contains(&machine)
+            (case.asked_at.is_some() || case.done_at.is_some()) && case.moved_at.is_none()
+                || case.askers.contains(&machine)
         })
         .map(|(device, _)| *device)
         .collect();
     for device in open {
-        match space.revocation(device).map(|report| report.stage) {
-            Some(Stage::CutOff) => note_cut_off(node, device),
-            Some(Stage::Done) => {
+        match space.revocation(device).map(|report| (report.stage, report.is_moved)) {
+            Some((Stage::CutOff, _)) => note_cut_off(node, device),
+            Some((Stage::Done, is_moved)) => {
                 let asked = node.history().cases.entry(device).or_default().askers.remove(&machine);
-                note_done(node, device, asked);
+                if asked || is_moved || node.history().cases[&device].done_at.is_none() {
+                    note_done(node, device, asked, is_moved);
+                }
             }
-            Some(Stage::Pending) | None => {}
+            Some((Stage::Pending, _)) | None => {}
         }
     }
 }
@@ -59,8 +63,11 @@ fn note_cut_off(node: &Node, device: DeviceId) {
 }
 
 /// Only a device that was told since when the other is lost can answer for what a thief enrolled.
-fn note_done(node: &Node, device: DeviceId, with_accomplices: bool) {
+fn note_done(node: &Node, device: DeviceId, with_accomplices: bool, is_moved: bool) {
     note_cut_off(node, device);
+    if is_moved {
+        node.history().cases.entry(device).or_default().moved_at.get_or_insert(node.world().now());
+    }
     node.history().cases.entry(device).or_default().done_at.get_or_insert(node.world().now());
     let mut accomplices = node.history().accomplices(device);
     // One whose enrolment was erased is given no key that the thief lacks.
@@ -71,7 +78,7 @@ fn note_done(node: &Node, device: DeviceId, with_accomplices: bool) {
     });
     check_keys_open_nothing(node, device, Moment::Reported, with_accomplices);
     for accomplice in accomplices.into_iter().filter(|_| with_accomplices) {
-        note_done(node, accomplice, true);
+        note_done(node, accomplice, true, is_moved);
     }
 }
 
@@ -131,14 +138,17 @@ pub(super) fn check_keys_open_nothing(
     }
     // The logs and grants that are deleted by now named blobs and epochs that must be gone too.
     eavesdrop(node.world(), &mut loot, asked_at.unwrap_or_default());
+    loans::add_luck(node, &mut loot);
     // An object counts even if this thief has a copy already, as a slower one would not.
     loot.discard_objects();
     let report = crack_at_once(node.world(), &mut loot, None, Reach::Everything);
-    // Only its issuer can name a grant, a report or an answer to an invite, and it may be gone. These
+    // Only its issuer can name a grant, a report or an answer to an invite or ask, and it may be gone. These
     // hold nothing but keys, so they are judged by what the keys lead to.
-    let holds_only_keys =
-        |served: &&Served| matches!(served.kind, Kind::Grant | Kind::Entry | Kind::Report);
-    let gains: Vec<_> = report.gains().filter(|served| !holds_only_keys(served)).collect();
+    let holds_only_keys = |served: &&Served| {
+        matches!(served.kind, Kind::Grant | Kind::Entry | Kind::Report | Kind::Loan)
+    };
+    let may_keep = loans::may_keep(node, device, &loot);
+    let gains: Vec<_> = report.gains().filter(|it| !holds_only_keys(it) && !may_keep(it)).collect();
     for served in &gains {
         judge!(
             Revocation,

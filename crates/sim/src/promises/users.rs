@@ -61,9 +61,10 @@ impl Cluster {
         }
         let space = admin.try_space().ok_or("the admin has stopped")?;
         revocation::check_reports(admin, &space);
+        self.keep_a_lender(admin).await?;
         let devices = space.devices();
         for report in devices.iter().filter_map(|device| space.revocation(device.id)) {
-            if report.stage != Stage::Done {
+            if report.stage != Stage::Done || !report.is_moved {
                 return Err(format!("{admin} does not finish {report:?}"));
             }
         }
@@ -91,7 +92,7 @@ impl Cluster {
             }
             // It may hold an epoch that the admin has yet to hear of.
             let mut reports = status.revocations.iter().filter(|it| it.undecided.is_empty());
-            if let Some(report) = reports.find(|it| it.stage != Stage::Done) {
+            if let Some(report) = reports.find(|it| it.stage != Stage::Done || !it.is_moved) {
                 return Err(format!("{member} does not finish {report:?}"));
             }
         }
@@ -219,7 +220,9 @@ async fn recover_history(admin: &Node, members: &[Node]) -> cranny_engine::Resul
 
 /// Runs `check --repair` on an admin, as the manual says to after a store has lost its disk.
 pub(super) async fn sweep(members: &[Node]) -> bool {
-    let admin = members.iter().find(|node| node.space().status().role == Role::Admin);
+    // Only a lender can sweep a vault.
+    let lender = members.iter().find(|node| node.vault().after.is_some());
+    let admin = lender.or(members.iter().find(|node| node.space().status().role == Role::Admin));
     let admin = admin.expect("an admin is a member");
     let swept = admin.call(async |space| space.check(true).await).await.is_ok();
     let stalest = admin.world().stores().iter().map(|store| store.profile().staleness).max();

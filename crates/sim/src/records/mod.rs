@@ -14,7 +14,7 @@ use std::{
 
 use cranny_engine::VersionRef;
 use cranny_format::{
-    DeviceId, Hash, Name, Signed,
+    DeviceId, Hash, Name, Signed, VaultId,
     chain::Commit,
     code::Kit,
     document::{BlobId, UploadId},
@@ -27,6 +27,7 @@ use cranny_format::{
     names::EpochKey,
     news::{DIGEST_SLOTS, LANES},
     pickup::{Anchor, Share},
+    vault::{self, VaultKey},
 };
 pub use forge::Trick;
 pub(crate) use forge::{Forger, Forgery};
@@ -51,6 +52,8 @@ pub(crate) struct Records {
     pub rotations: Vec<Rotation>,
     /// In the order in which they were first put.
     pub entries: Vec<Entry>,
+    /// The key of each vault that any epoch names.
+    vaults: BTreeMap<VaultId, VaultKey>,
 }
 
 /// One epoch whose commit was sent.
@@ -137,6 +140,9 @@ impl Records {
         for (mark, Commit { epoch, .. }, number) in
             &(Reader { ledger, ignored: &BTreeSet::new() }).commits(sources, &keys)
         {
+            let deeds = epoch.lending.deeds.iter().filter_map(|it| it.unverified().ok());
+            let key = |vault| (vault, VaultKey::of(&sources.kit.secret, vault));
+            records.vaults.extend(deeds.map(|deed| key(deed.vault)));
             records.rotations.push(Rotation::of(epoch, *number, mark.request.from, &keys));
             for device in keys.keys() {
                 let log = reader.series(|at| epoch.stratum.key.log(*device, at));
@@ -151,6 +157,13 @@ impl Records {
     pub fn statements(&self) -> impl Iterator<Item = (&Entry, &Statement)> {
         self.entries.iter().flat_map(|entry| {
             entry.carried.iter().chain([&entry.own]).map(move |statement| (entry, statement))
+        })
+    }
+
+    /// Each name that a blob can have in a vault, with its epoch.
+    pub fn in_vaults(&self, blob: BlobId) -> impl Iterator<Item = (Name, &Rotation)> {
+        self.rotations.iter().flat_map(move |epoch| {
+            self.vaults.values().map(move |key| (key.blob(epoch.id, blob).name, epoch))
         })
     }
 
@@ -245,7 +258,7 @@ impl Rotation {
         let lanes = (0..LANES).flat_map(|lane| {
             (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
         });
-        let hints = [key.bell(), key.slow_flag(), key.spare_closing()];
+        let hints = [key.bell(), key.slow_flag(), key.knock(), key.spare_closing()];
         let mut places =
             [key.commit(), key.full_commit(), key.marker()].into_iter().chain(hints).chain(lanes);
         places.any(|place| place.name == name)
@@ -307,6 +320,10 @@ fn claims(fact: &Fact) -> Vec<Claim> {
         }
         Fact::Upload(it) => vec![Claim::Upload { upload: it.id, blobs: it.blobs.len() as u32 }],
         Fact::Copied { upload, .. } => vec![Claim::Upload { upload: *upload, blobs: 0 }],
+        Fact::Vault(_, vault::Statement::Shelving(spans)) => spans
+            .iter()
+            .map(|(upload, at)| Claim::Upload { upload: *upload, blobs: at.end })
+            .collect(),
         Fact::Release(upload) => vec![Claim::Release(*upload)],
         Fact::Freed { upload, .. } => vec![Claim::Free(*upload)],
         Fact::Drop { versions, .. } => {

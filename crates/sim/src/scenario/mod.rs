@@ -3,6 +3,7 @@
 mod errands;
 mod faults;
 mod forgery;
+mod lending;
 mod membership;
 mod plan;
 mod workload;
@@ -51,6 +52,8 @@ pub struct Summary {
 pub struct Options {
     /// What the run is up against, in place of [`Threat::of_seed`].
     pub threat: Option<Threat>,
+    /// Gives the space lenders, and a thief the wish to borrow.
+    pub lenders: bool,
     /// Draws more kinds of step into each run, and the uncommon ones more often.
     pub dense: bool,
     /// Prints each step and each uncommon path to standard error.
@@ -77,16 +80,26 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         let mut plan = Plan::draw(options.threat_of(seed), options.dense, &mut rng);
         plan.setup.narrate = options.narrate;
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
+        if options.lenders {
+            lending::draw_window(&mut plan.setup, &mut rng);
+        }
         let cluster = Cluster::create(&world, plan.setup.clone()).await;
         cluster.tell(format_args!("{plan}"));
         let _at_the_end = Finally(|| cluster.tell_records());
         let mut run = Run::new(cluster.clone(), plan, rng);
         run.populate().await;
+        if options.lenders {
+            run.open_vault(options.threat_of(seed)).await;
+        }
         run.play().await;
         cluster.tell(format_args!("healing"));
         run.await_forgers().await;
         cluster.await_clones().await;
-        cluster.settle().await;
+        let members = cluster.settle().await;
+        if options.lenders && !members.is_empty() && run.rng.random_ratio(1, 4) {
+            cluster.tell(format_args!("turning the vault off"));
+            cluster.turn_vault_off(&members).await;
+        }
         summarise(&cluster)
     })
 }
@@ -130,12 +143,12 @@ impl Run {
             }
         });
         futures::future::join_all(joins.collect::<Vec<_>>()).await;
-        for store in self.world.stores() {
-            store.tune(|profile| profile.failure_chance = self.plan.failure_chance);
-        }
     }
 
     async fn play(&mut self) {
+        for store in self.world.stores() {
+            store.tune(|profile| profile.failure_chance = self.plan.failure_chance);
+        }
         for _ in 0..self.plan.steps {
             let gap = self.plan.draw_gap(&mut self.rng);
             self.world.sleep(gap).await;
@@ -145,6 +158,7 @@ impl Run {
                 Step::Membership(change) => self.change_membership(change),
                 Step::Fault(fault) => self.inject(fault),
                 Step::Errand(errand) => self.run_errand(errand),
+                Step::Lending(step) => self.lend(step),
             };
             if let Some(detail) = done {
                 self.cluster.tell(format_args!("{step:?}: {detail}"));

@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{errands::Errand, faults::Fault, membership::Change, workload::Work};
+use super::{errands::Errand, faults::Fault, lending::Lending, membership::Change, workload::Work};
 use crate::{Setup, SimRng, StoreProfile, Threat};
 
 /// One thing that happens.
@@ -17,6 +17,7 @@ pub(super) enum Step {
     Membership(Change),
     Fault(Fault),
     Errand(Errand),
+    Lending(Lending),
 }
 
 /// Each kind of honest step, the share of seeds that have it, and its weight in those.
@@ -141,6 +142,16 @@ impl Plan {
             fragile_store: rng.random_range(0..stores),
             gap: millis(one_of(rng, &[300, 1000, 2000, 4000])),
         }
+    }
+
+    /// Switches on a subset of one more menu.
+    pub fn add_steps<'a>(
+        &mut self,
+        menu: impl Iterator<Item = &'a (Step, f64, u32)>,
+        rng: &mut SimRng,
+    ) {
+        let drawn = menu.filter(|(_, share, _)| rng.random_bool(*share));
+        self.menu.extend(drawn.map(|(step, _, weight)| (*step, *weight)));
     }
 
     pub fn draw_step(&self, rng: &mut SimRng) -> Step {

@@ -97,7 +97,7 @@ impl Run {
     }
 
     /// Draws a file. Some are empty, and some are alike, which makes twins.
-    fn draw_bytes(&mut self, large: bool) -> Vec<u8> {
+    pub(super) fn draw_bytes(&mut self, large: bool) -> Vec<u8> {
         let size = match self.rng.random_range(0..20) {
             _ if large => LARGE_BYTES,
             0 => return Vec::new(),

@@ -22,6 +22,7 @@ use cranny_format::{
     keys::DeviceKeys,
     manifest::{Chore, Fact, LogEntry, Manifest},
     names::EpochKey,
+    vault::{Act, Recall, Statement},
 };
 use cranny_protocol::proven::Proven;
 use mutate::{Mutator, Shape};
@@ -212,6 +213,9 @@ fn shape<T: DeserializeOwned>() -> Shape {
         trace::<Chore>,
         trace::<StoreState>,
         trace::<Change>,
+        trace::<Act>,
+        trace::<Recall>,
+        trace::<Statement>,
         trace::<Fact>,
     ];
     Shape::of::<T>(|tracer| enums.iter().for_each(|trace| trace(tracer)))
