@@ -54,7 +54,8 @@ impl FolderStatus {
 
     /// Whether something stays as it is until the user acts.
     pub fn needs_attention(&self) -> bool {
-        let passes = |reason| matches!(reason, WaitReason::Open | WaitReason::Merge);
+        let passes =
+            |reason| matches!(reason, WaitReason::Open | WaitReason::Merge | WaitReason::Lender);
         self.skips_documents() || self.waiting.iter().any(|one| !passes(one.reason))
     }
 
@@ -143,6 +144,8 @@ pub enum WaitReason {
     DeletionBrake,
     #[error("it is one of many files that were emptied or turned into noise at once")]
     OverwriteBrake,
+    #[error("it is in the vault, and waits for a lender to come online")]
+    Lender,
 }
 
 impl WaitReason {

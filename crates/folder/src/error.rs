@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use cranny_engine::DiskError;
 use cranny_format::DocPath;
 
-use crate::{Skipped, Waiting};
+use crate::{Skipped, WaitReason, Waiting};
 
 /// This crate's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -47,7 +47,11 @@ pub enum Error {
 impl Error {
     /// Whether trying again later can succeed with no action from the user.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Engine(error) if error.is_transient())
+        match self {
+            Self::Engine(error) => error.is_transient(),
+            Self::Waiting(waiting) => waiting.reason == WaitReason::Lender,
+            _ => false,
+        }
     }
 
     /// Whether the space has stopped on this device.

@@ -9,11 +9,11 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use cranny_engine::{Entry, Fetch, Revision, Source, VersionRef};
+use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Event, Folder, Result, SkipReason,
+    Error, Event, Folder, Result, SkipReason, WaitReason,
     disk::{Displaced, FileSource, Local, Staged, Stamp, Tree, Trouble},
     examine::{Case, ancestors},
     folder::Shared,
@@ -56,6 +56,11 @@ impl Incoming {
     /// The bytes to write.
     pub fn size(&self) -> u64 {
         self.download().and_then(|entry| entry.file).map_or(0, |file| file.size)
+    }
+
+    /// Whether its bytes must be borrowed. If the database fails, so does the fetch.
+    pub fn needs_loan(&self, shared: &Shared) -> bool {
+        self.download().is_some_and(|entry| shared.space.needs_loan(entry.version) == Ok(true))
     }
 
     fn download(&self) -> Option<&Entry> {
@@ -117,6 +122,10 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                 }
                 (Ok(()), _) => items.push((change, Some(staged))),
                 (Err(_), Some(trouble)) => report.troubles.push((path, trouble)),
+                // This is no outage: saves, and files that need no lender, go on.
+                (Err(error), _) if error == Obstacle::NoLender.error() => {
+                    report.troubles.push((path, WaitReason::Lender.into()));
+                }
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
                     report.fail([path], error.into());
                 }

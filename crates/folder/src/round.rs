@@ -234,7 +234,11 @@ impl Round<'_> {
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         let pulls = pair_up(pulls);
-        for (changes, bytes) in group_binding(pulls, Incoming::size, |one| is_bound(&one.case)) {
+        // What may wait for a lender has jobs of its own, so that it holds up no recent file.
+        let (lent, common): (Vec<_>, _) =
+            pulls.into_iter().partition(|one| !is_bound(&one.case) && one.needs_loan(self.shared));
+        let group = |pulls| group_binding(pulls, Incoming::size, |one| is_bound(&one.case));
+        for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             let loans = changes.iter().map(|change| change.loan.clone()).collect();
             self.hand_over(Work::Pull(changes), paths, loans, bytes);

@@ -33,6 +33,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "bad_copies": found.bad_copies,
             "repaired": found.repaired,
             "unchecked": found.unchecked,
+            "in_vault": found.in_vault,
             "damaged": damaged,
         }),
         format!(
@@ -42,6 +43,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             found.repaired
         ),
     );
+    if found.in_vault > 0 {
+        let objects = words::count(found.in_vault, "object");
+        cx.explain(format!("Not checked: {objects} in the vault. Run this on a lender for those."));
+    }
     damaged.iter().for_each(|path| cx.explain(format!("Damaged: {}", words::safe(path))));
     let failure = if !damaged.is_empty() {
         Failure::error(format!(

@@ -50,7 +50,8 @@ fn list(cx: &Context, session: &Session) {
         roster.iter().map(|device| words::device(device).chars().count()).max().unwrap_or(0);
     let namesakes = cranny_device::namesakes(&roster);
     for device in &roster {
-        let stage = device.revoked.then(|| session.space.revocation(device.id).map(|r| r.stage));
+        let revocation = device.revoked.then(|| session.space.revocation(device.id)).flatten();
+        let stage = device.revoked.then(|| revocation.as_ref().map(|it| it.stage));
         let (state, in_words) = match stage {
             None => ("active", "active"),
             Some(Some(Stage::Pending)) => ("pending", "revoking"),
@@ -75,6 +76,7 @@ fn list(cx: &Context, session: &Session) {
                 "id": device.id.to_string(),
                 "role": role,
                 "state": state,
+                "moved": revocation.map(|it| it.is_moved),
                 "this_device": this_device,
                 "invited_by": device.sponsor.map(|sponsor| sponsor.to_string()),
                 "enrolled_at": device.enrolled_at,

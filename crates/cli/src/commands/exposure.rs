@@ -1,8 +1,8 @@
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Session, Target};
-use cranny_engine::DeviceInfo;
+use cranny_engine::{DeviceInfo, Lent};
 use cranny_folder::{Exposure, Fate, Suspects, Tampered};
 use futures::future::join_all;
 use serde_json::json;
@@ -97,6 +97,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let roster = session.space.devices();
         let enrolled: Vec<_> =
             exposure.enrolled.iter().map(|id| words::device_in(&roster, *id)).collect();
+        let mut loans = Some(Vec::new());
+        for id in exposure.enrolled.iter().chain([&device.id]) {
+            let more = cx.retry(|| session.space.lent_to(*id)).await?;
+            loans = loans.zip(more).map(|(all, more)| all.into_iter().chain(more).collect());
+        }
+        let loan = |it: &Lent| json!({"path": it.path, "at": it.at, "fetched": it.is_fetched});
         let changes = exposure.changed.iter().map(|one| {
             let Tampered { before, after, claimed_at, seen_at, fate } = one;
             json!({"before": before, "after": after, "claimed_at": claimed_at, "seen_at": seen_at, "fate": fate_words(*fate).0})
@@ -107,6 +113,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "followed": Vec::from_iter(exposure.followed.iter().map(|path| path.as_ref().map_or("", |path| path.as_str()))),
             "could_hold": Vec::from_iter(exposure.could_hold.iter().map(|(path, _)| path)),
             "within_reach": exposure.within_reach,
+            "lent": loans.as_ref().map(|all| Vec::from_iter(all.iter().map(loan))),
             "limits": LIMITS,
             "enrolled": enrolled,
             "changed": Vec::from_iter(changes),
@@ -114,6 +121,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let mut lines =
             vec![format!("{} in {}", words::device(&device), words::path(session.root()))];
         lines.extend(held(&exposure, args.list));
+        match &loans {
+            Some(loans) => lines.extend(lent(loans, args.list)),
+            None if session.space.status().vault.lenders.is_empty() => {}
+            None => {
+                lines.push("  Run this on a lender to see which older files it was lent.".into())
+            }
+        }
         lines.extend(
             enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
         );
@@ -185,6 +199,20 @@ fn held(exposure: &Exposure, list: bool) -> Vec<String> {
         "  It had the names of {}, and its keys opened them all.",
         words::count(exposure.within_reach, "file")
     ));
+    lines
+}
+
+/// What the lenders' records show, which no thief can add to or erase.
+fn lent(loans: &[Lent], list: bool) -> Vec<String> {
+    let files = words::count(BTreeSet::from_iter(loans.iter().map(|it| &it.path)).len(), "file");
+    let shown = loans.len().min(if list { usize::MAX } else { NAMED_MAX });
+    let mut lines = vec![format!("  From the vault it was lent {files}, and could open no other.")];
+    lines.extend(loans[..shown].iter().map(|Lent { path, at, is_fetched, .. }| {
+        let fate = if *is_fetched { "fetched" } else { "perhaps fetched" };
+        format!("    {}  {} ({fate})", words::moment(*at), words::safe(path))
+    }));
+    let more = loans.len() - shown;
+    lines.extend((more > 0).then(|| format!("    ...and {more} more. --list names them.")));
     lines
 }
 

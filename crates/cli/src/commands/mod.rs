@@ -93,6 +93,7 @@ mod history;
 mod init;
 mod invite;
 mod join;
+mod lender;
 mod limit;
 mod lock;
 mod ls;
@@ -149,6 +150,7 @@ commands! {
         Lock => lock, Keyless;
         Unlock => unlock, Keyless;
         Store => store, Resumable;
+        Lender => lender, Resumable;
         Limit => limit, Once;
         Compact => compact, Resumable;
         Check => check, Resumable;

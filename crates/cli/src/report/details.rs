@@ -1,7 +1,7 @@
 //! What lies behind the verdict on an open space.
 
 use cranny_device::Session;
-use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status};
+use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status, VaultStatus};
 use cranny_folder::{Conflict, ConflictKind, FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath, enrolment::Role};
 use serde_json::{Value, json};
@@ -69,6 +69,7 @@ impl Details {
             json!({
                 "device": name(revocation.device),
                 "state": words::stage(revocation.stage),
+                "moved": revocation.is_moved,
                 "waiting_for": revocation.waiting_for.as_ref().map(ToString::to_string),
             })
         });
@@ -101,6 +102,10 @@ impl Details {
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
+    }
+
+    pub fn vault(&self) -> (&VaultStatus, &[DeviceInfo]) {
+        (&self.space.vault, &self.roster)
     }
 
     /// Each conflict, with the name of the device that wrote the copy.
@@ -180,9 +185,12 @@ impl Details {
         })));
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
         let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
-        lines.extend(few(
-            done.map(|r| format!("Revoked {}: done.", words::device_in(roster, r.device)))
-        ));
+        lines.extend(few(done.map(|r| {
+            let rest =
+                if r.is_moved { "" } else { " A lender has yet to move what it had fetched." };
+            format!("Revoked {}: done.{rest}", words::device_in(roster, r.device))
+        })));
+        lines.extend(super::vault::lines(&space.vault, roster, space.role));
         lines.extend(held_garbage(roster, held.as_deref().unwrap_or_default()));
         lines
     }

@@ -3,6 +3,7 @@
 mod details;
 mod notices;
 mod requests;
+pub mod vault;
 
 use std::{fmt::Write, path::PathBuf};
 
@@ -125,6 +126,7 @@ impl Report {
     /// For scripts.
     pub fn json(&self) -> Value {
         let mut line = self.open.as_ref().map_or_else(Details::unknown, Details::json);
+        vault::add_fields(&mut line, self.open.as_ref().map(Details::vault));
         line["folder"] = json!(self.folder.to_string_lossy());
         line["state"] = json!(self.state);
         line["queued"] = json!(self.queued);

@@ -42,6 +42,8 @@ struct Known {
 pub struct Standing {
     pub folder: String,
     pub stage: Stage,
+    /// Whether lenders have nothing left to move, if there are any.
+    pub is_moved: bool,
     pub waiting_for: Option<String>,
     /// What keeps failing, such as a store.
     pub hindrance: Option<String>,
@@ -143,6 +145,7 @@ impl<'a> Job<'a> {
         let mut standing = Standing {
             folder: words::path(self.slot.folder()),
             stage: Stage::Pending,
+            is_moved: false,
             waiting_for: Some("the stores to answer".to_owned()),
             hindrance: None,
             bytes_left: None,
@@ -179,6 +182,7 @@ impl Standing {
         let revocations = known.targets.iter().map(|id| session.space.revocation(*id));
         let Some(revocations) = revocations.collect::<Option<Vec<_>>>() else { return };
         let status = session.space.status();
+        self.is_moved = revocations.iter().all(|revocation| revocation.is_moved);
         // Until the roster has caught up, the device may have a later enrolment that is still in.
         if let Some(slowest) = revocations.iter().min_by_key(|revocation| revocation.stage)
             && (known.complete || slowest.stage == Stage::Pending)

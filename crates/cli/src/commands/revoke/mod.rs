@@ -2,6 +2,7 @@
 //! ([`job`]), and says how far it is ([`watch`]).
 
 mod job;
+mod moved;
 mod plan;
 mod watch;
 
@@ -23,7 +24,9 @@ use crate::{
 ///
 /// It prints each state as it becomes true. Pending: nothing holds yet. Cut off: the device, and any
 /// copy of its disk, can fetch nothing more. Done: nor can someone who took its keys while it was
-/// running. If this command is stopped, `cranny run` or `cranny sync` carries on.
+/// running. In a space with lenders, those keys may still fetch older files that the device had
+/// fetched already, until it is moved. If this command is stopped, `cranny run` or `cranny sync`
+/// carries on.
 #[derive(clap::Args)]
 pub struct Args {
     /// A device's name, MEMBER/DEVICE, or an id from `cranny devices`
@@ -65,12 +68,13 @@ fn as_since(when: When) -> u64 {
 enum Until {
     CutOff,
     Done,
+    Moved,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let goal = match args.until {
         Until::CutOff => Stage::CutOff,
-        Until::Done => Stage::Done,
+        Until::Done | Until::Moved => Stage::Done,
     };
     let plan = plan::make(&args, cx).await?;
     for request in &plan.requests {
@@ -80,7 +84,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         );
         cx.device().remember(request).map_err(|error| Failure::from(error).hint(unrecorded))?;
     }
-    let outcome = watch::until(goal, &plan, cx).await;
+    let mut outcome = watch::until(goal, &plan, cx).await;
+    if outcome.is_ok() && matches!(args.until, Until::Moved) {
+        outcome = moved::wait(&plan, cx).await;
+    }
     for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
         session.folder.note_finished_revocations()?;
         if session.signpost_owed()?.is_some() {

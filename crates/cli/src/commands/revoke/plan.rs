@@ -39,6 +39,13 @@ pub struct Leaver {
     pub let_in_by: Option<String>,
 }
 
+impl Plan {
+    /// Whom the user named.
+    pub fn who(&self) -> String {
+        words::safe(Vec::from_iter(self.requests.iter().map(|it| &it.label[..])).join(", "))
+    }
+}
+
 impl Leaver {
     /// These devices, and then those that go with them.
     pub fn all(session: &Session, lost: &[DeviceInfo], since: Option<u64>) -> Vec<Self> {

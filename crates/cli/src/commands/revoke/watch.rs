@@ -32,7 +32,7 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// With no `--timeout`, how long to stay while nothing advances for any other reason, such as no
 /// admin being online. It outlasts the fixed waits of a space with very stale stores.
-const STALL_PATIENCE: Duration = Duration::from_secs(600);
+pub const STALL_PATIENCE: Duration = Duration::from_secs(600);
 
 /// A failure that passes sooner than this is not worth a line.
 const HICCUP: Duration = Duration::from_secs(3);
@@ -49,8 +49,7 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
         };
         futures::future::join(join_all(jobs.iter().map(|job| job.work(plan, cx))), untie).await.1
     };
-    let who =
-        words::safe(plan.requests.iter().map(|r| &r.label[..]).collect::<Vec<_>>().join(", "));
+    let who = plan.who();
     announce(Stage::Pending, &who, &standings(&jobs), &plan.known, cx);
     let reached = tokio::select! {
         never = work => never,
@@ -153,6 +152,10 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx
         Stage::CutOff => format!(
             "cut off: {who} can fetch nothing more, and nor can a copy of its disk.\n  \
              Someone who took its keys while it was running still could, until this is done."
+        ),
+        Stage::Done if spaces.iter().any(|space| !space.is_moved) => format!(
+            "done: no key that {who} ever held opens anything that it had not fetched already.\n  \
+             A lender now moves the older files that it had fetched. They are still on its disk."
         ),
         Stage::Done => format!(
             "done: no key that {who} ever held opens anything in {}.\n  \

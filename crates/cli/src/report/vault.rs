@@ -1,0 +1,66 @@
+//! What is said of a space's lenders and vault.
+
+use cranny_engine::{DeviceInfo, VaultStatus};
+use cranny_format::enrolment::Role;
+use serde_json::{Value, json};
+
+use crate::words;
+
+/// From this size on, moving everything takes minutes on a fast link and hours on a slow one.
+const SUGGESTED_FROM_BYTES: u64 = 50_000_000_000;
+
+/// Adds the vault's fields to a line for scripts. They are null or empty if the space is not open.
+pub fn add_fields(line: &mut Value, known: Option<(&VaultStatus, &[DeviceInfo])>) {
+    let vault = known.map(|(vault, _)| vault);
+    line["common_bytes"] = json!(vault.map(|it| it.common_bytes));
+    line["vaulted_bytes"] = json!(vault.map(|it| it.vaulted_bytes));
+    line["lenders"] = json!(known.map_or_else(Vec::new, |(vault, roster)| names(vault, roster)));
+    line["vaults_after_s"] = json!(vault.and_then(|it| it.after).map(|it| it.as_secs_f64()));
+    line["vault_is_emptying"] = json!(vault.map(|it| it.is_emptying));
+}
+
+/// What a person with this role should know of it.
+pub fn lines(vault: &VaultStatus, roster: &[DeviceInfo], role: Role) -> Vec<String> {
+    let (vaulted, common) = (words::size(vault.vaulted_bytes), words::size(vault.common_bytes));
+    let lenders = names(vault, roster).join(" or ");
+    let mut lines = Vec::new();
+    if vault.is_emptying {
+        lines.push(format!(
+            "A vault is being emptied, and {vaulted} is in it. That needs `cranny run` on a device \
+             that lent from it. If none is left, an admin must run `cranny lender on` with the \
+             recovery kit."
+        ));
+    }
+    if !vault.lenders.is_empty() {
+        lines.push(format!(
+            "Vault: {vaulted} of older files, which are fetched only while {lenders} is running. \
+             A revocation moves the other {common}."
+        ));
+    } else if role == Role::Admin && vault.common_bytes >= SUGGESTED_FROM_BYTES {
+        lines.push(format!(
+            "Each revocation moves all {common} of this space. With an admin's device that is \
+             always on, it need not: see `cranny help lender`."
+        ));
+    }
+    lines
+}
+
+fn names(vault: &VaultStatus, roster: &[DeviceInfo]) -> Vec<String> {
+    vault.lenders.iter().map(|id| words::device_in(roster, *id)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lender_is_suggested_only_to_an_admin_of_a_large_space() {
+        let suggests = |common_bytes, role| {
+            let vault = VaultStatus { common_bytes, ..VaultStatus::default() };
+            lines(&vault, &[], role).concat().contains("cranny help lender")
+        };
+        assert!(suggests(SUGGESTED_FROM_BYTES, Role::Admin));
+        assert!(!suggests(SUGGESTED_FROM_BYTES - 1, Role::Admin));
+        assert!(!suggests(SUGGESTED_FROM_BYTES, Role::Writer));
+    }
+}
