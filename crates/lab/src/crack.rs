@@ -6,10 +6,14 @@ use std::{
     io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use cranny_crack::{Damage, Loot, Reach, Report, StolenHome, Vandalism, vandalise};
+use cranny_crack::{
+    Borrower, Damage, Kind, Loot, Reach, Report, StolenHome, Takings, Vandalism, vandalise,
+};
+use cranny_device::SystemRuntime;
 use cranny_format::{decode, encode};
 use cranny_store::Connector;
 use serde_json::{Value, json};
@@ -34,6 +38,10 @@ pub struct Args {
     /// Fetch no document's content
     #[arg(long)]
     keys_only: bool,
+    /// Then borrow and fetch from the lenders for up to this long, and at last take all that they
+    /// will lend without a true receipt
+    #[arg(long, value_name = "T", value_parser = humantime::parse_duration)]
+    borrow: Option<Duration>,
     /// Then delete, overwrite and replay the names found. This destroys data in the stores
     #[arg(long)]
     vandal: bool,
@@ -52,22 +60,38 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut loot = args.keys.as_deref().map(load_keys).transpose()?.unwrap_or_default();
     let reach = if args.keys_only { Reach::Keys } else { Reach::Everything };
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-    let (reports, damage) = runtime.block_on(async {
+    let (reports, loans, damage) = runtime.block_on(async {
         let connector = Connector::new();
         let reports = home.crack(&mut loot, &connector, reach).await;
+        let mut loans = Vec::new();
+        for (loot, time) in loot.iter_mut().zip(args.borrow.iter().cycle()) {
+            loans.push(borrow(loot, &connector, *time, args.seed).await);
+        }
         let plan =
             Vandalism { seed: args.seed, share: args.vandal_share, blobs: true, pickups: true };
         let mut damage = Vec::new();
         for loot in loot.iter().filter(|_| args.vandal) {
             damage.push(vandalise(loot, &connector, plan).await);
         }
-        (reports, damage)
+        (reports, loans, damage)
     });
     if let Some(path) = &args.save_keys {
         save_keys(path, &loot).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    println!("{}", summary(&reports, &damage));
+    println!("{}", summary(&reports, &loans, &damage));
     Ok(ExitCode::SUCCESS)
+}
+
+async fn borrow(loot: &mut Loot, connector: &Connector, time: Duration, seed: u64) -> Takings {
+    let (runtime, began) = (SystemRuntime::new(), Instant::now());
+    let mut borrower = Borrower::new(connector, &runtime, seed);
+    loop {
+        let (before, is_early) = (borrower.takings.lent, began.elapsed() < time);
+        borrower.round(loot, if is_early { 1.0 } else { 0.0 }).await;
+        if borrower.takings.lent == before {
+            return borrower.takings;
+        }
+    }
 }
 
 fn load_keys(path: &Path) -> Result<Vec<Loot>> {
@@ -84,7 +108,7 @@ fn save_keys(path: &Path, loot: &[Loot]) -> Result<()> {
     Ok(())
 }
 
-fn summary(reports: &[Report], damage: &[Damage]) -> Value {
+fn summary(reports: &[Report], loans: &[Takings], damage: &[Damage]) -> Value {
     let sum = |count: fn(&Report) -> u64| reports.iter().map(count).sum::<u64>();
     let mut gains_by_kind = BTreeMap::new();
     for gain in reports.iter().flat_map(Report::gains) {
@@ -105,6 +129,8 @@ fn summary(reports: &[Report], damage: &[Damage]) -> Value {
         "served": sum(|report| report.served.len() as u64),
         "gains": sum(|report| report.gains().count() as u64),
         "gains_by_kind": gains_by_kind,
+        "served_again": sum(|it| it.served.iter().filter(|it| it.kind == Kind::Lent && !it.fresh).count() as u64),
+        "loans": loans,
         "documents": documents.collect::<Vec<_>>(),
         "damage": damage,
     })

@@ -109,6 +109,12 @@ pub enum Fact {
     Placed { device: DeviceNo, path: DocPath, content: Id },
     /// A device said how far a revocation had come.
     Told { by: DeviceNo, device: DeviceNo, stage: Stage },
+    /// A device said that a revocation which is done has left the thief nothing to fetch again.
+    Moved { by: DeviceNo, device: DeviceNo },
+    /// A user set out to make this device a lender.
+    Lends { device: DeviceNo },
+    /// A user waited this long for a file that the device neither held nor followed.
+    Waited { device: DeviceNo, wait: Micros },
     /// A device reported an error, or stopped by itself.
     Failed { device: DeviceNo, error: String },
     /// A device finished a compaction.
@@ -185,6 +191,10 @@ pub enum Errand {
     Remove(StoreNo),
     /// A store is declared destroyed.
     Destroy(StoreNo),
+    /// A device becomes a lender.
+    Lend(DeviceNo),
+    /// It gives that up.
+    Resign(DeviceNo),
 }
 
 /// How far a revocation has come, beyond `pending`.

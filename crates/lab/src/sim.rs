@@ -21,6 +21,9 @@ pub struct Args {
     /// Draws more kinds of fault into each run, and more of each. A seed then means another run.
     #[arg(long)]
     dense: bool,
+    /// Gives each space lenders and a vault, and lets its thieves borrow.
+    #[arg(long)]
+    lenders: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -36,8 +39,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each failure is printed once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let options =
-        Options { threat: args.against, dense: args.dense, narrate: args.narrate, adapt: None };
+    let Args { dense, lenders, narrate, .. } = args;
+    let options = Options { threat: args.against, dense, lenders, narrate, adapt: None };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
         println!("seed {seed} ({}): {why}", options.threat_of(seed));
@@ -47,8 +50,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(seed) = first_failure {
         let against = args.against.map(|threat| format!(" --against {threat}")).unwrap_or_default();
         let dense = if args.dense { " --dense" } else { "" };
+        let lenders = if args.lenders { " --lenders" } else { "" };
         eprintln!(
-            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense} --narrate`."
+            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders} --narrate`."
         );
     }
     println!("{}", report(&totals, began));

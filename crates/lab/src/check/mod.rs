@@ -8,6 +8,7 @@ mod errands;
 mod files;
 mod history;
 mod links;
+mod loans;
 mod report;
 mod revocations;
 mod sightings;
@@ -73,6 +74,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     states::check(entries, &timeline, &history, &mut report);
     chunks::check(entries, &timeline, &history, &mut report);
     revocations::check(entries, &timeline, &mut report);
+    loans::measure(entries, &timeline, &mut report);
     links::check(entries, &timeline, &history, &mut report);
     errands::check(entries, &timeline, &mut report);
     count_costs(entries, &timeline, &mut report);

@@ -63,6 +63,8 @@ pub struct Report {
     pub done_s: Spread,
     pub saved_s: Spread,
     pub placed_s: Spread,
+    pub opened_s: Spread,
+    pub moved_s: Spread,
     pub devices: u32,
     pub sightings: u64,
     pub arrivals: u64,

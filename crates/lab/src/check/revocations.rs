@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use super::{
     Breach, Report, SEEN_WITHIN,
     copies::{Copies, Put},
+    loans::Loans,
     report::Waits,
     timeline::Timeline,
 };
@@ -30,6 +31,7 @@ struct Case {
     asked: HashMap<Id, Micros>,
     /// The blobs that it had put or been served.
     content: HashSet<Id>,
+    loans: Loans,
 }
 
 pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
@@ -39,6 +41,11 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
     let mut counted = BTreeSet::new();
     for &Entry { t, ref fact } in entries {
         copies.follow(t, fact);
+        if let Fact::Served { who, name, .. } = *fact
+            && let Some(case) = cases.get_mut(&who.device()).filter(|it| it.done >= Some(t))
+        {
+            case.loans.had.insert(name);
+        }
         match *fact {
             Fact::Served { store, who, name, content } => {
                 let Some(case) = cases.get_mut(&who.device()) else { continue };
@@ -69,6 +76,9 @@ pub(super) fn check(entries: &[Entry], timeline: &Timeline, report: &mut Report)
                 judge_haul(t, haul, &cases[&haul.who.device()], &copies, timeline, report)
             }
             Fact::Told { device, stage: Stage::Done, .. } if cases[&device].done == Some(t) => {
+                check_deleted(t, device, &cases[&device], &copies, timeline, report);
+            }
+            Fact::Moved { device, .. } if cases[&device].loans.moved == Some(t) => {
                 check_deleted(t, device, &cases[&device], &copies, timeline, report);
             }
             Fact::Ended if t == timeline.end => {
@@ -114,7 +124,11 @@ fn judge_haul(
         taken.outcome == Outcome::New
             && !taken.is_harmless()
             && !case.is_orphan(taken, copies, timeline)
+            && !case.loans.may_keep(began, taken)
     };
+    // Such a run's documents come from blobs that are judged one by one.
+    let has_loans = haul.objects.iter().any(|taken| case.loans.may_keep(began, taken));
+    let documents = if has_loans { 0 } else { documents };
     let gains = haul.objects.iter().filter(is_gain).count();
     // The run cannot tell which objects a backup brought back, so then only the logs judge.
     if (pickup_opened || gains > 0 || documents > 0) && !timeline.unswept.overlap(began, t) {
@@ -125,7 +139,8 @@ fn judge_haul(
     }
 }
 
-/// From `done` on, no store holds a blob that the device has put or been served.
+/// From `done` on, no store holds a blob that the device has put or been served. One that a lender put
+/// may stay until `moved`.
 fn check_deleted(
     t: Micros,
     device: DeviceNo,
@@ -139,6 +154,7 @@ fn check_deleted(
         let left = copies
             .held(name)
             .filter(|(store, _)| !copies.awaits_sweep(*store, name, t, timeline))
+            .filter(|(_, copy)| !case.loans.may_lie(t, copy.by))
             .find(|(_, copy)| copy.by != Some(device) || Some(copy.at) <= case.cut_off);
         if let Some((store, _)) = left {
             report.breach(Breach::FalseDone, || {
@@ -185,6 +201,7 @@ fn cases(entries: &[Entry], timeline: &Timeline) -> BTreeMap<DeviceNo, Case> {
             _ => {}
         }
     }
+    cases.iter_mut().for_each(|(device, case)| case.loans = Loans::of(*device, entries));
     cases
 }
 
@@ -292,7 +309,9 @@ impl Case {
     fn judge_served(&self, t: Micros, who: Who, name: Id) -> Option<Breach> {
         let excused = match who {
             Who::Device(_) => self.asked.get(&name).is_some_and(|at| Some(*at) <= self.cut_off),
-            Who::Disk(_) | Who::Keys(_) => self.taken(t, who, name).is_some_and(Taken::may_stay),
+            Who::Disk(_) | Who::Keys(_) => self.taken(t, who, name).is_some_and(|it| {
+                it.may_stay() || matches!(who, Who::Keys(_)) && self.loans.may_keep(t, it)
+            }),
         };
         self.bars(t, who).filter(|_| !excused && !self.pickup.contains(&name))
     }
@@ -300,9 +319,10 @@ impl Case {
 
 impl Taken {
     /// A notice says only that some device is revoked. A share opens only with its own device's
-    /// file, and the run says whether there were enough of those.
+    /// file, and the run says whether there were enough of those. An ask and its answer hold no
+    /// content, and the places that they name are judged.
     fn is_harmless(&self) -> bool {
-        matches!(self.kind, Kind::Notice | Kind::Share)
+        matches!(self.kind, Kind::Notice | Kind::Share | Kind::Loan)
     }
 
     /// Whether `done` may leave this object. Only its issuer can name a grant, and a spent invite

@@ -537,6 +537,35 @@ fn damaged_file_is_missing() {
     with_the_program().add(55, damaged).shows(&[Breach::MissingChunks]);
 }
 
+/// Device 0 lends, and device 3 has fetched a blob that stays until it is moved at 45 s.
+fn with_a_lender() -> Story {
+    let mut story = honest();
+    story.add(0, Fact::Lends { device: 0 }).clear(30);
+    story.add(44, Fact::Deleted { store: 0, name: BLOB }).add(45, Fact::Moved { by: 0, device: 3 });
+    story
+}
+
+/// Has the thief of device 3 open a blob of this kind.
+fn fetch_again(story: &mut Story, second: i64, name: Id, kind: Kind) -> &mut Story {
+    let haul = haul(Who::Keys(3), second, &[Taken { name, kind, outcome: Outcome::New }]);
+    story.add(second, served(Who::Keys(3), name)).add(second, Fact::Cracked(Box::new(haul)))
+}
+
+#[test]
+fn done_leaves_a_borrower_only_what_it_had_and_moved_nothing() {
+    fetch_again(&mut with_a_lender(), 42, BLOB, Kind::Lent).shows(&[]);
+    for (second, name, kind) in
+        [(42, LOG, Kind::Lent), (42, BLOB, Kind::Blob), (46, BLOB, Kind::Lent)]
+    {
+        fetch_again(&mut with_a_lender(), second, name, kind).shows(&[Breach::FalseDone]);
+    }
+    with_a_lender().clear(44).shows(&[Breach::FalseDone]);
+    with_a_lender().clear(45).shows(&[Breach::Stuck]);
+    // A lender had the keys to everything, and a space with none keeps the stricter rule.
+    with_a_lender().add(0, Fact::Lends { device: 3 }).shows(&[Breach::FalseDone]);
+    with_a_lender().remove(0, |it| matches!(it, Fact::Lends { .. })).shows(&[Breach::FalseDone]);
+}
+
 #[test]
 fn cut_off_that_takes_over_30_s_is_stuck() {
     let mut story = honest();

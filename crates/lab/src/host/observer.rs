@@ -33,6 +33,8 @@ pub(super) struct Observer {
     saved: u32,
     /// The revocations to watch, with the last stage recorded.
     watched: BTreeMap<DeviceNo, (Option<DeviceId>, Option<Stage>)>,
+    /// Those that were recorded as moved.
+    moved: BTreeSet<DeviceNo>,
     pickup: Vec<record::Id>,
 }
 
@@ -52,6 +54,7 @@ impl Observer {
             written: BTreeSet::new(),
             saved: 0,
             watched,
+            moved: BTreeSet::new(),
             pickup: Vec::new(),
         };
         // A kill can fall between a manifest's commit and its record.
@@ -136,7 +139,8 @@ impl Observer {
         let (host, space) = (&self.host, &self.session.space);
         for (&device, (id, recorded)) in &mut self.watched {
             *id = id.or_else(|| host.id(space, device));
-            let stage = match id.and_then(|id| space.revocation(id)).map(|state| state.stage) {
+            let state = id.and_then(|id| space.revocation(id));
+            let stage = match state.as_ref().map(|state| state.stage) {
                 Some(cranny_engine::Stage::CutOff) => Stage::CutOff,
                 Some(cranny_engine::Stage::Done) => Stage::Done,
                 _ => continue,
@@ -144,6 +148,10 @@ impl Observer {
             if recorded.replace(stage) != Some(stage) {
                 host.record.add(Fact::Told { by: self.device, device, stage });
                 host.say(&Output::Note(Note::Told { device, stage }));
+            }
+            if state.is_some_and(|state| state.is_moved) && self.moved.insert(device) {
+                host.record.add(Fact::Moved { by: self.device, device });
+                host.say(&Output::Note(Note::Moved { device }));
             }
         }
         if host.config.targets.contains(&self.device) {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use cranny_format::{DocId, DocPath, enrolment::Role, epoch::StoreState};
@@ -39,7 +40,7 @@ pub struct Call {
     pub request: Request,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Opens the device's home and runs its spaces.
     Start {
@@ -70,6 +71,15 @@ pub enum Request {
         url: String,
         state: StoreState,
     },
+    /// As `cranny lender on`.
+    Lend {
+        kit: String,
+        after: Duration,
+    },
+    /// As `cranny lender off`.
+    Resign,
+    /// Answers once a lender has done all that is due.
+    TendVault,
     /// Has one more device join, which never runs.
     JoinAbsent {
         invite: String,
@@ -143,6 +153,9 @@ pub enum Note {
     Told {
         device: DeviceNo,
         stage: Stage,
+    },
+    Moved {
+        device: DeviceNo,
     },
 }
 

@@ -191,6 +191,17 @@ impl Tenant {
                 let is_used = space.status().stores.iter().any(|store| store.url == url);
                 ensure!(is_used == (state == StoreState::Active), "the change is unfinished");
             }
+            Request::Lend { kit, after } => {
+                let kit: Kit = kit.parse()?;
+                retry(async || Ok(space.start_lending(&kit, after).await?)).await?;
+            }
+            Request::Resign => {
+                if space.status().vault.lenders.contains(&space.device()) {
+                    space.stop_lending().await?;
+                }
+                space.tend_vault().await?;
+            }
+            Request::TendVault => retry(async || Ok(space.tend_vault().await?)).await?,
             Request::Share(path) => {
                 let version = space.entry(&path)?.context("there is no such file")?.version;
                 let link = space.share(version.doc).await?;

@@ -77,7 +77,7 @@ impl Player {
     }
 
     /// Records the start and the outcome of some work, and gives whether it succeeded.
-    async fn run_errand(
+    pub async fn run_errand(
         &self,
         by: DeviceNo,
         errand: Errand,

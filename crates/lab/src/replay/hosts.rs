@@ -1,7 +1,7 @@
 //! The replay's end of a [`crate::host`] process.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs,
     path::{Path, PathBuf},
     sync::{
@@ -36,6 +36,8 @@ pub(super) struct Notes {
     /// Each device's last manifest with versions, among those written and among those saved.
     pub chains: BTreeMap<DeviceNo, (u32, u32)>,
     pub stages: BTreeMap<DeviceNo, Stage>,
+    /// The revoked devices that are said to be moved.
+    pub moved: BTreeSet<DeviceNo>,
     /// Why a host ended without being killed.
     pub crash: Option<String>,
     /// Whether the trace's last event has been issued.
@@ -137,6 +139,7 @@ impl Notes {
                 self.chains.insert(device, (written, saved));
                 false
             }
+            Note::Moved { device } => self.moved.insert(device),
             Note::Told { device, stage } => {
                 let highest = self.stages.entry(device).or_insert(stage);
                 *highest = stage.max(*highest);

@@ -4,6 +4,7 @@ mod changes;
 mod enrol;
 mod gate;
 mod hosts;
+mod lenders;
 mod links;
 mod outages;
 mod play;
@@ -278,6 +279,14 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
         finish(&player.errands).await?;
         settle("loaded").await?;
     }
+    if !rig.trace.setup.lenders.is_empty() {
+        if rig.options.share.is_first() {
+            say("Filling the vault");
+            player.fill_vault().await?;
+        }
+        rig.meeting.exchange("vault", ()).await?;
+        settle("vaulted").await?;
+    }
     Ok(player)
 }
 
@@ -311,7 +320,10 @@ async fn inspect(player: &Player) -> Result<()> {
         .buffer_unordered(INSPECTED_MAX)
         .try_collect::<()>()
         .await?;
-    let auditor = rig.devices().find(|device| rig.is_in_service(*device));
+    // A borrower's audit proves the most, but the real program's lenders have stopped by now.
+    let lenders = rig.trace.lenders();
+    let able = rig.devices().filter(|device| rig.is_in_service(*device));
+    let auditor = able.min_by_key(|device| lenders.contains(device) != ran_program);
     if let Some(device) = auditor.filter(|_| rig.options.share.is_first()) {
         join_all([ask(device, Request::List), ask(device, Request::Audit)]).await;
     }

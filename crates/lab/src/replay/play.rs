@@ -107,6 +107,8 @@ impl Player {
             Op::Repair { by } => self.spawn(self.clone().repair(by)),
             Op::Join { by, device } => self.join(by, device).await?,
             Op::Recover { device } => self.recover(device).await?,
+            Op::Lend { device } => self.lend(device).await?,
+            Op::Resign { device } => self.resign(device).await,
             Op::StoreAdd { by, store } => _ = self.set_store(by, store, StoreState::Active).await,
             Op::StoreRemove { by, store, seconds } => self.remove_store(by, store, seconds).await?,
             Op::StoreDestroyed { by, store } => {
@@ -181,7 +183,12 @@ impl Player {
         let can_fetch = !rig.has(Fault::Offline(device)) && !rig.has(Fault::Paused(device));
         if can_fetch && !user.has(path) {
             // If this fails, a write makes a new file and anything else is a miss.
-            _ = timeout(FETCH_PATIENCE, rig.call::<()>(device, Request::Get(path.clone()))).await;
+            let began = record::now();
+            let got =
+                timeout(FETCH_PATIENCE, rig.call::<()>(device, Request::Get(path.clone()))).await;
+            if !matches!(got, Ok(Err(_))) && !rig.trace.setup.follows(device, path) {
+                rig.record.add(Fact::Waited { device, wait: record::now() - began });
+            }
         }
         let (paths, op, path) = (user::paths(op), op.clone(), path.clone());
         let _hands = rig.sights[&device].lock().await;

@@ -120,6 +120,10 @@ impl Rig {
         if let Some(device) = pending {
             return Ok(Some(format!("the revocation of device {device} is not done")));
         }
+        let unmoved = revoked.keys().find(|device| !notes.moved.contains(device));
+        if let Some(device) = unmoved.filter(|_| !self.trace.lenders().is_empty()) {
+            return Ok(Some(format!("the revocation of device {device} is not moved")));
+        }
         // A manifest that was never acknowledged may still have reached some readers.
         let in_doubt = notes.chains.iter().any(|(device, (written, saved))| {
             saved < written && !self.is_in_service(*device) && !revoked.contains_key(device)

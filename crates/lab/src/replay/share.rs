@@ -68,7 +68,7 @@ impl Share {
     /// one to themselves, as the crackers take most of it.
     pub(super) fn owners(self, trace: &Trace) -> Vec<Vec<DeviceNo>> {
         let involved = trace.revocations().flat_map(<[_; 2]>::from).chain([trace.setup.founder()]);
-        let involved: BTreeSet<_> = involved.collect();
+        let involved: BTreeSet<_> = involved.chain(trace.lenders()).collect();
         let (mut first, mut rest): (Vec<_>, Vec<_>) = (trace.setup.owners().into_iter())
             .partition(|devices| devices.iter().any(|device| involved.contains(device)));
         let each = if self.count > FEW { 0 } else { (first.len() + rest.len()) / self.count };

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use cranny_crack::{Loot, Reach, Report, StolenHome};
-use tokio::time::timeout;
+use cranny_crack::{Borrower, Loot, Reach, Report, StolenHome};
+use cranny_device::SystemRuntime;
+use tokio::time::{sleep, timeout};
 
 use super::{hosts::Notes, rig::Rig};
 use crate::{
@@ -21,6 +22,9 @@ const OVERHEARD_DEVICES_MAX: u32 = 32;
 
 /// The pause between those readings. Old logs outlast it, since they stay through the drain.
 const OVERHEAR_PAUSE: Duration = Duration::from_secs(6);
+
+/// The share of its loans that a thief fetches. It forges receipts for the rest.
+const FETCHED_SHARE: f64 = 0.5;
 
 /// Takes live keys from the copy at once. Then it tries the bare copy after `cut off`, and the keys
 /// after `done` and again at the end, when any late put has landed.
@@ -53,6 +57,13 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
     let with_keys = async {
         let (who, mut keys) = (Who::Keys(device), Vec::new());
         crack(who, &mut keys, Reach::Keys).await;
+        let has_lenders = !rig.trace.lenders().is_empty();
+        if let Some(loot) = keys.first_mut().filter(|_| has_lenders) {
+            tokio::select! {
+                () = borrow(who, loot) => {}
+                is_reached = reached(&rig, device, Stage::CutOff) => drop(is_reached?),
+            }
+        }
         while overhears
             && timeout(OVERHEAR_PAUSE, reached(&rig, device, Stage::Done)).await.is_err()
         {
@@ -62,12 +73,28 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
             // The short run comes first, since the long one may not get through its names.
             crack(who, &mut keys, Reach::Keys).await;
             crack(who, &mut keys, Reach::Everything).await;
+            let is_over = |notes: &Notes| notes.moved.contains(&device) || notes.ended.is_some();
+            if has_lenders {
+                rig.notes.subscribe().wait_for(is_over).await?;
+                crack(who, &mut keys, Reach::Everything).await;
+            }
             rig.notes.subscribe().wait_for(|notes| notes.ended.is_some()).await?;
             crack(who, &mut keys, Reach::Keys).await;
         }
         Ok(())
     };
     tokio::try_join!(with_disk, with_keys).map(drop)
+}
+
+/// Keeps asking the lenders for all that it lacks.
+async fn borrow(who: Who, loot: &mut Loot) {
+    let connector = cranny_store::Connector::new().labelled(who.label());
+    let runtime = SystemRuntime::new();
+    let mut borrower = Borrower::new(&connector, &runtime, who.device().into());
+    loop {
+        borrower.round(loot, FETCHED_SHARE).await;
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Waits for a stage to be claimed, and gives false if the replay ends first.

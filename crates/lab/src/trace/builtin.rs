@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 
 use super::{
-    DeviceNo, Op, Trace, changes,
+    DeviceNo, Op, Trace, changes, lenders,
     load::{Builder, Shape, archived},
     storm, troubles, upkeep,
 };
@@ -61,6 +61,10 @@ pub enum Name {
     SameFiles,
     /// Every device but one is away half of the time, through three revocations.
     ComeAndGo,
+    /// Two lenders fail in turn while thieves borrow, and then one of them is stolen.
+    LenderFaults,
+    /// The only lender is stolen, the kit gets the vault back, and then it is turned off.
+    LostLender,
     /// 2,000 devices, 500 of them writing, and five revocations.
     Storm,
     /// The storm, with a home store killed.
@@ -101,6 +105,12 @@ pub struct Scale {
     /// Saves a second, over all writers.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// How many of the first admins vault what is loaded, and lend it.
+    #[arg(long, default_value_t = 0)]
+    pub lenders: u32,
+    /// Reads a second of documents that were loaded, over all devices.
+    #[arg(long, default_value_t = 0.0)]
+    pub reads: f64,
     /// How long the trace lasts.
     #[arg(long)]
     pub seconds: Option<f64>,
@@ -182,6 +192,8 @@ impl Name {
                 (Shape { latency_ms: [150.0, 1500.0], ..FEW }, 4, troubles::same_files)
             }
             Self::ComeAndGo => (TROUBLED, 8, troubles::come_and_go),
+            Self::LenderFaults => (Shape { seconds: 260.0, ..SMALL }, 8, lenders::lender_faults),
+            Self::LostLender => (TROUBLED, 6, lenders::lost_lender),
             Self::Storm => (storm::SHAPE, 14, storm::five_revocations),
             Self::StormHomeStore => (storm::SHAPE, 14, storm::home_store_killed),
             Self::StormRelays => (storm::SHAPE, 14, storm::relays_killed),
@@ -194,11 +206,16 @@ impl Name {
         ensure!(shape.devices >= devices_min, "this trace needs {devices_min} devices or more");
         ensure!(shape.stores > 0, "a trace needs a store");
         ensure!((1.0..=86_400.0).contains(&shape.seconds), "a trace lasts from a second to a day");
-        ensure!((0.0..=RATE_MAX).contains(&shape.rate), "the rate must be from 0 to {RATE_MAX}");
+        for rate in [shape.rate, scale.reads] {
+            ensure!((0.0..=RATE_MAX).contains(&rate), "a rate must be from 0 to {RATE_MAX}");
+        }
+        ensure!(scale.lenders <= shape.admins, "this trace has {} admins", shape.admins);
         let mut builder = Builder::new(shape, seed);
         builder.setup.absent = scale.absent;
+        builder.setup.lenders = (0..scale.lenders).collect();
         builder.add_saves();
         add_faults(&mut builder);
+        lenders::add_reads(&mut builder, scale.reads);
         builder.finish()
     }
 }

@@ -69,6 +69,10 @@ pub enum Op {
     Join { by: DeviceNo, device: DeviceNo },
     /// Has a spare device enter with the recovery kit.
     Recover { device: DeviceNo },
+    /// Has an admin run `lender on`.
+    Lend { device: DeviceNo },
+    /// Has it run `lender off`.
+    Resign { device: DeviceNo },
     /// Has `by` run `store add` for a spare store.
     StoreAdd { by: DeviceNo, store: StoreNo },
     /// Has `by` run `store remove`. The store is switched off `seconds` after that succeeds, and
@@ -170,6 +174,8 @@ impl Op {
             | Self::Unshare { device, .. }
             | Self::Join { device, .. }
             | Self::Recover { device }
+            | Self::Lend { device }
+            | Self::Resign { device }
             | Self::StoreAdd { by: device, .. }
             | Self::StoreRemove { by: device, .. }
             | Self::StoreDestroyed { by: device, .. }

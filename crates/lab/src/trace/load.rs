@@ -97,6 +97,11 @@ impl Builder {
         path(format!("desk/{}/{number}.doc", self.desk_of(device)))
     }
 
+    /// How many documents the archive starts with.
+    pub fn archived_documents(&self) -> u32 {
+        self.shape.documents.saturating_sub(self.desks() * DESK_DOCUMENTS)
+    }
+
     /// Has `device` replace or create a desk-sized file.
     pub fn write(&mut self, t: f64, device: DeviceNo, path: DocPath) {
         let (size, seed) = (self.rng.random_range(DESK_BYTES), self.seed());
@@ -170,7 +175,7 @@ impl Builder {
                 bytes += DESK_BYTES.start.midpoint(DESK_BYTES.end);
             }
         }
-        let count = self.shape.documents.saturating_sub(self.desks() * DESK_DOCUMENTS);
+        let count = self.archived_documents();
         let bytes = (self.shape.megabytes * 1_000_000).saturating_sub(bytes);
         // Sizes are spread evenly over three orders of magnitude.
         let weights: Vec<f64> = (0..count).map(|_| 1000_f64.powf(self.rng.random())).collect();

@@ -3,6 +3,7 @@
 mod builtin;
 mod changes;
 mod event;
+mod lenders;
 mod load;
 mod storm;
 mod troubles;
@@ -35,6 +36,9 @@ pub const HOMES: u32 = 3;
 /// The read lease of a trace that sets none.
 const LEASE: Duration = Duration::from_secs(2);
 
+/// The age from which the lenders of a trace vault, if it sets none.
+const VAULT_AFTER_S: f64 = 3600.0;
+
 /// The longest time that a trace may name, in seconds. It keeps every time a valid `Duration`.
 const SECONDS_MAX: f64 = 1e7;
 
@@ -65,6 +69,12 @@ pub struct Setup {
     pub members: Vec<Vec<DeviceNo>>,
     /// The admins. The first makes the space; without any, device 0 does.
     pub admins: Vec<DeviceNo>,
+    /// The admins that vault all that is loaded before the clock starts, and lend it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lenders: Vec<DeviceNo>,
+    /// The age from which they vault later writes, if not an hour.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vault_after_s: Option<f64>,
     /// The median and 99th percentile of the stores' latency.
     pub latency_ms: [f64; 2],
     /// How old a store's answer may be.
@@ -159,6 +169,12 @@ impl Trace {
         })
     }
 
+    /// The devices that lend at any time.
+    pub fn lenders(&self) -> BTreeSet<DeviceNo> {
+        let later = self.events.iter().filter(|event| matches!(event.op, Op::Lend { .. }));
+        later.filter_map(|event| event.op.device()).chain(self.setup.lenders.clone()).collect()
+    }
+
     /// The devices that get revoked.
     pub fn targets(&self) -> BTreeSet<DeviceNo> {
         self.revocations().map(|(_, target)| target).collect()
@@ -174,6 +190,11 @@ impl Setup {
     /// The read lease.
     pub fn lease(&self) -> Duration {
         self.lease_s.map_or(LEASE, Duration::from_secs_f64)
+    }
+
+    /// The age from which lenders vault, in seconds.
+    pub fn vault_after_s(&self) -> f64 {
+        self.vault_after_s.unwrap_or(VAULT_AFTER_S)
     }
 
     /// The stores that the space starts with.
@@ -223,6 +244,10 @@ impl Setup {
         for &device in self.members.iter().flatten().chain([&self.founder()]) {
             ensure!(device < self.first_devices(), "device {device} is not there from the start");
         }
+        for &device in &self.lenders {
+            let is_first_admin = self.is_admin(device) && device < self.first_devices();
+            ensure!(is_first_admin, "the lender {device} must be an admin from the start");
+        }
         let mut owned = BTreeSet::new();
         for &device in self.members.iter().flatten() {
             ensure!(owned.insert(device), "device {device} is listed under two members");
@@ -237,7 +262,7 @@ impl Setup {
         let [median, tail] = self.latency_ms;
         ensure!(median <= tail, "latency_ms is the median and then the 99th percentile");
         let lease = self.lease_s.unwrap_or_default();
-        [median, tail, self.stale_s, self.history_s, self.warm_up_s, lease]
+        [median, tail, self.stale_s, self.history_s, self.warm_up_s, lease, self.vault_after_s()]
             .into_iter()
             .try_for_each(check_seconds)
     }

@@ -60,6 +60,13 @@ impl Rig {
                 };
                 run(&[&["store"], verb, &[FOLDER, &url, PATIENT]].concat()).await?;
             }
+            Request::Lend { kit, after } => {
+                fs::write(self.disk(device).0.join("kit"), kit)?;
+                let after = time("after", after.as_secs_f64());
+                run(&["lender", "on", FOLDER, "--kit-file=kit", &after, PATIENT]).await?;
+            }
+            Request::Resign => _ = run(&["lender", "off", FOLDER, PATIENT]).await?,
+            Request::TendVault => _ = run(&["sync", PATIENT]).await?,
             // A followed file has to come by itself.
             Request::Get(path) if self.trace.setup.follows(device, &path) => {}
             Request::Get(path) => _ = run(&["get", &place(&path), BRIEF]).await?,
@@ -134,9 +141,11 @@ impl Rig {
                     rig.record.add_at(asked, Fact::Revoking { by, device });
                     _ = taken.send(());
                 }
-                rig.told(by, device, &line["state"]);
+                rig.told(by, device, line);
             };
-            let args = ["--json", "revoke", &device_name(device), "--since=now", PATIENT];
+            let until =
+                if rig.trace.lenders().is_empty() { "--until=done" } else { "--until=moved" };
+            let args = ["--json", "revoke", &device_name(device), "--since=now", until, PATIENT];
             rig.beside(&daemon, &args, each_line).await
         });
         if is_taken.await.is_err() {

@@ -83,15 +83,19 @@ impl Rig {
     }
 
     /// Records that a device has said how far a revocation has come.
-    pub(super) fn told(&self, by: DeviceNo, device: DeviceNo, state: &Value) {
-        let stage = match state.as_str() {
+    pub(super) fn told(&self, by: DeviceNo, device: DeviceNo, line: &Value) {
+        let stage = match line["state"].as_str() {
             Some("cut-off") => Stage::CutOff,
-            Some("done" | "revoked") => Stage::Done,
+            Some("done" | "moved" | "revoked") => Stage::Done,
             _ => return,
         };
         if self.notes.borrow().stages.get(&device) < Some(&stage) {
             self.record.add(Fact::Told { by, device, stage });
             self.notes.send_if_modified(|notes| notes.add(Note::Told { device, stage }));
+        }
+        let is_moved = line["state"] == "moved" || line["moved"] == true;
+        if is_moved && self.notes.send_if_modified(|notes| notes.add(Note::Moved { device })) {
+            self.record.add(Fact::Moved { by, device });
         }
     }
 
@@ -142,7 +146,7 @@ impl Rig {
         for revocation in line["revocations"].as_array().into_iter().flatten() {
             let name = revocation["device"].as_str().and_then(|name| name.rsplit('/').next());
             if let Some(device) = name.and_then(device_number) {
-                self.told(by, device, &revocation["state"]);
+                self.told(by, device, revocation);
             }
         }
         // The trace's user means every deletion, however many.
@@ -155,12 +159,12 @@ impl Rig {
     /// `status` drops another device's revocation once it is done, so an admin looks it up.
     async fn ask_devices(&self, daemon: &Daemon) -> Result<()> {
         let mut open: Vec<_> = self.revoked.lock().keys().copied().collect();
-        open.retain(|device| self.notes.borrow().stages.get(device) != Some(&Stage::Done));
+        open.retain(|device| !self.notes.borrow().moved.contains(device));
         if self.trace.setup.is_admin(daemon.device) && !open.is_empty() {
             for line in self.for_script(daemon, &["devices", LIMIT]).await?.lines {
                 let device = line["device"].as_str().and_then(device_number);
                 if let Some(device) = device.filter(|device| open.contains(device)) {
-                    self.told(daemon.device, device, &line["state"]);
+                    self.told(daemon.device, device, &line);
                 }
             }
         }
