@@ -133,7 +133,6 @@ impl Loot {
         for (key, (lender, length)) in
             vaults.values().flat_map(|it| lenders.iter().map(move |l| (it, l)))
         {
-            targets.push(Target::Marker(key.marker(*lender)));
             let entry = |position| Target::Ledger(key.ledger(*lender, position), *lender, position);
             targets.extend((0..length + u64::from(LOOKAHEAD)).map(entry));
         }

@@ -179,11 +179,13 @@ impl VaultKey {
     pub fn ledger(&self, lender: DeviceId, position: u64) -> Place {
         Place::derive(&self.0, "ledger", &(lender, position))
     }
+}
 
-    /// A count that a lender raises on every store with each deletion. It shows a store that was
-    /// wiped or restored.
-    pub fn marker(&self, lender: DeviceId) -> Place {
-        Place::derive(&self.0, "vault marker", &lender)
+impl DeviceKeys {
+    /// A count that a lender raises on every store as it changes a vault. It shows a store that was
+    /// wiped or restored, so no other lender's thief may be able to name it.
+    pub fn vault_marker(&self, vault: VaultId) -> Place {
+        Place::derive(self.root(), "vault marker", &vault)
     }
 }
 

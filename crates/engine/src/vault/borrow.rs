@@ -316,6 +316,9 @@ impl Space {
         while self.now() < deadline {
             let lease = self.hold_epoch().await?;
             let homes = &lease.epoch.stratum.homes;
+            if self.with(|state| state.standing.revoked.contains(&lender)) {
+                break;
+            }
             if asked_in.replace(lease.epoch.id()) != Some(lease.epoch.id()) {
                 let sealed = question.seal(ask, &mut self.rng());
                 self.reach.put_quorum(&self.cover(&lease), homes, question.name, sealed).await?;

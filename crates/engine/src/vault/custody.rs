@@ -80,7 +80,9 @@ pub(crate) struct Held {
     pub key: VaultKey,
     /// How many entries of each lender's ledger this disk has.
     pub lengths: BTreeMap<DeviceId, u64>,
-    /// How many of those each home store is known to have been given.
+    /// How far each was found to go when it was to be deleted.
+    pub walked: BTreeMap<DeviceId, u64>,
+    /// How many entries each home store is known to have been given.
     pub spread: BTreeMap<(DeviceId, StoreId), u64>,
     /// The count in this lender's marker on each store.
     pub marks: BTreeMap<StoreId, u64>,
@@ -94,8 +96,8 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn new(key: VaultKey) -> Self {
-        let (lengths, spread, marks, restored, depleted, emptied_to) = Default::default();
-        Self { key, lengths, spread, marks, restored, depleted, emptied_to }
+        let (lengths, walked, spread, marks, restored, depleted, emptied_to) = Default::default();
+        Self { key, lengths, walked, spread, marks, restored, depleted, emptied_to }
     }
 }
 

@@ -36,6 +36,8 @@ impl Space {
         self.settle().await?;
         let rows = self.next_rows(vault, self.held(vault.id, |held| held.emptied_to))?;
         let Some(last) = rows.last().map(|row| row.id) else {
+            let homes = self.with(|state| state.ledger_stores(vault.id));
+            self.destroy_ledgers(vault, &self.reach.existing(&homes)).await?;
             self.inspect_markers(vault, self.top().stratum.stores.clone()).await?;
             self.give_word(vault, self.top().id(), Recall::Emptied).await?;
             if self.held(vault.id, |held| held.restored.is_empty()) {

@@ -4,7 +4,10 @@
 //! Entries are put once, in order, and every lender keeps them all. The first is empty, and a store
 //! gets it last when it is refilled. So a store that has the first has lost none.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::Range,
+};
 
 use cranny_format::{
     DeviceId, StoreId, VaultId,
@@ -12,16 +15,21 @@ use cranny_format::{
     vault::{LedgerEntry, Loan, LoanState},
 };
 
-use super::custody::{Kept, Part};
+use super::{
+    custody::{Kept, Part},
+    places::KEYS_CHANGED,
+};
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
-    reach::{Cover, Need},
+    reach::Need,
     state::State,
     tables::{self, Key, KeyPart},
     tasks::try_concurrently,
 };
 
 const ENTRIES_AT_ONCE: u64 = 64;
+/// A thief must not keep a lender walking along a ledger.
+const UNREAD_ENTRIES_MAX: u64 = 1 << 20;
 
 pub(super) const STATES: [LoanState; 4] =
     [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
@@ -65,10 +73,11 @@ impl Space {
     /// Puts the first entry of this device's ledger.
     pub(super) async fn begin_ledger(&self, vault: &Kept) -> Result<()> {
         // One that an earlier appointment began must not pass for whole on a store that has lost it.
-        let is_begun = |state: &State| {
-            state.vaults.all.get(&vault.id).is_some_and(|it| it.was_appointed(self.me))
+        let needs_none = |state: &State| {
+            let known = state.vaults.all.get(&vault.id);
+            known.is_some_and(|it| it.was_appointed(self.me) || !state.is_vault_open(vault.id))
         };
-        if self.with(is_begun) {
+        if self.with(needs_none) {
             return Ok(());
         }
         self.put_entry(vault, (self.me, 0), &self.top().stratum.homes, None).await
@@ -214,6 +223,36 @@ impl Space {
         Ok(())
     }
 
+    /// Deletes every ledger from these stores. They tell who has read what.
+    pub(super) async fn destroy_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
+        let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
+        let mut sites = BTreeSet::new();
+        for lender in lenders {
+            let name = |position| vault.key.ledger(lender, position).name;
+            let at = |positions: Range<u64>| {
+                positions.flat_map(move |it| stores.iter().map(move |store| (*store, name(it))))
+            };
+            // A thief can leave gaps. The end is kept, since an interrupted deletion hides it.
+            let (known, mut end) = (self.ledger_length(vault, lender), 0);
+            while end < known + UNREAD_ENTRIES_MAX {
+                let looks = at(end.max(known)..end.max(known) + ENTRIES_AT_ONCE);
+                let looks = looks.map(|(store, name)| self.reach.holds(store, name, Traffic::Move));
+                if !try_concurrently(ENTRIES_AT_ONCE as usize, looks).await?.contains(&true) {
+                    break;
+                }
+                end = end.max(known) + ENTRIES_AT_ONCE;
+            }
+            let end = end.max(known);
+            self.edit_held(vault.id, |held| {
+                held.spread.retain(|(_, home), _| !stores.contains(home));
+                held.walked.entry(lender).and_modify(|it| *it = end.max(*it)).or_insert(end);
+            })?;
+            let walked = self.held(vault.id, |held| held.walked[&lender]);
+            sites.extend(at(0..walked));
+        }
+        self.destroy(vault, sites).await
+    }
+
     fn ledger_length(&self, vault: &Kept, lender: DeviceId) -> u64 {
         self.held(vault.id, |held| held.lengths.get(&lender).copied().unwrap_or(0))
     }
@@ -230,7 +269,17 @@ impl Space {
         let place = vault.key.ledger(lender, position);
         let (sealed, needed) =
             (place.seal(&entry, &mut self.rng()), needed.unwrap_or(write_quorum(stores.len())));
-        self.reach.put_until(&Cover::READ_LEASE, stores, place.name, sealed, needed).await.map(drop)
+        // Once a vault is closed, or a store has stopped being a home, the ledgers there are deleted.
+        let lease = self.hold_epoch().await?;
+        let is_closed =
+            |it: &State| it.vaults.all.contains_key(&vault.id) && !it.is_vault_open(vault.id);
+        if self.with(is_closed) || stores.iter().any(|it| !lease.epoch.stratum.homes.contains(it)) {
+            return Err(KEYS_CHANGED);
+        }
+        self.reach
+            .put_until(&self.cover(&lease), stores, place.name, sealed, needed)
+            .await
+            .map(drop)
     }
 
     /// Keeps a ledger's entries from `first` on, and advances their loans.

@@ -75,7 +75,7 @@ impl Space {
 
     async fn mark_stores(&self, vault: &Kept, stores: Vec<StoreId>, raises: bool) -> Result<()> {
         let _alone = self.desk.marking.lock().await;
-        let place = &vault.key.marker(self.me);
+        let place = &self.keys.vault_marker(vault.id);
         let read = async |store| {
             let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Move);
             Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
@@ -151,6 +151,9 @@ impl Space {
             });
             self.destroy(vault, sites.collect()).await?;
             after = Some(last.id);
+        }
+        if is_emptied {
+            self.destroy_ledgers(vault, &existing).await?;
         }
         self.reach.rare("a restored store was swept of recalled places");
         self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)

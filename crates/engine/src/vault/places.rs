@@ -69,15 +69,25 @@ impl State {
 
     pub(super) fn is_shelf_in_use(&self, vault: VaultId, epoch: EpochId) -> bool {
         let Some(stratum) = self.epochs.strata.get(&epoch) else { return false };
-        // A vault that is closed may be so because a thief has spoken for it.
-        let is_honest = |lender| self.authority.roster().is_in(lender);
-        let mut words = self.vaults.all.get(&vault).into_iter().flat_map(|it| it.words());
-        let moved = words.find(|it| {
-            it.recall == Recall::Moved && is_honest(it.lender) && !self.is_astray(it.below)
+        let has_left = |below| epoch < below && must_leave(stratum, &self.epochs.strata[&below]);
+        !self.moved_below(vault).is_some_and(has_left)
+    }
+
+    /// The stores that may hold ledgers: every home since a lender last finished a recall.
+    pub(super) fn ledger_stores(&self, vault: VaultId) -> Vec<StoreId> {
+        let since = self.epochs.strata.range(self.moved_below(vault).unwrap_or_default()..);
+        let since = since.filter(|(id, _)| self.vaults.all[&vault].predates(**id));
+        BTreeSet::from_iter(since.flat_map(|(_, it)| it.homes.clone())).into_iter().collect()
+    }
+
+    /// The latest epoch whose recall a lender that is still in has finished.
+    pub(super) fn moved_below(&self, vault: VaultId) -> Option<EpochId> {
+        let moved = self.vaults.all.get(&vault)?.words().find(|it| {
+            it.recall == Recall::Moved
+                && self.authority.roster().is_in(it.lender)
+                && !self.is_astray(it.below)
         });
-        moved.is_none_or(|it| {
-            it.below <= epoch || !must_leave(stratum, &self.epochs.strata[&it.below])
-        })
+        moved.map(|word| word.below)
     }
 }
 

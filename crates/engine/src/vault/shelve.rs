@@ -44,6 +44,8 @@ const DEFERENCE: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(super) struct Passes {
     next_at: Duration,
+    /// The age for vaulting that this was set for.
+    after: Duration,
     /// What had been read by the last pass that left nothing to wait for.
     rested_on: Option<Vector>,
     unswept_since: Option<Duration>,
@@ -72,15 +74,19 @@ impl Space {
             return Ok(Next::Idle);
         }
         let mut passes = self.desk.shelving.lock().await;
+        let after = self.with(|state| state.vaults.custody.after);
+        if std::mem::replace(&mut passes.after, after) != after {
+            passes.next_at = Duration::ZERO;
+        }
         if let Some(wait) = passes.next_at.checked_sub(self.now()).filter(|it| !it.is_zero()) {
             return Ok(Next::After(wait));
         }
         self.watch_vaults(&mut passes).await?;
-        let (after, defers) = self.with(|state| {
+        let defers = self.with(|state| {
             let is_heard =
                 |id| state.chains.heard.get(&id).is_some_and(|at| self.now() < *at + DEFERENCE);
             let lenders = state.kept_vaults().into_iter().flat_map(|it| state.lenders(it.id));
-            (state.vaults.custody.after, lenders.filter(|id| *id < self.me).any(is_heard))
+            lenders.filter(|id| *id < self.me).any(is_heard)
         });
         let is_busy = passes.rested_on != Some(self.heads())
             && !defers
@@ -179,7 +185,8 @@ impl Space {
             passes.rested_on = Some(heads).filter(|_| !survey.has_young && survey.due.is_empty());
             return Ok(false);
         }
-        let waited = self.now() - *passes.unswept_since.get_or_insert(self.now());
+        let now = self.now();
+        let waited = now - *passes.unswept_since.get_or_insert(now);
         let is_sweep_due = is_eager
             || survey.unswept_blobs >= UNSWEPT_BLOBS_MAX.min(survey.vaulted_blobs.div_ceil(2))
             || waited >= UNSWEPT_TIME_MAX;
