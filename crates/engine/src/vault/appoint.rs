@@ -44,16 +44,27 @@ impl Space {
         for vault in &wanted {
             // A recall waits for any lender whose ledger it cannot find.
             self.begin_ledger(vault).await?;
+            let has_company = |state: &State| {
+                state.is_vault_open(vault.id) && !state.serving_lenders(vault.id).is_empty()
+            };
+            if !self.with(has_company) {
+                self.keep_key(vault)?;
+            }
             if !self.with(|state| state.lenders(vault.id).contains(&self.me)) {
                 self.propose_deed(vault.id, Act::Appoint(self.keys.identity()), &keys)?;
             }
         }
         self.see_deeds_through().await?;
-        for Kept { id, key } in wanted {
-            self.await_welcome(id).await?;
-            self.edit_custody(|custody| _ = custody.held.entry(id).or_insert(Held::new(key)))?;
+        for vault in &wanted {
+            self.await_welcome(vault.id).await?;
+            self.keep_key(vault)?;
         }
         Ok(())
+    }
+
+    fn keep_key(&self, vault: &Kept) -> Result<()> {
+        let held = Held::new(vault.key.clone());
+        self.edit_custody(|custody| _ = custody.held.entry(vault.id).or_insert(held))
     }
 
     /// Has this device lend no more. The last lender of a vault closes it instead, and then makes its
@@ -105,7 +116,7 @@ impl Space {
                 let mut words = state.vaults.all.get(&id).into_iter().flat_map(|it| it.words());
                 lender == self.me || words.any(|it| it.lender == lender && it.below >= epoch)
             };
-            !state.is_vault_open(id) || state.lenders(id).into_iter().all(has_spoken)
+            !state.is_vault_open(id) || state.serving_lenders(id).into_iter().all(has_spoken)
         };
         let waiting = self.work_while(|| Ok(!self.with(is_welcome)));
         self.clock().timeout(WELCOME_PATIENCE + 3 * drain, waiting).await.ok_or(UNWELCOMED)?

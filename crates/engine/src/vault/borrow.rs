@@ -276,7 +276,9 @@ impl Space {
     /// The next ask and its lender. It fails the wants whose lenders are all `silent`.
     fn next_ask(&self, silent: &BTreeSet<DeviceId>) -> Option<(DeviceId, Ask)> {
         let mut lenders = self.with(|state| {
-            BTreeMap::from_iter(state.vaults.all.keys().map(|id| (*id, state.lenders(*id))))
+            // The last is asked first.
+            let in_order = |id| [state.lenders(id), state.serving_lenders(id)].concat();
+            BTreeMap::from_iter(state.vaults.all.keys().map(|id| (*id, in_order(*id))))
         });
         lenders
             .values_mut()

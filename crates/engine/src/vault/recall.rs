@@ -369,6 +369,7 @@ impl State {
             return 0;
         }
         let place = |lender: DeviceId| (lender != self.standing.top.issuer, lender);
-        self.lenders(vault).into_iter().filter(|it| place(*it) < place(self.me)).count() as u32
+        self.serving_lenders(vault).into_iter().filter(|it| place(*it) < place(self.me)).count()
+            as u32
     }
 }

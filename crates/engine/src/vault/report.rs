@@ -49,7 +49,8 @@ pub struct Lent {
 
 impl State {
     pub(crate) fn vault_status(&self) -> VaultStatus {
-        let lenders = BTreeSet::from_iter(self.live_vaults().flat_map(|(id, _)| self.lenders(id)));
+        let lenders =
+            BTreeSet::from_iter(self.live_vaults().flat_map(|(id, _)| self.serving_lenders(id)));
         let top = self.standing.top.id();
         let is_behind = self.live_vaults().any(|(_, vault)| {
             !vault.words().any(|it| it.below == top && it.recall == Recall::Moved)

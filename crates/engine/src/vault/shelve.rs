@@ -85,7 +85,8 @@ impl Space {
         let defers = self.with(|state| {
             let is_heard =
                 |id| state.chains.heard.get(&id).is_some_and(|at| self.now() < *at + DEFERENCE);
-            let lenders = state.kept_vaults().into_iter().flat_map(|it| state.lenders(it.id));
+            let lenders =
+                state.kept_vaults().into_iter().flat_map(|it| state.serving_lenders(it.id));
             lenders.filter(|id| *id < self.me).any(is_heard)
         });
         let is_busy = passes.rested_on != Some(self.heads())
