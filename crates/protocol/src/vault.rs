@@ -21,6 +21,8 @@ use crate::roster::Roster;
 pub struct Vault {
     /// The last epoch that is sure to be older than the vault.
     since: Option<EpochId>,
+    /// The lender that it began with.
+    founder: Option<DeviceId>,
     /// Every device that was ever appointed, with the epoch of its latest appointment.
     appointed: BTreeMap<DeviceId, (Identity, EpochId)>,
     resigned: BTreeMap<DeviceId, EpochId>,
@@ -68,6 +70,7 @@ pub fn vaults<'a>(
             (Act::Appoint(lender), _) if is_by(kit) => {
                 let vault = vaults.entry(vault).or_default();
                 vault.since.get_or_insert(epoch);
+                vault.founder.get_or_insert(lender.id());
                 vault.appointed.insert(lender.id(), (lender, epoch));
             }
             (Act::Resign(lender), Some(vault))
@@ -101,6 +104,12 @@ impl Vault {
             roster.may_sign(**id) && self.resigned.get(id).is_none_or(|left| left < since)
         };
         self.appointed.iter().filter(stands).map(|(id, _)| *id)
+    }
+
+    /// Whether a lender is known to have got the key. The first has it before its appointment. A later
+    /// one has it only once the others know of it, and then soon speaks.
+    pub fn has_key(&self, lender: DeviceId) -> bool {
+        self.founder == Some(lender) || self.words().any(|it| it.lender == lender)
     }
 
     /// Whether it was there in an epoch.

@@ -174,14 +174,12 @@ impl State {
         lenders.filter(|id| !self.standing.revoked.contains(id)).collect()
     }
 
-    /// Those of them that have the key, as far as can be told. One that joins a vault has it only once
-    /// its `lender on` has finished, and then soon speaks.
+    /// Those of them that are known to have the key.
     pub fn serving_lenders(&self, vault: VaultId) -> Vec<DeviceId> {
-        let words = || self.vaults.all.get(&vault).into_iter().flat_map(|it| it.words());
         let mut lenders = self.lenders(vault);
         lenders.retain(|id| match *id == self.me {
             true => self.vaults.custody.held.contains_key(&vault),
-            false => words().next().is_none() || words().any(|it| it.lender == *id),
+            false => self.vaults.all[&vault].has_key(*id),
         });
         lenders
     }

@@ -72,20 +72,15 @@ impl Space {
     pub async fn stop_lending(&self) -> Result<()> {
         self.refresh().await?;
         let lent = self.with(|state| {
-            let all = state.live_vaults().map(|(id, _)| (id, state.lenders(id)));
-            Vec::from_iter(all.filter(|(_, lenders)| lenders.contains(&self.me)))
+            let all = state.live_vaults().map(|(id, _)| id);
+            Vec::from_iter(all.filter(|id| state.lenders(*id).contains(&self.me)))
         });
-        if lent.is_empty() {
+        if self.with(|state| !state.vaults.all.values().any(|it| it.was_appointed(self.me))) {
             return Err(Error::Invalid("this device is not a lender".into()));
         }
         let mut left = Vec::new();
-        for (vault, lenders) in lent {
-            // One that has never spoken may not have got the key.
-            let has_spoken = |state: &State| {
-                let mut words = state.vaults.all[&vault].words();
-                words.any(|it| it.lender != self.me && lenders.contains(&it.lender))
-            };
-            if self.with(has_spoken) {
+        for vault in lent {
+            if self.with(|state| state.serving_lenders(vault).iter().any(|it| *it != self.me)) {
                 self.propose_deed(vault, Act::Resign(self.me), &self.keys)?;
                 left.push(vault);
             } else if self.with(|state| state.is_vault_open(vault)) {
