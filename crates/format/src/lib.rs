@@ -21,6 +21,7 @@ pub mod news;
 pub mod parity;
 pub mod pickup;
 pub mod vault;
+pub mod warden;
 
 mod arena;
 mod encoding;

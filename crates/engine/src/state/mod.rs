@@ -25,6 +25,7 @@ pub(crate) mod succession;
 pub(crate) mod tree;
 pub(crate) mod uploads;
 pub(crate) mod vaults;
+mod wardens;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
