@@ -27,6 +27,8 @@ use crate::{
 /// How long an ask waits for more blobs and receipts to come together.
 const GATHERING: Duration = Duration::from_millis(20);
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
+/// The pause after an ask that found the window full.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
 /// Another device's knock may have replaced this one's.
 const KNOCK_PAUSE: Duration = Duration::from_secs(2);
 /// How long a lender gets to answer, beyond 2S.
@@ -34,7 +36,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(9);
 /// For this long after no lender has answered, fetches fail at once.
 const SILENCE: Duration = Duration::from_secs(10);
 /// How long a blob waits for room in the window while no loan is made at all.
-const WINDOW_PATIENCE: Duration = Duration::from_secs(60);
+const WINDOW_PATIENCE: Duration = Duration::from_secs(180);
 /// How long a device that is closing gives its last receipts. They need no answer.
 const LAST_RECEIPTS: Duration = Duration::from_secs(2);
 /// A blob can move as it is looked for: into the vault, within it, and out again.
@@ -43,7 +45,7 @@ const LOOKS_MAX: usize = 6;
 const LENDER_BEHIND: Error = Error::Waiting("an older file is being moved in the vault");
 
 const WINDOW_FULL: Error = Error::Waiting(
-    "your devices have too many unfinished downloads from the vault; the lender frees them within 15 minutes",
+    "your devices have too many unfinished downloads from the vault; the lender frees them within minutes, once every store answers",
 );
 
 /// This run's dealings with lenders.
@@ -252,7 +254,7 @@ impl Space {
                         let is_refused = answer.lent.is_empty() && !answer.later.is_empty();
                         space.take_answer(lender, &ask, answer);
                         if is_refused {
-                            space.clock().sleep(LOOK_PAUSE).await;
+                            space.clock().sleep(REFUSAL_PAUSE).await;
                         }
                     }
                     // Without its receipts, a lender only has more to move.

@@ -38,7 +38,7 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(200
 const ATTENTION: Duration = Duration::from_secs(5);
 const BORROWERS_AT_ONCE: usize = 64;
 /// A loan with no receipt after this many seconds was given up.
-pub(super) const ABANDONED_SECONDS: u64 = 600;
+pub(super) const ABANDONED_SECONDS: u64 = 60;
 
 /// Whom this run is listening to.
 #[derive(Default)]
@@ -251,7 +251,8 @@ impl Space {
             }
         }
         let is_abandoned = |time: &u64| time.abs_diff(self.wall()) > ABANDONED_SECONDS;
-        round.is_clogged |= !answer.later.is_empty() && owed.values().any(is_abandoned);
+        let is_stalled = !answer.later.is_empty() && !owed.is_empty();
+        round.is_clogged |= is_stalled && owed.values().all(is_abandoned);
         round.answers.push((borrower, answer));
         Ok(())
     }

@@ -2,27 +2,21 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Obstacle, Stage, VaultStatus};
-use cranny_format::enrolment::Role;
-use cranny_sim::{Action, Cluster, Exchange, Node, Setup, Verb};
+use cranny_engine::{Obstacle, Safeguard, Stage, StoreErrorKind::Unreachable, vault_keys};
+use cranny_format::{
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Cluster, Exchange, Node, Promise, Setup, Verb};
 
 use crate::script::*;
 
 const OLD: [(&str, usize); 3] = [("old/large", 9 << 20), ("old/small", 300_000), ("old/note", 90)];
 
-async fn lend(cluster: &Cluster, node: &Node) {
-    let kit = cluster.kit();
-    node.insist(async |space| space.start_lending(&kit, Duration::ZERO).await).await.unwrap();
-    tend(node).await;
-    node.insist(async |space| space.start_lending(&kit, secs(3600)).await).await.unwrap();
-}
-
-async fn tend(node: &Node) {
-    node.insist(async |space| space.tend_vault().await).await.unwrap();
-}
-
-fn vault(node: &Node) -> VaultStatus {
-    node.space().status().vault
+async fn lend(node: &Node) {
+    node.lend(Duration::ZERO).await.unwrap();
+    node.tend_vault().await.unwrap();
+    node.lend(secs(3600)).await.unwrap();
 }
 
 async fn reads_all(node: &Node) {
@@ -38,8 +32,8 @@ async fn vaulted<const N: usize>(cluster: &Cluster, roles: [Role; N]) -> (Node, 
     for (path, size) in OLD {
         lender.write(path, noise(size)).await.unwrap();
     }
-    lend(cluster, &lender).await;
-    let status = vault(&lender);
+    lend(&lender).await;
+    let status = lender.vault();
     assert!(status.vaulted_bytes > 9 << 20 && status.common_bytes < 200_000, "{status:?}");
     (lender, members)
 }
@@ -60,7 +54,7 @@ fn a_revocation_moves_only_what_its_device_borrowed() {
             revoke(&lender, &idle).await;
             assert_eq!(large_puts(cluster) - puts, 0);
             revoke(&lender, &reader).await;
-            tend(&lender).await;
+            lender.tend_vault().await.unwrap();
             assert!(lender.space().revocation(reader.id()).unwrap().is_moved);
             assert_eq!(large_puts(cluster) - puts, 3);
             let lent = lender.call(async |space| space.lent_to(reader.id()).await).await;
@@ -98,8 +92,8 @@ fn turning_the_vault_off_makes_everything_common() {
     play(setup(), async |cluster| {
         let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
         lender.insist(async |space| space.stop_lending().await).await.unwrap();
-        tend(&lender).await;
-        let status = vault(&lender);
+        lender.tend_vault().await.unwrap();
+        let status = lender.vault();
         assert!(status.vaulted_bytes == 0 && status.lenders.is_empty(), "{status:?}");
         lender.go_away();
         reads_all(&reader).await;
@@ -114,9 +108,9 @@ fn the_kit_shuts_out_the_only_lender() {
         admin.revoke(&lender).await.unwrap();
         cluster.world().sleep(secs(300)).await;
         assert_eq!(admin.stage(&lender), Some(Stage::CutOff));
-        lend(cluster, &admin).await;
+        lend(&admin).await;
         admin.reach(&lender, Stage::Done).await;
-        assert!(vault(&admin).vaulted_bytes > 9 << 20);
+        assert!(admin.vault().vaulted_bytes > 9 << 20);
         reads_all(&reader).await;
     });
 }
@@ -127,11 +121,11 @@ fn a_second_lender_lends_recalls_and_outlives_the_first() {
         let roles = [Role::Admin, Role::Writer, Role::Writer];
         let (first, [second, lost, reader]) = vaulted(cluster, roles).await;
         reads_all(&lost).await;
-        lend(cluster, &second).await;
+        lend(&second).await;
         first.go_away();
         reads_all(&reader).await;
         revoke(&second, &lost).await;
-        tend(&second).await;
+        second.tend_vault().await.unwrap();
         assert!(took(cluster, "loans were recalled"));
         revoke(&second, &first).await;
         reads_all(&reader).await;
@@ -149,11 +143,11 @@ fn a_lender_refills_a_wiped_store_and_leaves_a_retired_one() {
         let check = reader.call(async |space| space.check(false).await).await.unwrap();
         assert!(check.in_vault > 0 && check.damaged.is_empty());
 
-        let state = cranny_format::epoch::StoreState::Retired;
-        let retired = cranny_format::epoch::StoreSpec { state, ..cluster.store(3).spec() };
+        let state = StoreState::Retired;
+        let retired = StoreSpec { state, ..cluster.store(3).spec() };
         lender.space().set_store(retired).unwrap();
-        tend(&lender).await;
-        assert!(!vault(&lender).is_moving);
+        lender.tend_vault().await.unwrap();
+        assert!(!lender.vault().is_moving);
         cluster.store(3).stop();
         let check = lender.call(async |space| space.check(false).await).await.unwrap();
         assert_eq!((check.bad_copies, check.unchecked), (0, 0));
@@ -171,8 +165,38 @@ fn compaction_frees_vaulted_blobs() {
         reader.delete("old/large").await.unwrap();
         lender.sync().await.unwrap();
         let freed = compact(cluster, &lender).await;
-        assert!(freed.bytes_freed >= 9 << 20 && vault(&lender).vaulted_bytes < 1 << 20);
+        assert!(freed.bytes_freed >= 9 << 20 && lender.vault().vaulted_bytes < 1 << 20);
         assert!(stored.caught().len() >= 3 * freed.blobs_freed as usize);
         assert!(reader.read("old/small").await.unwrap() == noise(300_000));
+    });
+}
+
+#[test]
+fn a_loan_that_is_recorded_just_after_the_rotation_is_recalled() {
+    play_needing(Safeguard::RecallDrain, Promise::Revocation, setup(), async |cluster| {
+        let (admin, [late, stolen]) = vaulted(cluster, [Role::Admin, Role::ReadOnly]).await;
+        lend(&late).await;
+        cluster.world().sleep(secs(60)).await;
+        let ask = keys(&admin).pair(&keys(&stolen).identity()).ask(stolen.id(), admin.id());
+        on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named([ask.name]));
+        let key = vault_keys(&*late.space().db()).unwrap().into_values().next().unwrap();
+        let ledger = named(Vec::from_iter((0..100).map(|at| key.ledger(late.id(), at).name)));
+        let entry = on(cluster, Action::Defer, (&late, Verb::Put), ledger);
+        let answer = keys(&late).pair(&keys(&stolen).identity()).answer(stolen.id(), late.id());
+        let answered = on(cluster, Action::Watch, (&late, Verb::Put), named([answer.name]));
+        let race = async {
+            caught(cluster, &entry, 1).await;
+            let (old, stale) = (epoch(&admin), all_stale(cluster));
+            admin.revoke(&stolen).await.unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != old).await;
+            entry.release();
+            caught(cluster, &answered, 3).await;
+            cluster.world().sleep(secs(1)).await;
+            late.go_away();
+            stale.release();
+        };
+        futures::join!(stolen.borrow(&[0.0]), race);
+        admin.reach(&stolen, Stage::Done).await;
+        late.revive();
     });
 }
