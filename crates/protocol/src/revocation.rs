@@ -274,7 +274,7 @@ impl fmt::Display for Blocker {
             Self::Rotation => "an admin's device to change the keys",
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
             Self::Move => "old data to be moved under the new keys",
-            Self::Lender => "a lender to be online, and move the older files that the device had borrowed",
+            Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",

@@ -264,6 +264,7 @@ impl Space {
                 let mut troubles = self.duties.troubles();
                 troubles.remove(&Duty::Pickup);
                 troubles.remove(&Duty::Report);
+                troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));
                 troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;

@@ -322,6 +322,41 @@ fn link() {
 }
 
 #[test]
+fn vault() {
+    use cranny_format::vault::*;
+
+    let (id, borrower, lender) = (cranny_format::VaultId([7; 8]), laptop().id(), admin().id());
+    let (key, blob, epoch) = (VaultKey::of(&secret("kit"), id), UPLOAD.blob(1), epoch_id());
+    let receipt = self::epoch().settings.content_key.receipt(id, TEXT);
+    let acts = [Act::Appoint(admin().identity()), Act::Resign(lender), Act::Close];
+    let deeds = acts.map(|act| signed(&Deed { vault: id, epoch, act })).into();
+    let lending = Lending { deeds, sweep_below: Some(epoch) };
+    assert_eq!(thaw_plain("2/lending", &lending), lending);
+    let statements = [
+        Statement::Shelving(vec![(UPLOAD, 1..3)]),
+        Statement::Vaulted(vec![(UPLOAD, vec![receipt.check()])]),
+        Statement::Recalled(epoch, Recall::Moved),
+    ];
+    let facts = statements.map(|it| Fact::Vault(id, it));
+    assert_eq!(thaw_plain("2/vault-facts", &facts), facts);
+    check_bytes("2/vaulted-blob", &key.blob(epoch, blob));
+    check_sealed("2/vault-marker", &admin().vault_marker(id), 3_u64);
+
+    let pair = laptop().pair(&admin().identity());
+    check_sealed("2/knock", &epoch_key().knock(), Knock(vec![Call { borrower, lender, nonce: 5 }]));
+    let ask = Ask { nonce: 6, blobs: vec![blob], receipts: vec![(blob, receipt)] };
+    check_sealed("2/ask", &pair.ask(borrower, lender), ask);
+    let (place, lent) = (pair.answer(borrower, lender), vec![(epoch, key.blob(epoch, blob))]);
+    let answer = Answer { nonce: 6, lent: vec![(blob, id, lent)], later: vec![UPLOAD.blob(2)] };
+    let fresh = answer.seal(&place, &laptop().wrap_key(), &mut rng()).unwrap();
+    let frozen = frozen_object("2/loan", place.name, &fresh);
+    assert_eq!(open_intact(frozen, |bytes| Answer::open(&place, &laptop(), bytes)), answer);
+    let loan =
+        Loan { id: 8, borrower, blob, places: vec![epoch], epoch, answer: place.name, time: 9 };
+    check_sealed("2/ledger", &key.ledger(lender, 4), vec![(loan, LoanState::Fetched)]);
+}
+
+#[test]
 fn codes() {
     assert_eq!(frozen("invite", &invite().to_string()).parse(), Ok(invite()));
     let (secret, founder) = (secret("kit"), admin().identity());
