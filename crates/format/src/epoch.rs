@@ -245,6 +245,7 @@ impl Epoch {
         let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
         self.settings.space == self.settings.kit.0.space()
             && self.settings.lease <= LEASE_MAX
+            && self.lending.sweep_below <= Some(self.id())
             && self.stores.iter().all(|store| store.staleness <= WAIT_MAX)
             && self.strata().all(|stratum| {
                 stratum.id == EpochId::new(&stratum.key, &stratum.parents)

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 
-use crate::{Error, Result, Space, Urgency, state::State, tasks::Signal, trace};
+use crate::{Error, Obstacle, Result, Space, Urgency, state::State, tasks::Signal, trace};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -311,7 +311,9 @@ impl Space {
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
             || self.with(State::owes_former_homes_a_report)
                 && !self.duties.troubles().contains_key(&Duty::Report)
+            // A link that needs vaulted content is renewed when a lender is back.
             || self.owes_links()?
+                && self.duties.troubles().get(&Duty::Links) != Some(&Obstacle::NoLender.error())
             || !self.missed_manifests()?.is_empty())
     }
 

@@ -35,6 +35,8 @@ const KNOCK_PAUSE: Duration = Duration::from_secs(2);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(9);
 /// For this long after no lender has answered, fetches fail at once.
 const SILENCE: Duration = Duration::from_secs(10);
+/// And for this long the status says so.
+const SILENCE_SHOWN: Duration = Duration::from_secs(900);
 /// How long a blob waits for room in the window while no loan is made at all.
 const WINDOW_PATIENCE: Duration = Duration::from_secs(180);
 /// How long a device that is closing gives its last receipts. They need no answer.
@@ -88,9 +90,9 @@ enum Outcome {
 }
 
 impl Borrower {
-    /// Whether the latest ask went unanswered.
-    pub fn is_waiting(&self) -> bool {
-        self.0.lock().silent_at.is_some()
+    /// Whether the latest ask went unanswered, and is likely to be repeated.
+    pub fn is_waiting(&self, now: Duration) -> bool {
+        self.0.lock().silent_at.is_some_and(|at| now < at + SILENCE_SHOWN)
     }
 }
 

@@ -56,9 +56,11 @@ impl Space {
     /// vaults what is old enough and has its common copies deleted, or empties a closed vault.
     pub async fn tend_vault(&self) -> Result<()> {
         self.refresh().await?;
+        // Others may save faster than this could ever catch up with.
+        let wall = self.wall();
         while self.with(|state| !state.kept_vaults().is_empty()) {
             self.bring_vault_to_rest().await?;
-            if !self.shelve_now().await? {
+            if !self.shelve_now(wall).await? {
                 break;
             }
         }

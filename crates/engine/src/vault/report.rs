@@ -90,7 +90,7 @@ impl State {
 impl Space {
     /// Whether this device's latest ask for a loan went unanswered.
     pub(crate) fn awaits_lender(&self, state: &State) -> bool {
-        self.desk.borrower.is_waiting() && state.live_vaults().next().is_some()
+        self.desk.borrower.is_waiting(self.now()) && state.live_vaults().next().is_some()
     }
 
     /// The kept versions that a device has borrowed any of. Only a lender knows.

@@ -91,7 +91,7 @@ impl Space {
         });
         let is_busy = passes.rested_on != Some(self.heads())
             && !defers
-            && self.pass(&mut passes, false).await?;
+            && self.pass(&mut passes, self.wall(), false).await?;
         let pause = if is_busy { PAUSES[0] } else { (after / 4).clamp(PAUSES[0], PAUSES[1]) };
         passes.next_at = self.now() + pause;
         Ok(Next::Again)
@@ -127,25 +127,24 @@ impl Space {
         }
     }
 
-    /// Makes a pass now, and asks for any sweep at once. Returns whether another should follow.
-    pub(super) async fn shelve_now(&self) -> Result<bool> {
+    /// Makes a pass as of a wall time, and asks for any sweep at once. Returns whether another should follow.
+    pub(super) async fn shelve_now(&self, wall: u64) -> Result<bool> {
         let mut passes = self.desk.shelving.lock().await;
         passes.inspect_at = Duration::ZERO;
         self.watch_vaults(&mut passes).await?;
         self.with(State::check_writable)?;
-        Ok(self.pass(&mut passes, true).await? || self.with(State::owes_recall))
+        Ok(self.pass(&mut passes, wall, true).await? || self.with(State::owes_recall))
     }
 
     /// Returns whether it has left something that it can soon go on with.
-    async fn pass(&self, passes: &mut Passes, is_eager: bool) -> Result<bool> {
+    async fn pass(&self, passes: &mut Passes, wall: u64, is_eager: bool) -> Result<bool> {
         let Some(vault) = self.with(State::vault_to_fill) else { return Ok(false) };
         if !self.with(|state| state.check_writable().is_ok() && !state.owes_move()) {
             return Ok(true);
         }
         let heads = self.heads();
         self.delete_freed(&vault).await?;
-        let survey = self.survey_for_vault().await?;
-        let mut is_stated = false;
+        let mut survey = self.survey_for_vault(wall).await?;
         let mut due = survey.due.iter().peekable();
         while due.peek().is_some() {
             let (mut rows, mut blobs, mut bytes) = (Vec::new(), 0, 0);
@@ -171,15 +170,15 @@ impl Space {
                 return Ok(true);
             }
             self.state_in(top.id(), &vault, Statement::Vaulted(whole.clone())).await?;
-            let blobs = rows.iter().filter(|row| whole.iter().any(|(id, _)| *id == row.id));
-            let keys =
-                blobs.flat_map(|row| row.blobs()).map(|it| Part::Shelved.key((vault.id, it)));
-            self.db.write(keys.map(|key| (key.0, None)).collect::<Batch>(), false)?;
+            let stated = BTreeSet::from_iter(whole.into_iter().map(|(id, _)| id));
+            let blobs =
+                rows.iter().filter(|row| stated.contains(&row.id)).flat_map(|row| row.blobs());
+            let progress =
+                Batch::from_iter(blobs.map(|it| (Part::Shelved.key((vault.id, it)).0, None)));
+            survey.vaulted_blobs += progress.len();
+            survey.unswept_blobs += progress.len();
+            self.db.write(progress, false)?;
             self.reach.announce_change();
-            is_stated = true;
-        }
-        if is_stated {
-            return Ok(true);
         }
         if survey.unswept_blobs == 0 {
             passes.unswept_since = None;
@@ -198,8 +197,8 @@ impl Space {
         Ok(is_sweep_due)
     }
 
-    async fn survey_for_vault(&self) -> Result<Survey> {
-        let cutoff = self.wall().saturating_sub(self.with(|it| it.vaults.custody.after.as_secs()));
+    async fn survey_for_vault(&self, wall: u64) -> Result<Survey> {
+        let cutoff = wall.saturating_sub(self.with(|it| it.vaults.custody.after.as_secs()));
         let rows = self.version_rows(Table::Version.key(()));
         let space = self.clone();
         offload(&self.runtime(), move || {

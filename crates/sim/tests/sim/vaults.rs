@@ -200,3 +200,49 @@ fn a_loan_that_is_recorded_just_after_the_rotation_is_recalled() {
         late.revive();
     });
 }
+
+#[test]
+fn a_space_that_never_rests_is_vaulted_and_swept() {
+    play(setup(), async |cluster| {
+        let (lender, [writer]) = team(cluster, [Role::Writer]).await;
+        lender.lend(Duration::ZERO).await.unwrap();
+        let first = writer.write("first", noise(5000)).await.unwrap();
+        let write = async {
+            for number in 0.. {
+                writer.write(&format!("note/{number}"), "text").await.unwrap();
+                cluster.world().sleep(secs(2)).await;
+            }
+        };
+        let is_swept = async {
+            loop {
+                cluster.world().sleep(secs(30)).await;
+                let documents = haul(cluster, writer.steal_keys().unwrap()).await.documents;
+                if documents.iter().all(|it| it.path.as_str() != "first") {
+                    break;
+                }
+            }
+            lender.tend_vault().await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            ended = tokio::time::timeout(secs(400), is_swept) => ended.expect("the lender catches up"),
+            () = write => {}
+        }
+        assert!(writer.read_version(first).await.unwrap() == noise(5000));
+    });
+}
+
+#[test]
+fn a_link_that_waits_for_a_lender_holds_up_no_sync() {
+    play(setup(), async |cluster| {
+        let (lender, [sharer]) = vaulted(cluster, [Role::Writer]).await;
+        sharer.sync().await.unwrap();
+        sharer.share("old/small").await.unwrap();
+        lender.go_away();
+        sharer.rename("old/small", "old/renamed").await.unwrap();
+        let tended = sharer.call(async |space| space.tend().await);
+        assert_eq!(tokio::time::timeout(secs(120), tended).await, Ok(Ok(())));
+        assert!(sharer.space().status().warnings.contains(&Obstacle::NoLender.error().into()));
+        lender.revive();
+    });
+}
