@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cranny_engine::{Connector, Runtime, Store, Traffic};
 use cranny_format::{
     DeviceId, Hash, Name, VaultId,
@@ -24,6 +25,8 @@ use crate::{Loot, content::Blobs};
 /// How long it waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(12);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// Another device's knock may have replaced its own.
+const KNOCK_EVERY: Duration = Duration::from_millis(2500);
 
 /// How many blobs it holds in memory at once.
 const FETCHES_MAX: usize = 16;
@@ -104,19 +107,16 @@ impl<'a> Borrower<'a> {
         let receipts = self.receipts.iter().rev().take(ASKED_BLOBS_MAX).copied().collect();
         let ask = Ask { nonce, blobs: blobs.clone(), receipts };
         let knock_at = loot.strata.values().next_back()?.key.knock();
-        let knock = Knock(vec![Call { borrower, lender, nonce }]);
         let homes = loot.stores.iter().filter(|store| loot.homes.contains(&store.id));
         let homes = Vec::from_iter(homes.map(|store| self.connector.connect(store)));
-        let objects = [
-            (ask_at.name, ask_at.seal(&ask, &mut self.rng)),
-            (knock_at.name, knock_at.seal(&knock, &mut self.rng)),
-        ];
-        for (name, bytes) in objects {
-            join_all(homes.iter().map(|home| home.put(name, bytes.clone(), Traffic::Control)))
-                .await;
-        }
-        let deadline = self.runtime.now() + PATIENCE;
+        put_all(&homes, ask_at.name, ask_at.seal(&ask, &mut self.rng)).await;
+        let (deadline, mut next_knock) = (self.runtime.now() + PATIENCE, Duration::ZERO);
         while self.runtime.now() < deadline {
+            if self.runtime.now() >= next_knock {
+                let knock = Knock(vec![Call { borrower, lender, nonce: self.rng.random() }]);
+                put_all(&homes, knock_at.name, knock_at.seal(&knock, &mut self.rng)).await;
+                next_knock = self.runtime.now() + KNOCK_EVERY;
+            }
             self.runtime.sleep(LOOK_EVERY).await;
             let replies = get_all(&homes, answer_at.name, Traffic::Control).await;
             let answers = replies.filter_map(|bytes| loot.learn_answer(answer_at, bytes).ok());
@@ -167,12 +167,16 @@ impl<'a> Borrower<'a> {
     }
 }
 
+async fn put_all(stores: &[Arc<dyn Store>], name: Name, bytes: Bytes) {
+    join_all(stores.iter().map(|store| store.put(name, bytes.clone(), Traffic::Control))).await;
+}
+
 /// What those of the stores that have the name serve.
 async fn get_all(
     stores: &[Arc<dyn Store>],
     name: Name,
     traffic: Traffic,
-) -> impl Iterator<Item = bytes::Bytes> + use<> {
+) -> impl Iterator<Item = Bytes> + use<> {
     let replies = join_all(stores.iter().map(|it| it.get(name, RECORD_BYTES_MAX, traffic))).await;
     replies.into_iter().flatten().flatten()
 }
