@@ -3,7 +3,7 @@
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, Waiting, disk::Local,
+    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting, disk::Local,
     ignores::IGNORE_FILE, plan::Wish, workers::offload,
 };
 
@@ -121,7 +121,11 @@ impl Folder {
         }
         self.select(|selection| selection.set(path, true))?;
         self.0.state.lock().surveys.insert(path.cloned());
-        self.settle().await
+        self.settle().await?;
+        let is_owed = |it: &Waiting| {
+            it.reason == WaitReason::Lender && path.is_none_or(|path| it.path.is_within(path))
+        };
+        self.status().waiting.into_iter().find(is_owed).map_or(Ok(()), |it| Err(Error::Waiting(it)))
     }
 
     /// Stops following a folder or a file, saves what changed there, and removes the local copies

@@ -9,7 +9,7 @@ use cranny_engine::LinkStage;
 use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
-    Event, Result, SkipReason,
+    Event, Result, SkipReason, WaitReason,
     disk::{Local, Tree},
     disputes,
     examine::{Case, Examiner, Finding, ancestors},
@@ -199,7 +199,10 @@ impl Round<'_> {
             for case in &pulls {
                 state.queued.remove(&case.path);
             }
-            for case in saves.iter().chain(&pulls) {
+            // Asking a lender again takes seconds, in which the file still waits for one.
+            let asks_again = |case: &&Case| state.waiting.get(&case.path) == Some(&WaitReason::Lender);
+            let going = Vec::from_iter(pulls.iter().map(|it| &**it).filter(|it| !asks_again(it)));
+            for case in saves.iter().map(|it| &**it).chain(going) {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));

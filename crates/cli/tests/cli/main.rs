@@ -6,6 +6,7 @@ mod harness;
 mod joining;
 mod keys;
 mod kit;
+mod lenders;
 mod links;
 mod mishaps;
 mod pairing;
