@@ -174,6 +174,16 @@ impl State {
         lenders.filter(|id| !self.standing.revoked.contains(id)).collect()
     }
 
+    /// Those of them that are known to have the key.
+    pub fn serving_lenders(&self, vault: VaultId) -> Vec<DeviceId> {
+        let mut lenders = self.lenders(vault);
+        lenders.retain(|id| match *id == self.me {
+            true => self.vaults.custody.held.contains_key(&vault),
+            false => self.vaults.all[&vault].has_key(*id),
+        });
+        lenders
+    }
+
     /// The vault in which to look for a blob.
     pub fn vault_of(&self, row: &UploadRow, blob: BlobId) -> Option<VaultId> {
         let marked = row.vaulting.mark.map(|(_, vault)| vault);
