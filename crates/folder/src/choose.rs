@@ -3,8 +3,8 @@
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting, disk::Local,
-    ignores::IGNORE_FILE, plan::Wish, workers::offload,
+    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
+    disk::Local, ignores::IGNORE_FILE, plan::Wish, workers::offload,
 };
 
 /// Each path that waits to be evicted takes memory, and each slice ends with idle workers.

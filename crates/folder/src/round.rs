@@ -200,7 +200,8 @@ impl Round<'_> {
                 state.queued.remove(&case.path);
             }
             // Asking a lender again takes seconds, in which the file still waits for one.
-            let asks_again = |case: &&Case| state.waiting.get(&case.path) == Some(&WaitReason::Lender);
+            let asks_again =
+                |case: &&Case| state.waiting.get(&case.path) == Some(&WaitReason::Lender);
             let going = Vec::from_iter(pulls.iter().map(|it| &**it).filter(|it| !asks_again(it)));
             for case in saves.iter().map(|it| &**it).chain(going) {
                 state.waiting.remove(&case.path);

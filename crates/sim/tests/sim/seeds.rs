@@ -37,6 +37,16 @@ fn a_stolen_admin_plays_every_trick_and_every_promise_is_kept() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_lenders() {
+    let options = Options { lenders: true, ..Options::default() };
+    for (threat, totals) in sweep(0..24, THREADS, &options, |_, _| {}) {
+        assert_eq!(totals.failed, [].into(), "against {threat}");
+        assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
+        assert_eq!(totals.rare.contains_key("a thief forged a receipt"), threat == Threat::Thief);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let runs = || (64..70).map(|seed| run_seed(seed, &Options::default())).collect::<Vec<_>>();
     // Another thread has other hash keys, addresses and thread-local generators.

@@ -11,6 +11,7 @@ mod requests;
 mod sleepers;
 mod store_terms;
 mod uploads;
+mod vaults;
 mod wardens;
 
 use cranny_crack::{Kind, Loot};

@@ -4,6 +4,7 @@
 mod compaction;
 mod delivery;
 mod forwarding;
+pub mod lending;
 mod revocation;
 mod stolen_writer;
 mod views;
