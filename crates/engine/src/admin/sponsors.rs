@@ -16,31 +16,38 @@ impl State {
         if self.standing.is_clean() {
             return BTreeSet::new();
         }
-        let (sides, vouchers) = (self.authority.sides(), self.vouchers());
-        let is_leaving = |id: DeviceId| {
-            let is_revoked = |it: &cranny_protocol::roster::Device| it.revoked.is_some();
-            self.standing.revoked.contains(&id)
-                || sides.iter().any(|side| side.roster().devices().get(&id).is_some_and(is_revoked))
-        };
+        let sides = self.authority.sides();
+        // Only a fork has sides whose revocations the standing lacks.
+        let rivals = sides.iter().filter(|_| self.authority.is_forked);
+        let mut leaving = BTreeSet::from_iter(rivals.flat_map(|side| side.roster().revoked()));
+        leaving.extend(&self.standing.revoked);
+        let signers = &self.authority.own.chain.history().signers;
+        if !self.authority.is_forked && !signers.iter().any(|it| leaving.contains(&it.id())) {
+            return BTreeSet::new();
+        }
         let devices = sides.iter().flat_map(|side| side.roster().devices());
         let unvouched = devices.filter(|(id, device)| {
-            device.revoked.is_none()
+            leaving.contains(&device.signer)
+                && device.revoked.is_none()
                 && device.sponsors.len() > 1
-                && !vouchers.contains_key(id)
                 && !self.authority.sought.contains(id)
-                && is_leaving(device.signer)
+                && self.voucher(**id).is_none()
         });
-        unvouched.map(|(id, _)| *id).collect()
+        let mut unvouched = BTreeSet::from_iter(unvouched.map(|(id, _)| *id));
+        self.applications().for_each(|(id, _)| _ = unvouched.remove(&id));
+        unvouched
     }
 
     /// The sponsor of each device, as far as its own word has been read.
     pub fn vouchers(&self) -> BTreeMap<DeviceId, DeviceId> {
-        let chain = self.authority.roster().devices();
-        let seated = self.roster.devices.iter().filter_map(|(id, device)| {
-            let (sponsor, admitted) = (device.sponsor?, chain.get(id)?);
-            (sponsor != admitted.signer || admitted.sponsors.len() == 1).then_some((*id, sponsor))
-        });
+        let seated = self.roster.devices.keys().filter_map(|id| Some((*id, self.voucher(*id)?)));
         seated.chain(self.applications()).collect()
+    }
+
+    fn voucher(&self, id: DeviceId) -> Option<DeviceId> {
+        let admitted = self.authority.roster().devices().get(&id)?;
+        let sponsor = self.roster.devices.get(&id)?.sponsor?;
+        (sponsor != admitted.signer || admitted.sponsors.len() == 1).then_some(sponsor)
     }
 }
 

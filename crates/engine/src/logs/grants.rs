@@ -26,7 +26,7 @@ use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Found, Need, Reach},
     state::{State, authority::Branch, standing::FORKED},
-    tasks::try_concurrently,
+    tasks::{concurrently, try_concurrently},
 };
 
 /// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
@@ -312,7 +312,10 @@ impl Space {
         let (walk, former, has_sign) =
             tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
         let Walk { mut commits, warden } = walk?;
-        let former = former.and_then(Result::ok).unwrap_or_default();
+        let mut former = former.and_then(Result::ok).unwrap_or_default();
+        if !has_sign && commits.is_empty() && former.commits.is_empty() {
+            former = self.walk_from_each_home().await;
+        }
         let warden = warden.or(former.warden);
         commits.extend(former.commits);
         self.update(|state, update| {
@@ -326,6 +329,18 @@ impl Space {
         *self.lookout.looked_at.lock() = Some(sent);
         *self.lookout.look_took.lock() = self.now() - sent;
         Ok(())
+    }
+
+    /// Looks on each home store apart. A grant that missed one and was lost by another is on the third
+    /// alone, and nobody completes the kit's, or those of an admin that is gone.
+    async fn walk_from_each_home(&self) -> Walk {
+        let (leads, homes) = (self.with(State::leads), self.top().stratum.homes.clone());
+        let walks = homes.iter().map(|home| {
+            let leads = leads.iter().map(|lead| Lead { homes: vec![*home], ..lead.clone() });
+            self.clock().timeout(self.epoch_lease_length() / 2, self.walk_from(leads.collect()))
+        });
+        let walks = concurrently(homes.len(), Vec::from_iter(walks)).await;
+        walks.into_iter().flatten().flatten().max_by_key(|it| it.commits.len()).unwrap_or_default()
     }
 
     async fn walk_from(&self, leads: BTreeSet<Lead>) -> Result<Walk> {

@@ -48,7 +48,9 @@ impl State {
     pub fn open_logs(&self) -> BTreeSet<Log> {
         // A device that has slept may know an admin only from its epoch, and needs its closing.
         let admins = self.epochs.records.values().flat_map(|epoch| &epoch.admins).map(Identity::id);
-        self.logs_of(self.roster.devices.keys().copied().chain(admins))
+        self.logs_of(
+            self.roster.devices.keys().copied().chain(admins).chain(self.skipped_issuers()),
+        )
     }
 
     /// These devices' logs in the open epochs that they hold keys to.

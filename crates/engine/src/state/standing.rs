@@ -165,6 +165,13 @@ impl State {
         self.epochs.records.values().filter(|epoch| self.standing.open.contains(&epoch.id()))
     }
 
+    /// The issuers of the open epochs whose records this device lacks, because its grants led past them.
+    /// The latest closing may be one of theirs.
+    pub fn skipped_issuers(&self) -> impl Iterator<Item = DeviceId> {
+        let skipped = self.standing.open.iter().filter(|id| !self.epochs.records.contains_key(id));
+        skipped.filter_map(|id| Some(self.authority.own.chain.rotation(*id)?.0))
+    }
+
     /// Whether this device is an admin, and is to stay one.
     pub fn is_acting_admin(&self) -> bool {
         !self.is_kit()

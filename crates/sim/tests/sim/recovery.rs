@@ -281,3 +281,49 @@ fn the_kit_knows_an_admin_whose_enrolment_is_erased() {
         no_archive.release();
     });
 }
+
+#[test]
+fn the_kit_finds_the_closing_of_an_epoch_that_its_grants_skip() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        ana.write("plan", "").await.unwrap();
+        revoke(&ben, &laptop).await;
+        let (kit, bens) = (DeviceKeys::new(cluster.kit().secret), epoch(&ben));
+        let grant = keys(&ben).pair(&kit.identity()).grant(ben.id(), kit.id(), 1);
+        agree(cluster, &ana, &ben).await;
+        ben.go_away();
+        ana.revoke(&ben).await.unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != bens).await;
+        ana.crash();
+        // Her letters have his papers.
+        lose(cluster, &[mailbox(cluster, &keys(&ana), &kit), vec![grant]].concat()).await;
+
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        assert!(recovered.entry("plan").is_some());
+    });
+}
+
+#[test]
+fn a_sleeper_finds_the_kits_grant_on_the_one_home_that_has_it() {
+    for holder in 0..3 {
+        play(setup(), async |cluster| {
+            let (admin, [sleeper]) = team(cluster, [Writer]).await;
+            let (kit, first) = (DeviceKeys::new(cluster.kit().secret), epoch(&sleeper));
+            let grant = kit.pair(&keys(&sleeper).identity()).grant(kit.id(), sleeper.id(), 1);
+            sleeper.crash();
+            admin.go_away();
+            let recovered = cluster.recover();
+            recovered.opened().await.unwrap();
+            revoke(&recovered, &admin).await;
+            for store in cluster.world().stores().iter().filter(|it| it.index() != holder) {
+                store.poke(grant, None);
+            }
+            cluster.world().sleep(STALENESS).await;
+            sleeper.start();
+            sleeper.opened().await.unwrap();
+            until(cluster, "it follows", || epoch(&sleeper) != first).await;
+            assert!(!took(cluster, "an epoch was abandoned"));
+        });
+    }
+}

@@ -1,5 +1,7 @@
 //! A device whose disk is put back from a backup.
 
+use std::time::Duration;
+
 use cranny_engine::Stage;
 use cranny_format::{
     enrolment::Role::*,
@@ -85,6 +87,11 @@ fn a_backup_from_before_a_home_was_retired_catches_up_once_its_other_two_answer(
         writer.start();
         cluster.world().sleep(2 * PAST_THE_PROMISE).await;
         assert!(writer.try_space().is_none());
+        // It opens some rounds of the checker before it has read everything.
+        let slow = Duration::from_millis(300);
+        for store in cluster.world().stores() {
+            store.tune(|profile| (profile.latency, profile.latency_tail) = (slow, slow));
+        }
         cluster.store(1).start();
         assert!(cluster.world().until(secs(30), || writer.entry("plan").is_some()).await);
     });
