@@ -149,7 +149,7 @@ impl Space {
     async fn read_as_kit(&self) -> Result<()> {
         for _ in 0..READINGS_MAX {
             self.refresh().await?;
-            if self.with(|state| state.knows_everyone()) {
+            if self.with(|state| state.knows_everyone() && state.knows_roster()) {
                 break;
             }
         }

@@ -94,7 +94,12 @@ impl Space {
                 Err(error) => Err(error),
             })?;
         }
-        if self.with(|state| state.archive.unread.keys().any(|hash| unreadable.contains(hash))) {
+        // The kit is how a user gets rid of the admin that would be waited for. The device that it lets
+        // in waits in its place, until its user revokes that admin.
+        let waits = |state: &State| {
+            !state.is_kit() && state.archive.unread.keys().any(|hash| unreadable.contains(hash))
+        };
+        if self.with(waits) {
             return Err(Obstacle::ArchiveUnreadable.error());
         }
         Ok(())

@@ -102,8 +102,7 @@ impl Space {
         self.flush().await?;
         if self.missed_manifests()?.is_empty() {
             self.update(|state, update| {
-                state.chains.unstrand(&mut update.tx);
-                update.standing_changed = true;
+                state.end_stranding(update);
                 Ok(())
             })?;
         }

@@ -207,7 +207,7 @@ impl Space {
                 self.append(|_| Ok(Draft { carried, ..Draft::default() }), |_, _| Ok(())).await?;
             } else if self.next_read_back()?.is_none() {
                 return self.update(|state, update| {
-                    state.chains.unstrand(&mut update.tx);
+                    state.end_stranding(update);
                     Ok(())
                 });
             }

@@ -28,6 +28,8 @@ pub(crate) struct Doubts {
     pub reads_since: BTreeMap<DeviceId, EpochId>,
     /// Whether this disk is a backup, and has yet to read its own log on every home store.
     pub is_restored: bool,
+    /// Whether edits were queued when manifests that this disk had forgotten overtook them.
+    pub has_stranded_edits: bool,
     /// What other admins have made less strict of the stores' terms.
     pub eased: Vec<Eased>,
     /// The epochs whose logs this admin has itself read to their end.

@@ -301,10 +301,14 @@ impl Harm {
     /// another. Readers refuse that, since a thief's would look the same.
     fn is_dated_back(&self, entry: &Entry, carried: &Statement) -> bool {
         let mut epochs = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
+        let follows_a_rival = self.records.statements().any(|(earlier, it)| {
+            earlier.at < entry.at
+                && it.hash != carried.hash
+                && (it.author, it.sequence) == (carried.author, carried.sequence)
+        });
         carried.epoch != entry.epoch
-            && self.records.entries.iter().any(|it| it.own.hash == carried.hash)
             && epochs.any(|it| it.demoted.contains(&carried.author))
-            && self.may_have_a_rival(carried)
+            && follows_a_rival
     }
 
     /// What keeps readers from an entry.

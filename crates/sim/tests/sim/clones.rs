@@ -174,3 +174,39 @@ fn a_copy_of_the_only_admin_stops_although_a_fork_keeps_it_from_publishing() {
         until(cluster, "the admin stops", || admin.fate() == Some(Error::Cloned)).await;
     });
 }
+
+#[test]
+fn a_demoted_copy_does_not_call_saved_a_queued_edit_that_readers_refuse() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        laptop.write("plan", "").await.unwrap();
+        cluster.world().sleep(secs(20)).await;
+        let copy = cluster.clone_from(laptop.snapshot());
+        copy.opened().await.unwrap();
+        laptop.crash();
+        copy.sync().await.unwrap();
+        copy.write("first", "").await.unwrap();
+        let backup = copy.snapshot();
+        let outage = on(cluster, Action::Fail(Unreachable), (&copy, Verb::Put), |_| true);
+        copy.delete("plan").await.unwrap_err();
+        let queued = copy.space().status().written;
+        copy.crash();
+        outage.release();
+
+        laptop.restore(backup);
+        laptop.start();
+        laptop.opened().await.unwrap();
+        for name in ["one", "two", "three"] {
+            laptop.write(name, "").await.unwrap();
+        }
+        admin.space().set_role(laptop.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        laptop.go_away();
+        copy.start();
+        let space = copy.opened().await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        assert!(admin.entry("plan").is_some());
+        assert!(space.status().saved < queued);
+        assert_eq!(copy.fate(), Some(Error::Cloned));
+    });
+}

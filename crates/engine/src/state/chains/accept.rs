@@ -230,6 +230,7 @@ impl State {
                 update.tx.put(Table::Forgotten.key(()), &self.chains.get(self.me).head.sequence);
             }
             if self.chains.saved < self.chains.get(self.me).head.sequence {
+                self.note_stranded_edits(update);
                 self.chains.strand(&mut update.tx);
                 update.standing_changed = true;
             }

@@ -9,7 +9,7 @@ use cranny_format::{
     chain::Change,
     enrolment::Role,
     epoch::EpochId,
-    manifest::{Fact, Manifest},
+    manifest::{Fact, LogEntry, Manifest},
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,30 @@ impl State {
             && self.ever_was(self.me, Role::Writer)
             && self.check_writable().is_ok()
             && self.chains.cursor(self.standing.top.id(), self.me) == 0
+    }
+
+    /// Notes whether the queued manifests, which this device's forgotten ones are overtaking, hold edits.
+    pub(super) fn note_stranded_edits(&mut self, update: &mut Update) {
+        let edits = |entry: Result<LogEntry>| {
+            let Ok(entry) = entry else { return true };
+            let manifests = entry.carried.iter().chain([&entry.manifest]);
+            let mut facts = manifests.filter_map(|it| it.unverified().ok()).flat_map(|it| it.facts);
+            facts.any(|fact| matches!(fact, Fact::Version(_)))
+        };
+        if tables::values(&update.tx.db, Table::Outbox.key(())).any(edits) {
+            self.doubts.edit(update, |doubts| doubts.has_stranded_edits = true);
+        }
+    }
+
+    /// Lets overtaken manifests count as saved, now that they are carried. Readers refuse a former
+    /// writer's edits under numbers that it has used since, so that device stops with them unsaved.
+    pub fn end_stranding(&mut self, update: &mut Update) {
+        let is_forked = self.chains.get(self.me).forked > self.chains.surely_saved();
+        if self.doubts.has_stranded_edits && is_forked && self.role(self.me) < Role::Writer {
+            return self.edit_local(update, |local| local.cloned = true);
+        }
+        self.chains.unstrand(&mut update.tx);
+        self.doubts.edit(update, |doubts| doubts.has_stranded_edits = false);
     }
 
     /// Notes where a former writer's chain has come to.

@@ -299,3 +299,23 @@ fn a_closing_brings_the_papers_of_a_device_that_alone_can_carry_its_own_enrolmen
         sees(cluster, &reader, "plan").await;
     });
 }
+
+#[test]
+fn the_kit_revokes_the_only_admin_although_its_thief_has_destroyed_the_archive() {
+    play(setup(), async |cluster| {
+        let (founder, [writer, other]) = team(cluster, [Writer, Writer]).await;
+        writer.write("plan", "a source").await.unwrap();
+        let pages = on(cluster, Action::Watch, (&founder, Verb::Put), is_content);
+        founder.space().set_role(other.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        founder.mark_stolen();
+        founder.go_away();
+        for put in pages.caught() {
+            founder.tamper(put.name, None).await;
+        }
+        cluster.world().sleep(STALENESS).await;
+        let admin = cluster.recover();
+        until(cluster, "the kit recovers", || admin.try_space().is_some()).await;
+        revoke_stolen(&admin, &founder).await;
+    });
+}
