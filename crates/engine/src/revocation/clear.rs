@@ -21,7 +21,7 @@ const REPORT_PAUSE: Duration = Duration::from_secs(2);
 /// How often a helper shows that it is alive: in a young job, and in one older than [`LONG_JOB`].
 const HEARTBEATS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const LONG_JOB: Duration = Duration::from_secs(120);
-/// For how long a job goes on while the keys are due to change.
+/// The least time for which a job goes on while the keys are due to change. It allows for two ballots.
 const ROTATION_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Space {
@@ -81,7 +81,8 @@ impl Space {
             let is_stuck = is_out || state.authority.is_forked || state.is_abandoned();
             (state.standing.top.id(), state.check_writable().is_ok(), is_stuck)
         });
-        let is_patient = || self.wait_left(ROTATION_PATIENCE, Wait::Rotation, top).is_some();
+        let patience = ROTATION_PATIENCE.max(4 * self.staleness() + 40 * self.reach.mean_latency());
+        let is_patient = || self.wait_left(patience, Wait::Rotation, top).is_some();
         self.is_caught_up() && (is_writable || !is_stuck && is_patient())
     }
 

@@ -142,6 +142,8 @@ fn epoch_lease(roster: &Roster) -> Duration {
     Duration::from_secs(match (roster.devices.len(), admins) {
         (..=SMALL_SPACE_DEVICES, _) => 4,
         (..=CROWD_DEVICES, ..=6) => 8,
+        // Any longer would hold `done` back.
+        (_, ..=6) => 12,
         _ => 16,
     })
 }
