@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cranny_store::server::{Faults, Server};
 
-use crate::harness::{Device, World, field, files, lines, until};
+use crate::harness::{Device, Ended, World, field, files, lines, until};
 
 const TOKEN: &str = "CRANNY_STORE_TOKEN";
 
@@ -264,4 +264,20 @@ fn copies_that_a_store_missed_are_named_and_made_by_the_next_sync() {
     desk.ok("sync");
     assert!(!desk.ok("--json status").contains("fewer copies"));
     assert_eq!(desk.json("check news")[0]["bad_copies"], 0);
+}
+
+#[test]
+fn a_login_that_a_revocation_would_not_wait_for_needs_a_yes() {
+    let world = World::new();
+    let (store, _) = world.store("plain", Faults::default());
+    let [_, _, mut laptop] = space_on(&world, &store);
+    store.set_faults(Faults { listing: true, ..Faults::default() });
+    laptop.env = vec![(TOKEN, "new")];
+    let login = format!("store login {}", store.url());
+    let is_own = || field(&laptop.json("store list"), "own_credential") == [true];
+
+    let refused = Ended::of(laptop.bare(&login));
+    assert!(refused.status != Some(0) && !is_own(), "{refused:?}");
+    laptop.ok(&login);
+    assert!(is_own());
 }

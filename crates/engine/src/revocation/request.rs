@@ -67,7 +67,10 @@ impl Space {
                     && state.check_revocable(*id).is_ok()
             };
             let new = state.active().filter(goes);
-            new.chain(state.revoked_with(lost)).filter(|id| *id != lost).collect()
+            let last_epoch = |id| state.authority.roster().epochs_held_by(id).max();
+            let went_before = |id| last_epoch(id).is_some_and(|it| Some(it) < last_epoch(lost));
+            let along = state.revoked_with(lost).into_iter().filter(|id| !went_before(*id));
+            new.chain(along).filter(|id| *id != lost).collect()
         })
     }
 

@@ -121,3 +121,15 @@ fn a_request_that_was_stated_during_a_demotion_counts_once_its_author_is_an_admi
         ana.reach(&laptop, Stage::Done).await;
     });
 }
+
+#[test]
+fn a_device_that_was_revoked_earlier_is_not_said_to_go_with_its_sponsor() {
+    play(setup(), async |cluster| {
+        let (founder, [deputy, early, late]) = team(cluster, [Admin, Writer, Writer]).await;
+        revoke(&deputy, &early).await;
+        deputy.revoke(&founder).await.unwrap();
+        assert_eq!(deputy.space().revoked_along(founder.id(), None), [].into());
+        let with_late = deputy.space().revoked_along(founder.id(), Some(0));
+        assert!(with_late.contains(&late.id()) && !with_late.contains(&early.id()));
+    });
+}

@@ -98,6 +98,7 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
         return Ok(());
     }
     let own = try_store(required_credential(&args.url, cx)?, None, cx).await?;
+    let earlier = cx.device().own_credentials()?.remove(&own.url);
     cx.device().set_own_credential(&own.url, Some(own.credential.clone())).await?;
 
     let mut shared = Vec::new();
@@ -116,6 +117,17 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
         cx.device().set_own_credential(&own.url, None).await?;
         cx.say(json!({"own_credential": false}), "This device has the shared credential again.");
         return Ok(());
+    }
+    let is_unforeseen = |store: &StoreSpec| {
+        own.can_list && !store.can_list || own.can_undelete && !store.can_undelete
+    };
+    if shared.iter().any(is_unforeseen) {
+        let question = "This credential can do more than the space's, so revoking this device could say \
+                        `done` while it still works. Use it all the same?";
+        if let Err(refusal) = cx.confirm(question).await {
+            cx.device().set_own_credential(&own.url, earlier).await?;
+            return Err(refusal.into());
+        }
     }
     cx.say(json!({"own_credential": true}), "This device now uses its own credential.");
     let is_watched = |store: &StoreSpec| {
