@@ -172,6 +172,9 @@ impl Space {
             async move { space.check_link_open(id, &ticket).await }
         });
         let stores = self.link_stores(ticket);
+        if stores.is_empty() {
+            return Err(Error::Waiting("the link's stores have just been removed"));
+        }
         let puts = stores
             .iter()
             .map(|store| self.reach.put(&cover, store.id, name, bytes.clone(), Traffic::Content));

@@ -96,6 +96,8 @@ impl Space {
     }
 
     async fn is_still_there(&self, ticket: &Ticket) -> Result<bool> {
+        // What was put just before that word would not show yet.
+        self.clock().sleep(self.staleness()).await;
         let is_there = self.shows_a_sign(ticket, &self.reach.existing(&ticket.homes)).await?;
         is_there.then(|| self.reach.rare("a link that was said to have ended had not"));
         Ok(is_there)

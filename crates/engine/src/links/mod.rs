@@ -188,6 +188,8 @@ impl Space {
 
     fn links_owed(&self) -> Result<Vec<Kept>> {
         let may_report = self.with(|state| state.require_writer().is_ok());
+        let is_retired = |store: &StoreSpec| store.state != StoreState::Active;
+        let has_lost_stores = self.top().stores.iter().any(is_retired);
         let mut owed = Vec::new();
         for kept in self.kept_links() {
             let outdated = || {
@@ -198,7 +200,13 @@ impl Space {
                 )
             };
             let owes = match kept.stage {
-                LinkStage::Open => outdated()?,
+                // Only a keeper that can tell the others gives a link up.
+                LinkStage::Open if has_lost_stores && self.is_homeless(&kept, is_retired) => {
+                    may_report
+                }
+                LinkStage::Open => {
+                    outdated()? && (may_report || !self.is_homeless(&kept, |it| !suits_links(it)))
+                }
                 LinkStage::Ending => may_report || kept.is_reported,
                 LinkStage::Ended => false,
             };
@@ -207,6 +215,13 @@ impl Space {
             }
         }
         Ok(owed)
+    }
+
+    /// Whether every store of a link is unfit in this way.
+    fn is_homeless(&self, kept: &Kept, is_unfit: impl Fn(&StoreSpec) -> bool) -> bool {
+        let homes = self.link_ticket(kept).map(|ticket| ticket.homes).unwrap_or_default();
+        !homes.is_empty()
+            && homes.iter().all(|id| self.reach.spec(*id).is_some_and(|it| is_unfit(&it)))
     }
 
     /// How long to leave a link to others, so that one keeper acts in the usual case.

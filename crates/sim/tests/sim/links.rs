@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Needles, Vandalism};
-use cranny_engine::{Error, LinkStage, Stage, StoreErrorKind::Full};
+use cranny_engine::{Error, LinkStage, LinkTerms, Stage, StoreErrorKind::Full};
 use cranny_format::{
     Hash, Name, Signed, SpaceId,
     enrolment::Role,
-    epoch::StoreSpec,
+    epoch::{StoreSpec, StoreState},
     keys::{DeviceKeys, Secret},
     limits::LINK_PART_BYTES,
     link::{Edition, Link},
@@ -422,5 +422,26 @@ fn a_link_keeps_no_change_that_was_lost_before_it_was_saved() {
         sharer.start();
         scene.world.sleep(A_WHILE).await;
         assert_eq!(scene.open().await.unwrap(), "first draft");
+    });
+}
+
+#[test]
+fn a_link_ends_when_its_only_store_is_removed() {
+    with_link(async |scene| {
+        let sibling = scene.cluster.join_mine(&scene.sharer, Role::ReadOnly).await;
+        let doc = scene.sharer.write("notes", "a source").await.unwrap().doc;
+        let terms = LinkTerms { follows_moves: true, is_redundant: false };
+        let link = scene.sharer.call(async |space| space.share_on(doc, terms).await).await.unwrap();
+        let store = scene.admin.space().stores().into_iter().find(|it| it.id == link.stores[0].id);
+        scene.world.sleep(A_WHILE).await;
+        let retired = StoreSpec { state: StoreState::Retired, ..store.unwrap() };
+        scene.admin.space().set_store(retired).unwrap();
+        let has_ended = |node: &Node| {
+            let links = node.space().links();
+            links.iter().any(|it| it.id == link.signer.id() && it.stage == LinkStage::Ended)
+        };
+        let everyone = [&scene.admin, &scene.sharer, &sibling, &scene.colleague];
+        assert!(scene.world.until(5 * A_WHILE, || everyone.into_iter().all(has_ended)).await);
+        assert!(scene.cluster.open_link(&link).await.is_err());
     });
 }

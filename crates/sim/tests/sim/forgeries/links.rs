@@ -2,10 +2,10 @@
 
 use cranny_engine::LinkStage;
 use cranny_format::{enrolment::Role::Writer, link::Link, manifest::Fact};
-use cranny_sim::{Cluster, Node};
+use cranny_sim::{Action, Cluster, Node, Verb};
 
 use super::{Forger, theft};
-use crate::script::{is_stored, secs, team, until};
+use crate::script::{is_stored, named, on, secs, team, until};
 
 async fn share_and_lie(cluster: &Cluster, sharer: &Node, liar: &Node) -> Link {
     sharer.write("plan", "a source").await.unwrap();
@@ -38,6 +38,29 @@ fn the_word_of_a_device_that_cannot_end_a_link_only_asks_for_that() {
 
         admin.revive();
         until(cluster, "the link ends", || stage(&bystander) == LinkStage::Ended).await;
+        assert!(is_gone(cluster, &link));
+    });
+}
+
+#[test]
+fn a_word_that_overtakes_the_links_copy_is_not_believed() {
+    theft(async |cluster| {
+        let (admin, [sharer]) = team(cluster, [Writer]).await;
+        sharer.write("plan", "a source").await.unwrap();
+        admin.machine().pause();
+        let link = sharer.share("plan").await.unwrap();
+        let ended = Fact::Unshare { link: link.signer.id(), finished: true };
+        Forger::steal(cluster, &sharer).await.put(vec![ended], Vec::new());
+        let is_copy = named(Vec::from_iter(link.key.places().map(|place| place.name)));
+        let _stale = on(cluster, Action::Stale, (&admin, Verb::Get), is_copy);
+        cluster
+            .world()
+            .stores()
+            .iter()
+            .for_each(|it| it.tune(|profile| profile.stale_chance = 0.0));
+        admin.machine().resume();
+        let has_ended = || admin.space().links().iter().any(|it| it.stage == LinkStage::Ended);
+        until(cluster, "the link ends", has_ended).await;
         assert!(is_gone(cluster, &link));
     });
 }
