@@ -126,7 +126,7 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
                         `done` while it still works. Use it all the same?";
         if let Err(refusal) = cx.confirm(question).await {
             cx.device().set_own_credential(&own.url, earlier).await?;
-            return Err(refusal.into());
+            return Err(refusal);
         }
     }
     cx.say(json!({"own_credential": true}), "This device now uses its own credential.");
