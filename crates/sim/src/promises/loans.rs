@@ -62,13 +62,11 @@ impl Cluster {
         };
         let is_unmoved = revocations.iter().any(|it| it.stage > Stage::Pending && !it.is_moved);
         let has_lent = !self.history().lenders.is_empty();
-        let is_needed = vault.vaulted_bytes > 0 || vault.is_emptying || has_lent && is_unmoved;
-        if !is_needed || !vault.lenders.is_empty() {
+        let is_needed = vault.vaulted_bytes > 0 || has_lent && is_unmoved;
+        // The lenders that are left may have the key to another vault only.
+        if !vault.is_emptying && (!is_needed || !vault.lenders.is_empty()) {
             self.history().lenderless_since = None;
-            return match vault.is_emptying {
-                true => Err(format!("a vault is not emptied: {vault:?}")),
-                false => Ok(()),
-            };
+            return Ok(());
         }
         let now = self.world().now();
         if *self.history().lenderless_since.get_or_insert(now) + KIT_AFTER <= now {
@@ -76,7 +74,7 @@ impl Cluster {
             // A failure shows in the next round.
             drop(timeout(KIT_AFTER, admin.lend(Duration::from_secs(3600))).await);
         }
-        Err(format!("the vault has no lender: {vault:?}"))
+        Err(format!("a vault has no lender, or is not emptied: {vault:?}"))
     }
 
     /// Has every lender among these members resign, and checks that nothing stays in the vault.
