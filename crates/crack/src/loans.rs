@@ -129,6 +129,8 @@ impl Loot {
         if let Some(keys) = self.device_keys().filter(|keys| lenders.contains_key(&keys.id())) {
             let ask = |(id, identity): (&DeviceId, _)| keys.pair(identity).ask(*id, keys.id());
             targets.extend(self.identities.iter().map(ask).map(Target::Ask));
+            // Its own marker holds only a count that it wrote itself.
+            targets.extend(vaults.keys().map(|vault| Target::Notice(keys.vault_marker(*vault))));
         }
         for (key, (lender, length)) in
             vaults.values().flat_map(|it| lenders.iter().map(move |l| (it, l)))

@@ -93,10 +93,13 @@ impl Report {
     /// The objects that the thief could open and did not have before.
     ///
     /// A notice is meant for the revoked device, and one share says nothing of a pickup, so neither
-    /// counts. [`Self::pickup_opened`] says whether there were enough shares.
+    /// counts. [`Self::pickup_opened`] says whether there were enough shares. An ask and its answer hold
+    /// no content, and count by what they lead to.
     pub fn gains(&self) -> impl Iterator<Item = &Served> {
         self.served.iter().filter(|served| {
-            served.opened && served.fresh && !matches!(served.kind, Kind::Notice | Kind::Share)
+            served.opened
+                && served.fresh
+                && !matches!(served.kind, Kind::Notice | Kind::Share | Kind::Loan)
         })
     }
 }

@@ -77,7 +77,7 @@ impl Space {
         let _alone = self.desk.marking.lock().await;
         let place = &self.keys.vault_marker(vault.id);
         let read = async |store| {
-            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Move);
+            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
             Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
         };
         let marks = stores.into_iter().map(async |store| {
@@ -100,7 +100,7 @@ impl Space {
             }
             let count = found.max(expected).map_or(0, |count| count.saturating_add(1));
             let marker = place.seal(&count, &mut self.rng());
-            self.reach.put(&Cover::READ_LEASE, store, place.name, marker, Traffic::Move).await?;
+            self.reach.put(&Cover::READ_LEASE, store, place.name, marker, Traffic::Control).await?;
             Ok(Some((store, count)))
         });
         let marks =
