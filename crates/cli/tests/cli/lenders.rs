@@ -95,6 +95,23 @@ fn turning_the_vault_off_leaves_every_file_open_with_no_lender() {
 }
 
 #[test]
+fn a_store_is_removed_only_once_a_lender_has_moved_the_vault_off_it() {
+    let world = World::new();
+    let (desk, admin) = (lender(&world), world.device("ben/desk"));
+    desk.admit(&admin, "news", "--admin", "--names-only");
+    let remove = format!("store remove news {}", world.urls()[0]);
+    let mut removing = admin.start(&format!("{remove} --timeout 120s"));
+    until("the wait", || {
+        admin.run(&format!("{remove} --timeout 5s")).err.contains("lender has yet")
+    });
+    assert!(!removing.has_ended());
+    let _lending = desk.daemon();
+    removing.finish(0);
+    world.set_only_outage(0);
+    admin.ok("get news/draft.txt");
+}
+
+#[test]
 fn the_kit_gets_the_vault_back_after_the_only_lender_is_lost() {
     let world = World::new();
     let (desk, spare) = (lender(&world), world.device("ana/spare"));

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::Session;
+use cranny_engine::Error;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
@@ -78,7 +79,9 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     }
     let state = store.state.max(StoreState::Retired);
     restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
-    if session.space.status().stores.iter().any(|status| status.url == store.url) {
+    let moved = cx.retry(|| await_lender(&session, &store.url));
+    cx.showing(|| "Moving the vault off it".to_owned(), moved).await?;
+    if is_in_use(&session, &store.url) {
         let failure = Failure::unfinished("some data is still on that store");
         return Err(failure.hint("Keep it running, and run this again.").into());
     }
@@ -91,6 +94,22 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+fn is_in_use(session: &Session, url: &str) -> bool {
+    session.space.status().stores.iter().any(|status| status.url == url)
+}
+
+/// Fails while a vault may have something on a removed store, which only a lender can move.
+async fn await_lender(session: &Session, url: &str) -> cranny_engine::Result<()> {
+    let is_due = || is_in_use(session, url) && session.space.status().vault.is_moving;
+    if is_due() {
+        session.space.tend_vault().await?;
+    }
+    match is_due() {
+        true => Err(Error::Waiting("a lender has yet to move the older files off that store")),
+        false => Ok(()),
+    }
 }
 
 /// What is left to do about a home store that was removed. Devices' old keys are still on it, and
