@@ -79,13 +79,12 @@ impl Cluster {
 
     /// Has every lender among these members resign, and checks that nothing stays in the vault.
     pub async fn turn_vault_off(&self, members: &[Node]) {
-        for node in members.iter().filter(|it| it.try_space().is_some()) {
-            if node.vault().lenders.contains(&node.id()) {
-                let resigned = timeout(SETTLE_TIME_MAX, node.resign()).await;
-                demand!(Progress, resigned == Ok(Ok(())), "{node} does not resign: {resigned:?}");
-            }
+        let mut members = self.resign_all(members).await;
+        // A demotion that was asked for earlier can overtake a resignation, and leave it to the kit.
+        if members.iter().any(|node| !node.vault().lenders.is_empty()) {
+            members = self.resign_all(&members).await;
         }
-        for node in self.settle().await {
+        for node in members {
             let vault = node.vault();
             demand!(
                 Progress,
@@ -93,5 +92,20 @@ impl Cluster {
                 "the vault is off, and {node} has {vault:?}"
             );
         }
+    }
+
+    async fn resign_all(&self, members: &[Node]) -> Vec<Node> {
+        let lends = |node: &&Node| {
+            node.try_space().is_some_and(|it| it.status().vault.lenders.contains(&node.id()))
+        };
+        for node in members.iter().filter(lends) {
+            let resigned = timeout(SETTLE_TIME_MAX, node.resign()).await;
+            demand!(
+                Progress,
+                resigned == Ok(Ok(())) || !lends(&node),
+                "{node} does not resign: {resigned:?}"
+            );
+        }
+        self.settle().await
     }
 }
