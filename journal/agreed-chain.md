@@ -121,8 +121,22 @@ The same sweep showed three more holes:
   that had not seen it. The logs are now read first, and a reset spares it on its sponsor's word.
 - A fork that the last look had found was kept only in memory, while the look itself was recorded as done.
 
-One race is left to the kit. An admin demotes another at the moment at which that one revokes it. Each side is exactly what a
-thief would sign, so no device can choose between them.
+## An admin that is revoked during its own ballot
+
+With lost votes out of the way, nearly every fork that was left had one cause. A revoker ignores its target's votes, so
+an honest target that is deciding a record wins it unseen. Mostly a reset follows. But if that record demotes the
+revoker, each side is exactly what a thief would sign, and only the kit can choose. Meanwhile each side missed the other's saves.
+
+| option | why not |
+|---|---|
+| forget the rival once another admin has closed | Tried. The test's `done` was false, since the rival's commit stayed. |
+| have the target wait S before it commits a demotion | It moves the window, and costs every demotion S. |
+| let every device listen to a removed admin until the closing | A thief could then fork again after each reset. |
+| adopt the target's vote, as Paxos would | The revoker would finish a thief's coup that was never decided. |
+
+The revoker now waits once, until 2S + L into its ballot, if its target has voted, and follows what that one announces. A thief gains
+nothing, since it could have announced the record as early as it voted. A demoted revoker has still cut its target off. If those
+were the only admins, the space needs the kit, though saves go on and nothing has forked.
 
 [What became of the first release's limits](limits.md) is listed apart.
 

@@ -71,6 +71,21 @@ Each line is the first run of new seeds. The simulator changed between lines, as
 
 The first two sweeps of the chain are missing, since some seeds never ended: 3 of 600 honest ones.
 
+### With honest faults only
+
+Again each line is the first run of new seeds. *Dense* runs have more kinds of fault, and twice as many of each. They failed
+about twice as often for each seed, which is what made the rarer holes affordable to find. The excuses are counted in seeds.
+
+| engine | seeds | failed | checks of `done` with an excuse | `PutOnItsWay` | `BackupBroughtBack` | |
+|---|---|---:|---:|---:|---:|---|
+| `ee34286` | 40,000 | 12 | 1.4% | 842 | 153 | 11 with a fork, or a device that went with its signer |
+| before `390bd9b` | 40,000 | 2 | 1.4% | 823 | 146 | lost votes no longer fork |
+| `390bd9b` | 40,000 | 4 | 1.4% | 794 | 139 | one was the checker's |
+| `1ef745d` | 30,000 dense | 7 | 1.1% | 565 | 197 | one was the checker's |
+| after `1ef745d` | 55,000 dense | 12 | 1.0% | 977 | 394 | two false `done`, a false `cut off` |
+| with the shorter drain | 30,000 dense | 2 | 1.2% | 623 | 227 | |
+| the same, `3342559` and news as a stream | 40,000 | 0 | 1.7% | 954 | 151 | |
+
 ## What sweeps found in the chain
 
 - The kit, on hearing of an admission that was not published, looped without ever waiting. No check runs
@@ -80,8 +95,7 @@ The first two sweeps of the chain are missing, since some seeds never ended: 3 o
 - After a reset, a sponsor sent the other side's epochs too, and the joiner refused them all.
 
 Still open: copies of the only admin that fork the chain neither reset it nor stop. A copy can forward
-manifests without end. An admin can stay forked over a letter that no other admin has had. A
-compaction on a full store can leave a kept version that does not open.
+manifests without end.
 
 ## What the thief found
 

@@ -126,6 +126,11 @@ requests makes a seed draw another run.
 | A link showed a queued deletion, and its keeper was then restored. It never showed the file again. | progress | A keeper saves what is queued before it puts an edition. |
 | One home missed an entry, one was rolled back, and the third was out. Its restored author saw no sign of it, and wrote over it. | delivery | A device puts nothing on a home that has not said where its log ends, and begins with a claim. It and the closer read beneath that. Waiting for the home would stop every device that starts in an outage. |
 | With one home silent, a single failed put to another left a save, or a reader's copy-back, waiting out a time-out. | delivery | The home that failed is tried again meanwhile. |
+| The takeover of a closing waited twice as long for each open epoch. After an outage with many rotations, the second admin waited over an hour for a first that was gone. | progress | Only takeovers double it. |
+| A device with two shares began to leave while one store was out, and that store was then destroyed. Its pickup no longer opened, so it could never learn that. | progress | It does not begin unless enough stores answer. |
+| The announcement of a pickup missed one store and was lost by another. Nothing showed a gap, and the revoker's quorum was those two. | revocation | It asks every home while it waits out the lease. |
+| An admin's grants were never complete, so each rotation replaced all its earlier ones. The kit then never heard of the admin whose closing held the archive. | delivery | Readers also look in the log of each open epoch's issuer. |
+| Nobody completes the kit's grants. One was left on a single store, and its device took its epoch for abandoned and put a request there. | revocation | A device that finds no sign of life asks each home apart. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.
@@ -226,18 +231,17 @@ ranked the third store last on purpose, for lacking its share.
 The [agreed chain](agreed-chain.md) closed the holes that came from admins not agreeing on the next epoch.
 These remain, and none follows from the stores.
 
-- **A demoted admin keeps the warden key,** which the founding fixes once and for all, and so can still open
-  tickets and lock devices out.
 - **An upload that the first release reserved** belongs to whoever is read first, until a closing archives it.
 - **A write that only a home that is out has left,** and that its restored author has forgotten, shows only once
   that author runs or the epoch is closed. It is lost if that home wakes to a reader's copy of the entry that took its
   place, which is sent there only when the third home fails too.
-- **With honest faults,** at ee34286 and untraced: a
-  fork holds news up (9102144), and a device is revoked that nobody named (9102600).
-- **A file that is renamed on a restored disk,** which has forgotten that it saved the file, gets its old name back,
-  and `status` says `SAFE` (`lost-disks --seed 90417` with the real program, four runs of four).
-- **A writer's false word that a link has ended** is believed until that writer is revoked.
-- **Needless forks.** The last look takes an outbid admin's unanswered vote for a rival, and a reset follows.
+- **Two admins that remove each other at one moment need the kit,** if no third is left: the revoker has cut its target
+  off by the time it hears of its own demotion. If the stores also hide that record from it for longer than S, the
+  chain forks, and a device that joins one side does not see the other's saves until the kit has been used.
+- **A fork by a revoked admin can go unnoticed** if every admin of that time is lost within seconds of the cut-off, and the
+  closer was appointed since. The rival's commit then stays after `done`, and its devices ask for the kit.
+- **A device with two shares cannot finish leaving** if one of their stores is destroyed between its look and its deletions.
+  `travel --offline` and a revocation remain.
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 

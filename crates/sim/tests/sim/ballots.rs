@@ -383,6 +383,8 @@ fn a_fork_is_reset_though_only_a_letter_names_the_other_sides_home_store() {
             let old = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
             ben.space().set_store(old).unwrap();
         };
+        let report = keys(&ben).pair(&keys(&ana).identity()).report(ben.id(), ana.id());
+        on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), named([report.name]));
         rotate_while_revoked(cluster, [&ana, &ben], change, || ()).await;
         until(cluster, "done", || ana.stage(&ben) == Some(Stage::Done)).await;
         assert!(took(cluster, "the chain of admins forked"));
