@@ -222,8 +222,8 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
     play(setup(), async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
         let (joiner, letters) = admit_unseen(cluster, &ana, &ben).await;
-        // Only the last look finds them.
-        cluster.world().sleep(2 * STALENESS).await;
+        // Only the last look finds them, and they must have shown by then.
+        cluster.world().sleep(STALENESS).await;
         let no_reset =
             on(cluster, Action::Hold, (&ana, Verb::Put), named(unsent(cluster, &ana, &ana)));
         put_back(cluster, letters);

@@ -85,6 +85,9 @@ fn pieces_that_a_stolen_writer_reported_of_an_earlier_move_are_moved() {
         let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
         admin.write("plan", "a source").await.unwrap();
         let (blob, before) = (puts.caught()[0].name, epoch(&admin));
+        puts.release();
+        // The job must not begin before the admin has read the false report.
+        let archive = on(cluster, Action::Hold, (&admin, Verb::Put), is_content);
         admin.space().revoke(&[first.id()], Some(0)).unwrap();
         until(cluster, "a rotation", || epoch(&stolen) != before).await;
         let mut forger = Forger::steal(cluster, &stolen).await;
@@ -94,6 +97,7 @@ fn pieces_that_a_stolen_writer_reported_of_an_earlier_move_are_moved() {
         // In a large space it would not be among the few names that the admin asks for.
         let copy = cluster.store(0).peek(blob);
         cluster.world().stores().iter().for_each(|store| store.poke(blob, None));
+        archive.release();
         admin.reach(&first, Stage::Done).await;
         cluster.store(0).poke(blob, Some(copy.unwrap()));
         revoke_and_check(&admin, &stolen, &forger).await;
