@@ -13,6 +13,7 @@ use cranny_format::{
     manifest::Vector,
 };
 
+use super::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Obstacle, Result, Space, Traffic,
     reach::Need,
@@ -67,6 +68,8 @@ impl Space {
     /// Whether `epoch` was seen too lately to have been emptied, or one home shows its marker now.
     pub(super) async fn has_sign_of_life(&self, epoch: &Epoch) -> bool {
         let (seen, drain_time) = (*self.lookout.seen_alive.lock(), self.with(State::drain_time));
+        // A device that shares its sweeps holds the long lease, which a drain waits for too.
+        let drain_time = drain_time + SLOW_EPOCH_LEASE * u32::from(self.news.shares_sweeps());
         // A founder's first epoch is not in the stores yet, and the kit saves nothing.
         if self.reach.anchor().is_none() || seen.is_some_and(|at| self.now() < at + drain_time) {
             return true;

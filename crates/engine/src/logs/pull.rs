@@ -77,6 +77,7 @@ impl Space {
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
         self.clock().sleep_until(visible).await;
+        self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;

@@ -48,6 +48,9 @@ const OWN_SWEEP_TIME_MAX: Duration = Duration::from_millis(1_500);
 const YIELD_MAX: Duration = Duration::from_secs(12);
 const YIELD_STEP: Duration = Duration::from_millis(250);
 
+/// After a cut-off, moves and upkeep leave the allowance this long to the devices that take up new keys.
+const NEW_KEYS_TIME: Duration = Duration::from_secs(60);
+
 /// This device's part in sharing sweeps.
 pub(super) struct Pool {
     until: Duration,
@@ -140,6 +143,7 @@ impl Space {
             && self.now() < until
             && self.with(is_cutting)
         {
+            self.reach.reserve(&self.top().stratum.homes, NEW_KEYS_TIME);
             self.clock().sleep(YIELD_STEP).await;
         }
     }

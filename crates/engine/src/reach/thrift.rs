@@ -107,6 +107,8 @@ pub(super) struct Thrift {
     /// What each request that can wait cost at `doubled_at`.
     spacing: Duration,
     doubled_at: Duration,
+    /// Until then each costs at least [`CONTROL_SPACING_MAX`], since other work is known to be coming.
+    reserved_until: Duration,
     /// When the latest burst of those began, and how many it has had.
     burst: (Duration, u32),
 }
@@ -140,7 +142,9 @@ impl Thrift {
     /// Takes a turn for a request that can wait, or says how long it is until the next.
     fn take_turn(&mut self, now: Duration, spacing_max: Duration) -> Option<Duration> {
         let (began, count) = self.burst;
-        let left = (began + self.spacing(now).min(spacing_max) * count).saturating_sub(now);
+        let least = if now < self.reserved_until { CONTROL_SPACING_MAX } else { Duration::ZERO };
+        let left =
+            (began + self.spacing(now).clamp(least, spacing_max) * count).saturating_sub(now);
         self.burst = match left.is_zero() {
             true => (now, 1),
             false if count < BURST => (began, count + 1),
@@ -163,6 +167,13 @@ impl Reach {
             Vec::from_iter(homes_known.filter(|it| !is_out(it)).map(|it| it.thrift.short_at));
         moments.sort();
         moments.get(read_quorum(homes.len()) - 1).copied().flatten()
+    }
+
+    /// Holds moves and upkeep back on these stores for a while, without waiting for their refusals.
+    pub fn reserve(&self, stores: &[StoreId], span: Duration) {
+        let mut known = self.stores.lock();
+        let known = known.iter_mut().filter(|(id, _)| stores.contains(id));
+        known.for_each(|(_, it)| it.thrift.reserved_until = self.now() + span);
     }
 
     /// How often the shortest of these stores has run short anew.

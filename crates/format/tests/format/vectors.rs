@@ -20,7 +20,7 @@ use cranny_format::{
     layout::{Layout, SHARDED_SHIFT_MIN},
     link::{Edition, Link},
     manifest::Fact,
-    news::{Board, Digest, Ring},
+    news::{Board, Bulletin, Digest, Ring},
     parity::{Parity, Piece},
     pickup::{Anchor, Notice, SealedTicket, Share},
     warden::Warden,
@@ -293,6 +293,10 @@ fn news() {
     let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
     let digest = Digest { term, number: 70, entries, logs, complete: true };
     check_sealed("digest", &epoch_key().digest(1, 6), digest.clone());
+    let (time, next_in) = (Duration::from_millis(9_250), Some(Duration::from_millis(1_500)));
+    let bulletin =
+        Bulletin { time, next_in, lag: Some(lag), rang_ago: None, digest: digest.clone() };
+    check_sealed("2/bulletin", &epoch_key().digest(1, 6), bulletin);
     let finished = Some([(cranny_format::StoreId([1; 4]), Some(term))].into());
     let board =
         Board { relay, first: 64, time: 9, lag: Some(lag), rang_ago: None, finished, digest };

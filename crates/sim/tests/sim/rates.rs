@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{Connector, Lease, Stage, Store, StoreError, StoreErrorKind, Traffic, Urgency};
 use cranny_format::{Name, enrolment::Role::Writer, epoch::StoreSpec};
-use cranny_sim::{Cluster, Node, Setup, StoreProfile, World, simulate};
+use cranny_sim::{Action, Cluster, Node, Setup, StoreProfile, Verb, World, simulate};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -171,6 +171,26 @@ fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
             admin.reach(&lost, Stage::Done).await;
         });
     }
+}
+
+#[test]
+fn another_device_sweeps_for_all_when_the_one_that_did_is_gone() {
+    simulate(1, async |world| {
+        let (cluster, limit) = on_one_store(&world, secs(3)).await;
+        let (admin, others) = team(&cluster, [Writer; 7]).await;
+        let mut nodes = Vec::from_iter(others.into_iter().chain([admin]));
+        let board = named([epoch_key(&nodes[0]).board(0).name]);
+        let posts = world.rule(Action::Watch, move |it| it.verb == Verb::Put && board(it));
+        limit.per_second.store(10, Relaxed);
+        for turn in 0..8 {
+            if turn == 4 {
+                let sweeper = posts.caught().last().expect("the devices share a sweep").from;
+                nodes.extract_if(.., |it| it.machine().id() == sweeper).for_each(|it| it.crash());
+            }
+            let wait = deliver(&world, &nodes[0], &nodes, format!("note-{turn}")).await;
+            assert!(wait <= secs(30), "note {turn} took {wait:.0?}");
+        }
+    });
 }
 
 #[test]
