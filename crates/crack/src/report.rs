@@ -70,6 +70,10 @@ pub enum Kind {
     Blob,
     /// Part of a link to one document.
     Link,
+    /// A request to a lender, or its answer. They hold only receipts and the places of loans.
+    Loan,
+    /// A blob in a vault, at a place that a lender named.
+    Lent,
 }
 
 /// A version that the thief read in full.
@@ -89,10 +93,13 @@ impl Report {
     /// The objects that the thief could open and did not have before.
     ///
     /// A notice is meant for the revoked device, and one share says nothing of a pickup, so neither
-    /// counts. [`Self::pickup_opened`] says whether there were enough shares.
+    /// counts. [`Self::pickup_opened`] says whether there were enough shares. An ask and its answer hold
+    /// no content, and count by what they lead to.
     pub fn gains(&self) -> impl Iterator<Item = &Served> {
         self.served.iter().filter(|served| {
-            served.opened && served.fresh && !matches!(served.kind, Kind::Notice | Kind::Share)
+            served.opened
+                && served.fresh
+                && !matches!(served.kind, Kind::Notice | Kind::Share | Kind::Loan)
         })
     }
 }

@@ -85,6 +85,7 @@ impl Epoch {
             strong_credentials,
             settings,
             warden: None,
+            lending: Default::default(),
         }
     }
 

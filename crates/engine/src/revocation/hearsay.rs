@@ -69,6 +69,17 @@ impl Space {
         try_concurrently(EPOCHS_AT_ONCE, checks).await.map(drop)
     }
 
+    /// [`Self::look_at_pieces`] for the whole of each of these epochs.
+    pub(crate) async fn look_at_emptied(
+        &self,
+        epochs: Vec<EpochId>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let looks =
+            epochs.into_iter().map(|epoch| self.look_at_pieces(epoch, all_pieces(), leaving));
+        try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+    }
+
     /// Asks for every name in these pieces of an emptied epoch, so that nobody's word for them is
     /// needed again.
     async fn look_at_pieces(

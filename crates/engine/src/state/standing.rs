@@ -18,11 +18,12 @@ use super::{
     State,
     archive::Archive,
     authority::Authority,
-    epochs::{self, Epochs},
+    epochs::Epochs,
     jobs::Jobs,
     local::Local,
     roster::{Descendants, Roster},
     store_terms::staleness,
+    vaults::must_empty,
 };
 use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
@@ -141,6 +142,8 @@ fn epoch_lease(roster: &Roster) -> Duration {
     Duration::from_secs(match (roster.devices.len(), admins) {
         (..=SMALL_SPACE_DEVICES, _) => 4,
         (..=CROWD_DEVICES, ..=6) => 8,
+        // Any longer would hold `done` back.
+        (_, ..=6) => 12,
         _ => 16,
     })
 }
@@ -269,7 +272,8 @@ impl State {
     /// Whether some blobs are under keys or on stores that they must leave.
     pub fn owes_move(&self) -> bool {
         let top = &self.standing.top.stratum;
-        self.live_epochs().any(|id| epochs::must_move(&self.epochs.strata[&id], top))
+        self.live_epochs()
+            .any(|id| must_empty(&self.epochs.strata[&id], top, &self.standing.top.lending))
     }
 
     /// Whether `device` is revoked and can add nothing more to any open log.

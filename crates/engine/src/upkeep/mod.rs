@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 
-use crate::{Error, Result, Space, Urgency, state::State, tasks::Signal, trace};
+use crate::{Error, Obstacle, Result, Space, Urgency, state::State, tasks::Signal, trace};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -51,6 +51,10 @@ pub(crate) enum Duty {
     FinishCompaction,
     Repacks,
     Omissions,
+    Lend,
+    Recall,
+    Shelve,
+    Sweeps,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -89,7 +93,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 27] = [
+    const ALL: [Self; 31] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -117,6 +121,10 @@ impl Duty {
         Self::FinishCompaction,
         Self::Repacks,
         Self::Omissions,
+        Self::Lend,
+        Self::Recall,
+        Self::Shelve,
+        Self::Sweeps,
     ];
 
     /// Where it stands when requests are scarce.
@@ -127,13 +135,14 @@ impl Duty {
             Self::Outbox | Self::Repacks | Self::Admit | Self::Forward | Self::Links => {
                 Urgency::Save
             }
-            Self::News | Self::Report => Urgency::News,
+            Self::News | Self::Report | Self::Lend => Urgency::News,
             Self::Credentials
             | Self::Drain
             | Self::Archive
             | Self::Volunteer
             | Self::Clear
-            | Self::FinishJob => Urgency::Move,
+            | Self::FinishJob
+            | Self::Recall => Urgency::Move,
             Self::Audit
             | Self::Trail
             | Self::Litter
@@ -142,6 +151,8 @@ impl Duty {
             | Self::Repair
             | Self::OwnLog
             | Self::Replenish
+            | Self::Shelve
+            | Self::Sweeps
             | Self::Omissions
             | Self::Compact
             | Self::FinishCompaction => Urgency::Upkeep,
@@ -190,6 +201,10 @@ impl Duty {
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
             Self::Omissions => Box::pin(space.mend_omissions()),
+            Self::Lend => Box::pin(space.lend()),
+            Self::Recall => Box::pin(space.recall()),
+            Self::Shelve => Box::pin(space.shelve_on_schedule()),
+            Self::Sweeps => Box::pin(space.look_at_sweeps()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
         }
@@ -254,6 +269,7 @@ impl Space {
                 let mut troubles = self.duties.troubles();
                 troubles.remove(&Duty::Pickup);
                 troubles.remove(&Duty::Report);
+                troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));
                 troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;
@@ -294,12 +310,15 @@ impl Space {
         Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
             || self.with(|state| state.chains.is_stranded())
+            || self.with(State::holds_up_done)
             || self.owes_archive_check() || !self.is_resident() && self.owes_omissions()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
             || self.with(State::owes_former_homes_a_report)
                 && !self.duties.troubles().contains_key(&Duty::Report)
+            // A link that needs vaulted content is renewed when a lender is back.
             || self.owes_links()?
+                && self.duties.troubles().get(&Duty::Links) != Some(&Obstacle::NoLender.error())
             || !self.missed_manifests()?.is_empty())
     }
 

@@ -1,0 +1,248 @@
+//! A vault from its first lender to its end: what stays readable, and what a revocation moves.
+
+use std::time::Duration;
+
+use cranny_engine::{Obstacle, Safeguard, Stage, StoreErrorKind::Unreachable, vault_keys};
+use cranny_format::{
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Cluster, Exchange, Node, Promise, Setup, Verb};
+
+use crate::script::*;
+
+const OLD: [(&str, usize); 3] = [("old/large", 9 << 20), ("old/small", 300_000), ("old/note", 90)];
+
+async fn lend(node: &Node) {
+    node.lend(Duration::ZERO).await.unwrap();
+    node.tend_vault().await.unwrap();
+    node.lend(secs(3600)).await.unwrap();
+}
+
+async fn reads_all(node: &Node) {
+    node.sync().await.unwrap();
+    for (path, size) in OLD {
+        assert!(node.read(path).await.unwrap() == noise(size), "{node} reads {path}");
+    }
+}
+
+/// The founder lends, and has vaulted [`OLD`].
+async fn vaulted<const N: usize>(cluster: &Cluster, roles: [Role; N]) -> (Node, [Node; N]) {
+    let (lender, members) = team(cluster, roles).await;
+    for (path, size) in OLD {
+        lender.write(path, noise(size)).await.unwrap();
+    }
+    lend(&lender).await;
+    let status = lender.vault();
+    assert!(status.vaulted_bytes > 9 << 20 && status.common_bytes < 200_000, "{status:?}");
+    (lender, members)
+}
+
+/// Counts the puts of more than a catalogue's bytes.
+fn large_puts(cluster: &Cluster) -> usize {
+    let is_large = |it: &&Exchange| it.request.verb == Verb::Put && it.size > Some(200_000);
+    cluster.world().with_log(|log| log.iter().filter(is_large).count())
+}
+
+#[test]
+fn a_revocation_moves_only_what_its_device_borrowed() {
+    for stores in [3, 9] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let (lender, [idle, reader, other]) = vaulted(cluster, [Role::Writer; 3]).await;
+            assert!(reader.read("old/small").await.unwrap() == noise(300_000));
+            let puts = large_puts(cluster);
+            revoke(&lender, &idle).await;
+            assert_eq!(large_puts(cluster) - puts, 0);
+            revoke(&lender, &reader).await;
+            lender.tend_vault().await.unwrap();
+            assert!(lender.space().revocation(reader.id()).unwrap().is_moved);
+            assert_eq!(large_puts(cluster) - puts, 3);
+            let lent = lender.call(async |space| space.lent_to(reader.id()).await).await;
+            let lent = Vec::from_iter(
+                lent.unwrap().unwrap().into_iter().map(|it| (it.path, it.is_fetched)),
+            );
+            assert_eq!(lent, [("old/small".parse().unwrap(), true)]);
+            reads_all(&other).await;
+        });
+    }
+}
+
+#[test]
+fn old_content_and_done_wait_for_a_lender_and_recent_content_does_not() {
+    play(setup(), async |cluster| {
+        let (lender, [admin, lost]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+        lender.go_away();
+        lost.write("new", "today").await.unwrap();
+        sees(cluster, &admin, "new").await;
+        assert_eq!(admin.read("new").await.unwrap(), b"today");
+        let old = admin.entry("old/note").unwrap().version;
+        let read = admin.call(async |space| space.read(old).await).await;
+        assert_eq!(read, Err(Obstacle::NoLender.error()));
+        admin.revoke(&lost).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(admin.stage(&lost), Some(Stage::CutOff));
+        lender.revive();
+        admin.reach(&lost, Stage::Done).await;
+        reads_all(&admin).await;
+    });
+}
+
+#[test]
+fn turning_the_vault_off_makes_everything_common() {
+    play(setup(), async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        lender.insist(async |space| space.stop_lending().await).await.unwrap();
+        lender.tend_vault().await.unwrap();
+        let status = lender.vault();
+        assert!(status.vaulted_bytes == 0 && status.lenders.is_empty(), "{status:?}");
+        lender.go_away();
+        reads_all(&reader).await;
+        lender.revive();
+    });
+}
+
+#[test]
+fn the_kit_shuts_out_the_only_lender() {
+    play(setup(), async |cluster| {
+        let (lender, [admin, reader]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+        admin.revoke(&lender).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(admin.stage(&lender), Some(Stage::CutOff));
+        lend(&admin).await;
+        admin.reach(&lender, Stage::Done).await;
+        assert!(admin.vault().vaulted_bytes > 9 << 20);
+        reads_all(&reader).await;
+    });
+}
+
+#[test]
+fn a_second_lender_lends_recalls_and_outlives_the_first() {
+    play(setup(), async |cluster| {
+        let roles = [Role::Admin, Role::Writer, Role::Writer];
+        let (first, [second, lost, reader]) = vaulted(cluster, roles).await;
+        reads_all(&lost).await;
+        lend(&second).await;
+        first.go_away();
+        reads_all(&reader).await;
+        revoke(&second, &lost).await;
+        second.tend_vault().await.unwrap();
+        assert!(took(cluster, "loans were recalled"));
+        revoke(&second, &first).await;
+        reads_all(&reader).await;
+    });
+}
+
+#[test]
+fn a_lender_refills_a_wiped_store_and_leaves_a_retired_one() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        cluster.store(0).wipe();
+        cluster.world().sleep(secs(2 * 3600)).await;
+        let check = lender.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!((check.bad_copies, check.in_vault), (0, 0));
+        let check = reader.call(async |space| space.check(false).await).await.unwrap();
+        assert!(check.in_vault > 0 && check.damaged.is_empty());
+
+        let state = StoreState::Retired;
+        let retired = StoreSpec { state, ..cluster.store(3).spec() };
+        lender.space().set_store(retired).unwrap();
+        lender.tend_vault().await.unwrap();
+        assert!(!lender.vault().is_moving);
+        cluster.store(3).stop();
+        let check = lender.call(async |space| space.check(false).await).await.unwrap();
+        assert_eq!((check.bad_copies, check.unchecked), (0, 0));
+        reads_all(&reader).await;
+        cluster.store(3).start();
+    });
+}
+
+#[test]
+fn compaction_frees_vaulted_blobs() {
+    play(setup(), async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        let stored = cluster.world().rule(Action::Watch, |it| it.verb == Verb::Delete);
+        reader.sync().await.unwrap();
+        reader.delete("old/large").await.unwrap();
+        lender.sync().await.unwrap();
+        let freed = compact(cluster, &lender).await;
+        assert!(freed.bytes_freed >= 9 << 20 && lender.vault().vaulted_bytes < 1 << 20);
+        assert!(stored.caught().len() >= 3 * freed.blobs_freed as usize);
+        assert!(reader.read("old/small").await.unwrap() == noise(300_000));
+    });
+}
+
+#[test]
+fn a_loan_that_is_recorded_just_after_the_rotation_is_recalled() {
+    play_needing(Safeguard::RecallDrain, Promise::Revocation, setup(), async |cluster| {
+        let (admin, [late, stolen]) = vaulted(cluster, [Role::Admin, Role::ReadOnly]).await;
+        lend(&late).await;
+        cluster.world().sleep(secs(60)).await;
+        let ask = keys(&admin).pair(&keys(&stolen).identity()).ask(stolen.id(), admin.id());
+        on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named([ask.name]));
+        let key = vault_keys(&*late.space().db()).unwrap().into_values().next().unwrap();
+        let ledger = named(Vec::from_iter((0..100).map(|at| key.ledger(late.id(), at).name)));
+        let entry = on(cluster, Action::Defer, (&late, Verb::Put), ledger);
+        let answer = keys(&late).pair(&keys(&stolen).identity()).answer(stolen.id(), late.id());
+        let answered = on(cluster, Action::Watch, (&late, Verb::Put), named([answer.name]));
+        let race = async {
+            caught(cluster, &entry, 1).await;
+            let (old, stale) = (epoch(&admin), all_stale(cluster));
+            admin.revoke(&stolen).await.unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != old).await;
+            entry.release();
+            caught(cluster, &answered, 3).await;
+            cluster.world().sleep(secs(1)).await;
+            late.go_away();
+            stale.release();
+        };
+        futures::join!(stolen.borrow(&[0.0]), race);
+        admin.reach(&stolen, Stage::Done).await;
+        late.revive();
+    });
+}
+
+#[test]
+fn a_space_that_never_rests_is_vaulted_and_swept() {
+    play(setup(), async |cluster| {
+        let (lender, [writer]) = team(cluster, [Role::Writer]).await;
+        lender.lend(Duration::ZERO).await.unwrap();
+        let first = writer.write("first", noise(5000)).await.unwrap();
+        let write = async {
+            for number in 0.. {
+                writer.write(&format!("note/{number}"), "text").await.unwrap();
+                cluster.world().sleep(secs(2)).await;
+            }
+        };
+        let is_swept = async {
+            loop {
+                cluster.world().sleep(secs(30)).await;
+                let documents = haul(cluster, writer.steal_keys().unwrap()).await.documents;
+                if documents.iter().all(|it| it.path.as_str() != "first") {
+                    break;
+                }
+            }
+            lender.tend_vault().await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            ended = tokio::time::timeout(secs(400), is_swept) => ended.expect("the lender catches up"),
+            () = write => {}
+        }
+        assert!(writer.read_version(first).await.unwrap() == noise(5000));
+    });
+}
+
+#[test]
+fn a_link_that_waits_for_a_lender_holds_up_no_sync() {
+    play(setup(), async |cluster| {
+        let (lender, [sharer]) = vaulted(cluster, [Role::Writer]).await;
+        sharer.sync().await.unwrap();
+        sharer.share("old/small").await.unwrap();
+        lender.go_away();
+        sharer.rename("old/small", "old/renamed").await.unwrap();
+        let tended = sharer.call(async |space| space.tend().await);
+        assert_eq!(tokio::time::timeout(secs(120), tended).await, Ok(Ok(())));
+        assert!(sharer.space().status().warnings.contains(&Obstacle::NoLender.error().into()));
+        lender.revive();
+    });
+}
