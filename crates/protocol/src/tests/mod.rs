@@ -2,9 +2,11 @@
 
 mod agreement;
 mod chain;
+mod letter;
 mod mailbox;
 mod proven;
 mod roster;
+mod terms;
 mod thief;
 mod vault;
 
