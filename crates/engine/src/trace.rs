@@ -121,7 +121,6 @@ fn kind(change: &Change) -> &'static str {
         Change::Admit(_) => "admit",
         Change::Rotate(_) => "rotate",
         Change::Close(_) => "close",
-        Change::Emptied(_) => "emptied",
         Change::Reset(..) => "reset",
         Change::Upgrade(..) => "upgrade",
     }

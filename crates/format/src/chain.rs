@@ -47,8 +47,6 @@ pub enum Change {
     Rotate(Rotation),
     /// The signer has drained these epochs, and found no rival chain.
     Close(BTreeSet<EpochId>),
-    /// The signer has seen these closed epochs' objects gone.
-    Emptied(BTreeSet<EpochId>),
     /// Ends a fork, and begins an epoch.
     Reset(Reset, Rotation),
     /// Begins the chain of a space of format 1. The rotation admits all who were ever enrolled.

@@ -198,15 +198,36 @@ fn rotation(after: &Chain, by: Who, salt: &impl serde::Serialize) -> Rotation {
     }
 }
 
-/// The past epochs that are not empty, which an admin closes and empties.
+/// How often an admin has closed an epoch. The engine says in its log that one is empty. The model has
+/// no logs, so there a second closing says that.
+fn closings(chain: &Chain, by: DeviceId, epoch: EpochId) -> usize {
+    let closes = |change: &Change| matches!(change, Change::Close(it) if it.contains(&epoch));
+    chain.records().filter(|record| record.signer == by && closes(&record.change)).count()
+}
+
+/// The past epochs that nobody who is still in has emptied.
 fn past(chain: &Chain) -> BTreeSet<EpochId> {
-    &chain.roster().live_epochs() - &[chain.roster().epoch()].into()
+    let roster = chain.roster();
+    let is_emptied =
+        |epoch| ALL.iter().any(|by| roster.is_in(by.id()) && closings(chain, by.id(), epoch) > 1);
+    roster.epochs().filter(|epoch| *epoch != roster.epoch() && !is_emptied(*epoch)).collect()
+}
+
+/// Whether a device is revoked, and every epoch that it could open is empty.
+fn is_locked_out(chain: &Chain, who: Who) -> bool {
+    let (roster, past) = (chain.roster(), past(chain));
+    roster.revoked().any(|id| id == who.id())
+        && roster.epochs_held_by(who.id()).all(|it| it != roster.epoch() && !past.contains(&it))
 }
 
 impl Wish {
     fn signed(self, after: &Chain, by: Who, rivals: &[&Chain]) -> Option<Chain> {
         let heads = Vec::from_iter(rivals.iter().map(|rival| rival.head()));
         let mut rotation = rotation(after, by, &(format!("{self:?}"), heads));
+        let unclosed = || {
+            let past = past(after).into_iter();
+            BTreeSet::from_iter(past.filter(|epoch| closings(after, by.id(), *epoch) == 0))
+        };
         let change = match self {
             Self::Revoke(who) => {
                 rotation.revoke.insert(who.id(), [by.id()].into());
@@ -217,8 +238,9 @@ impl Wish {
                 Change::Rotate(rotation)
             }
             Self::Admit => Change::Admit(vec![admission(Joiner)]),
-            Self::Close => Change::Close(past(after)),
-            Self::Empty => Change::Emptied(past(after)),
+            Self::Close => Change::Close(unclosed()),
+            Self::Empty if unclosed().is_empty() => Change::Close(past(after)),
+            Self::Empty => return None,
             Self::Reset => return after.reset(by.id(), rivals, rotation),
         };
         after.with(by.id(), change).ok()
@@ -363,7 +385,7 @@ impl Space {
             state.filled = &state.filled - &past(&chain);
             state.filled.insert(chain.roster().epoch());
         }
-        let locked_out = ALL.iter().filter(|who| emptied.roster().is_locked_out(who.id()));
+        let locked_out = ALL.iter().filter(|who| is_locked_out(&emptied, **who));
         state.done |= locked_out.map(|who| who.bit()).sum::<u8>();
         self.decide(state, me, emptied);
         Some(())
@@ -438,13 +460,15 @@ impl Space {
     fn is_finished(&self, state: &State) -> bool {
         let awake = ALL.into_iter().filter(|who| !self.asleep.contains(who));
         let left = Vec::from_iter(awake.filter(|who| !state.actors[*who as usize].is_stopped));
-        let mut chains = left.iter().filter_map(|who| Some((*who, state.chain(*who)?.roster())));
-        let Some((_, lead)) = chains.clone().find(|(who, it)| it.may_sign(who.id())) else {
+        let mut chains = left.iter().filter_map(|who| Some((*who, state.chain(*who)?)));
+        let Some((_, lead)) = chains.clone().find(|(who, it)| it.roster().may_sign(who.id()))
+        else {
             return false;
         };
-        lead.live_epochs().len() == 1
-            && chains.all(|(who, roster)| {
-                roster.epoch() == lead.epoch() && state.choice(who, Sight::Usual).0 == Choice::Stay
+        past(lead).is_empty()
+            && chains.all(|(who, chain)| {
+                chain.roster().epoch() == lead.roster().epoch()
+                    && state.choice(who, Sight::Usual).0 == Choice::Stay
             })
     }
 }

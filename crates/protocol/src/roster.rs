@@ -89,7 +89,7 @@ pub enum Refusal {
     /// It says that an admin has signed more rotations than there are epochs.
     #[error("it counts rotations that cannot have been")]
     OverstatesRotations,
-    /// It closes the newest epoch or an unknown one, or empties one that is not closed.
+    /// It closes the newest epoch or an unknown one.
     #[error("it ends an epoch out of turn")]
     EndsAnEpochEarly,
 }
@@ -98,7 +98,6 @@ pub enum Refusal {
 struct Epoch {
     id: EpochId,
     closed_by: BTreeSet<DeviceId>,
-    emptied_by: BTreeSet<DeviceId>,
 }
 
 impl Roster {
@@ -139,15 +138,6 @@ impl Roster {
             Change::Close(epochs) => {
                 for id in epochs {
                     self.past_epoch(*id)?.closed_by.insert(signer);
-                }
-            }
-            Change::Emptied(epochs) => {
-                require(epochs.is_disjoint(&self.open_epochs()), Refusal::EndsAnEpochEarly)?;
-                for id in epochs {
-                    // Its emptying is only as good as the closing that told it what to delete.
-                    let epoch = self.past_epoch(*id)?;
-                    require(epoch.closed_by.contains(&signer), Refusal::EndsAnEpochEarly)?;
-                    epoch.emptied_by.insert(signer);
                 }
             }
             Change::Reset(reset, rotation) => {
@@ -235,26 +225,12 @@ impl Roster {
 
     /// The newest epoch, and those that nobody who is still in has closed.
     pub fn open_epochs(&self) -> BTreeSet<EpochId> {
-        self.epochs_lacking(|epoch| &epoch.closed_by)
-    }
-
-    /// The epochs that nobody who is still in has emptied.
-    pub fn live_epochs(&self) -> BTreeSet<EpochId> {
-        self.epochs_lacking(|epoch| &epoch.emptied_by)
-    }
-
-    /// Whether a device is revoked, and every epoch that it could open is empty.
-    pub fn is_locked_out(&self, id: DeviceId) -> bool {
-        let live = self.live_epochs();
-        self.devices.contains_key(&id) && self.epochs_held_by(id).all(|it| !live.contains(&it))
+        let open = self.epochs.iter().filter(|epoch| !self.is_vouched(&epoch.closed_by));
+        open.map(|epoch| epoch.id).collect()
     }
 
     fn is_vouched(&self, signers: &BTreeSet<DeviceId>) -> bool {
         signers.iter().any(|signer| self.is_in(*signer))
-    }
-
-    fn epochs_lacking(&self, word: fn(&Epoch) -> &BTreeSet<DeviceId>) -> BTreeSet<EpochId> {
-        self.epochs.iter().filter(|epoch| !self.is_vouched(word(epoch))).map(|it| it.id).collect()
     }
 
     fn admit(&mut self, signer: DeviceId, admissions: &[Admission]) -> Result<(), Refusal> {

@@ -94,29 +94,20 @@ fn a_reset_counts_no_more_rotations_than_there_are_epochs() {
 }
 
 #[test]
-fn an_epoch_is_followed_then_closed_then_emptied_by_its_closer() {
-    let (chain, empty) =
-        (after(&founded(), [(ANA, rotate(1, &[]))]), Change::Emptied(epochs(&[0])));
-    for early in [close(&[1]), close(&[9]), empty.clone()] {
+fn an_epoch_is_closed_only_once_it_is_followed() {
+    let chain = after(&founded(), [(ANA, rotate(1, &[]))]);
+    for early in [close(&[1]), close(&[9])] {
         assert_eq!(refusal(&chain, ANA, early), Some(EndsAnEpochEarly));
     }
-    let closed = after(&chain, [(ANA, close(&[0]))]);
-    assert_eq!(closed.roster().open_epochs(), epochs(&[1]));
-    assert_eq!(closed.roster().live_epochs(), epochs(&[0, 1]));
-    assert_eq!(refusal(&closed, BEN, empty.clone()), Some(EndsAnEpochEarly));
-    assert_eq!(after(&closed, [(ANA, empty)]).roster().live_epochs(), epochs(&[1]));
+    assert_eq!(after(&chain, [(ANA, close(&[0]))]).roster().open_epochs(), epochs(&[1]));
 }
 
 #[test]
 fn a_revoked_admins_word_that_an_epoch_has_ended_counts_for_nothing() {
-    let ended = [rotate(1, &[WRITER]), close(&[0]), Change::Emptied(epochs(&[0]))];
-    let chain = after(&founded(), ended.map(|change| (BEN, change)));
-    assert!(chain.roster().is_locked_out(WRITER));
-    assert!(!chain.roster().is_locked_out(ANA) && !chain.roster().is_locked_out(JOINER));
-
+    let chain = after(&founded(), [(BEN, rotate(1, &[WRITER])), (BEN, close(&[0]))]);
+    assert_eq!(chain.roster().open_epochs(), epochs(&[1]));
     let chain = after(&chain, [(ANA, rotate(2, &[BEN]))]);
     assert_eq!(chain.roster().open_epochs(), epochs(&[0, 1, 2]));
-    assert!(!chain.roster().is_locked_out(WRITER));
 }
 
 #[test]

@@ -53,7 +53,6 @@ fn any_change() -> impl Strategy<Value = Change> {
         any_admissions().prop_map(Change::Admit),
         any_rotation().prop_map(Change::Rotate),
         btree_set(any_epoch(), 0..2).prop_map(Change::Close),
-        btree_set(any_epoch(), 0..2).prop_map(Change::Emptied),
         (reset, any_rotation()).prop_map(|(reset, it)| Change::Reset(reset, it)),
         (past, any_rotation()).prop_map(|(past, it)| Change::Upgrade(past, it)),
     ]

@@ -38,8 +38,7 @@ pub fn commit_of(epoch: Epoch) -> Commit {
     let changes = [
         Change::Admit(vec![admission(&enrolment(), admin().id())]),
         Change::Rotate(Rotation { roles, ..beginning(&epoch, &first_terms().lasting()) }),
-        Change::Close(first.clone()),
-        Change::Emptied(first),
+        Change::Close(first),
     ];
     let start = Start::Founded(Signed::new(&founding(), space(), &kit()));
     Commit { epoch, history: history(start, founding().hash(), changes) }
