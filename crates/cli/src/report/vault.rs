@@ -24,11 +24,15 @@ pub fn lines(vault: &VaultStatus, roster: &[DeviceInfo], role: Role) -> Vec<Stri
     let (vaulted, common) = (words::size(vault.vaulted_bytes), words::size(vault.common_bytes));
     let lenders = names(vault, roster).join(" or ");
     let mut lines = Vec::new();
-    if vault.is_emptying {
+    if vault.needs_kit {
+        lines.push(
+            "A vault has no lender left, so its files and any revocation wait. An admin must run \
+             `cranny lender on` with the recovery kit."
+                .to_owned(),
+        );
+    } else if vault.is_emptying {
         lines.push(format!(
-            "A vault is being emptied, and {vaulted} is in it. That needs `cranny run` on a device \
-             that lent from it. If none is left, an admin must run `cranny lender on` with the \
-             recovery kit."
+            "A vault is being emptied, and {vaulted} is in it. That needs `cranny run` on a lender."
         ));
     }
     if !vault.lenders.is_empty() {

@@ -70,12 +70,12 @@ impl Space {
         row.map(|(_, value)| Ok(tables::parse::<Loan>(&value)?.borrower)).transpose()
     }
 
-    /// Puts the first entry of this device's ledger.
+    /// Puts the first entry of this device's ledger, if it is joining an open vault. A vault's first
+    /// lender leaves that to its first recall, since nobody would delete it if its appointment failed.
     pub(super) async fn begin_ledger(&self, vault: &Kept) -> Result<()> {
         // One that an earlier appointment began must not pass for whole on a store that has lost it.
         let needs_none = |state: &State| {
-            let known = state.vaults.all.get(&vault.id);
-            known.is_some_and(|it| it.was_appointed(self.me) || !state.is_vault_open(vault.id))
+            !state.is_vault_open(vault.id) || state.vaults.all[&vault.id].was_appointed(self.me)
         };
         if self.with(needs_none) {
             return Ok(());
@@ -271,9 +271,8 @@ impl Space {
             (place.seal(&entry, &mut self.rng()), needed.unwrap_or(write_quorum(stores.len())));
         // Once a vault is closed, or a store has stopped being a home, the ledgers there are deleted.
         let lease = self.hold_epoch().await?;
-        let is_closed =
-            |it: &State| it.vaults.all.contains_key(&vault.id) && !it.is_vault_open(vault.id);
-        if self.with(is_closed) || stores.iter().any(|it| !lease.epoch.stratum.homes.contains(it)) {
+        let is_open = self.with(|state| state.is_vault_open(vault.id));
+        if !is_open || stores.iter().any(|it| !lease.epoch.stratum.homes.contains(it)) {
             return Err(KEYS_CHANGED);
         }
         self.reach

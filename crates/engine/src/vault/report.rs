@@ -27,6 +27,8 @@ pub struct VaultStatus {
     pub lenders: Vec<DeviceId>,
     /// At a lender, how old content is when it is vaulted.
     pub after: Option<Duration>,
+    /// Whether some vault has no lender left, so that only the recovery kit leads to it.
+    pub needs_kit: bool,
     /// Whether a closed vault is still to be emptied.
     pub is_emptying: bool,
     /// Whether a lender has yet to finish what the latest change of keys asks of it: taking back
@@ -55,7 +57,14 @@ impl State {
         let is_behind = self.live_vaults().any(|(_, vault)| {
             !vault.words().any(|it| it.below == top && it.recall == Recall::Moved)
         });
+        // Whoever is appointed to empty a vault has the key at once, and speaks only at the end.
+        let is_served = |id| {
+            let is_emptying =
+                !self.is_vault_open(id) && self.lenders(id).iter().any(|it| *it != self.me);
+            is_emptying || !self.serving_lenders(id).is_empty()
+        };
         VaultStatus {
+            needs_kit: !self.live_vaults().all(|(id, _)| is_served(id)),
             common_bytes: self.totals.bytes.saturating_sub(self.vaults.bytes),
             vaulted_bytes: self.vaults.bytes,
             lenders: lenders.into_iter().collect(),

@@ -246,3 +246,37 @@ fn a_link_that_waits_for_a_lender_holds_up_no_sync() {
         lender.revive();
     });
 }
+
+#[test]
+fn losing_a_former_lender_asks_for_the_kit_although_another_lends() {
+    play(setup(), async |cluster| {
+        let (former, [admin]) = vaulted(cluster, [Role::Admin]).await;
+        former.resign().await.unwrap();
+        lend(&admin).await;
+        assert!(!admin.vault().needs_kit);
+        admin.revoke(&former).await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        assert!(admin.vault().needs_kit && admin.stage(&former) == Some(Stage::CutOff));
+        lend(&admin).await;
+        admin.reach(&former, Stage::Done).await;
+        reads_all(&admin).await;
+    });
+}
+
+#[test]
+fn a_first_lender_that_dies_as_it_is_appointed_still_lends() {
+    play(setup(), async |cluster| {
+        let (lender, [lost]) = team(cluster, [Role::Writer]).await;
+        let grant = on(cluster, Action::Hold, (&lender, Verb::Put), named(grants(&lender, &lost)));
+        tokio::select! {
+            biased;
+            () = caught(cluster, &grant, 1) => lender.crash(),
+            _ = lender.lend(Duration::ZERO) => panic!("the grant is held"),
+        }
+        grant.release();
+        lender.start();
+        lender.opened().await.unwrap();
+        until(cluster, "it lends", || lender.vault().after.is_some()).await;
+        revoke(&lender, &lost).await;
+    });
+}
