@@ -138,6 +138,11 @@ The revoker now waits once, until 2S + L into its ballot, if its target has vote
 nothing, since it could have announced the record as early as it voted. A demoted revoker has still cut its target off. If those
 were the only admins, the space needs the kit, though saves go on and nothing has forked.
 
+The chain forked in 572 of 40,000 runs before all this, and in 139 of 40,000 after, one of which needed the kit. Each of
+twelve that were looked at followed a revoked admin's unfinished ballot. Its vote to admit an unknown device still counts as a
+rival, and costs a reset. Asking its log for evidence would save that, but its thief can erase the log, and the device
+would then keep its pickup.
+
 [What became of the first release's limits](limits.md) is listed apart.
 
 ## What is not modelled
