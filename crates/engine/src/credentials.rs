@@ -185,6 +185,11 @@ impl State {
             false => self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect(),
         };
         let mut outstanding = self.outstanding_credentials(&devices);
+        // No later epoch speaks of one that only a revoked admin's word has dropped.
+        if !self.is_acting_admin() && self.credentials_in_doubt().next().is_some() {
+            let revoked = Vec::from_iter(self.standing.revoked.iter().copied());
+            outstanding = self.outstanding_credentials(&revoked);
+        }
         outstanding.retain(|outstanding| outstanding.remedy() == Remedy::Cancel);
         outstanding
     }

@@ -12,6 +12,7 @@ use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, Hash, Name,
     document::{BlobId, UploadId},
+    enrolment::Role,
     epoch::EpochId,
 };
 
@@ -305,15 +306,20 @@ impl Harm {
     /// Whether a demoted device carries an edit of its own under a number that it has used for
     /// another. Readers refuse that, since a thief's would look the same.
     fn is_dated_back(&self, entry: &Entry, carried: &Statement) -> bool {
-        let mut epochs = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
         let follows_a_rival = self.records.statements().any(|(earlier, it)| {
             earlier.at < entry.at
                 && it.hash != carried.hash
                 && (it.author, it.sequence) == (carried.author, carried.sequence)
         });
         carried.epoch != entry.epoch
-            && epochs.any(|it| it.demoted.contains(&carried.author))
+            && self.is_demoted(carried, entry, Role::Writer)
             && follows_a_rival
+    }
+
+    /// Whether a manifest's author has been given less than a role by the epoch of an entry.
+    fn is_demoted(&self, statement: &Statement, entry: &Entry, from: Role) -> bool {
+        let epoch = self.records.rotations.iter().find(|it| it.id == entry.epoch);
+        epoch.and_then(|it| it.roles.get(&statement.author)).is_some_and(|role| *role < from)
     }
 
     /// What keeps readers from an entry.
@@ -380,7 +386,11 @@ impl Harm {
 
     fn closings(&self) -> Vec<Closing<'_>> {
         let closings = self.records.statements().filter_map(|(entry, statement)| {
-            let archive = statement.archive.as_ref()?;
+            // Readers take no closing that is carried for an admin that has been demoted.
+            let archive = statement
+                .archive
+                .as_ref()
+                .filter(|_| !self.is_demoted(statement, entry, Role::Admin))?;
             let mut places = archive.blobs.iter().filter_map(|blob| self.last_place(*blob));
             let mut epoch = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
             let is_spoiled = self.is_past_a_gap(entry, &self.touched)

@@ -65,8 +65,8 @@ pub(crate) struct Rotation {
     pub from: MachineId,
     pub ancestors: BTreeSet<EpochId>,
     pub commit: Name,
-    /// The devices that have lost the right to write in it.
-    pub demoted: BTreeSet<DeviceId>,
+    /// The roles that differ in it from those that their devices began with.
+    pub roles: BTreeMap<DeviceId, Role>,
     /// The grants that lead others to it.
     pub grants: Vec<Name>,
     key: EpochKey,
@@ -229,7 +229,6 @@ impl Rotation {
     ) -> Self {
         let (issuer, key) = (epoch.issuer, epoch.stratum.key.clone());
 
-        let roles = epoch.stratum.roles.iter();
         let grant = |to: &DeviceKeys| {
             Some(keys.get(&issuer)?.pair(&to.identity()).grant(issuer, to.id(), number))
         };
@@ -240,10 +239,7 @@ impl Rotation {
             from,
             ancestors: epoch.ancestors.iter().map(|stratum| stratum.id).collect(),
             commit: key.commit().name,
-            demoted: roles
-                .filter(|(_, role)| **role == Role::ReadOnly)
-                .map(|(id, _)| *id)
-                .collect(),
+            roles: epoch.stratum.roles.clone(),
             grants: keys.values().filter(|to| to.id() != issuer).filter_map(grant).collect(),
             key,
         }

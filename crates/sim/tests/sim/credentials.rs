@@ -122,3 +122,34 @@ fn one_admins_word_reaches_the_other_but_covers_no_shared_credential() {
         scene.store.cancel_credential("token");
     });
 }
+
+#[test]
+fn a_member_tries_for_itself_a_credential_that_only_a_revoked_admin_called_cancelled() {
+    simulate(1, async |world| {
+        let cluster = Cluster::create(&world, Setup { stores: 4, ..Setup::default() }).await;
+        let first = cluster.node(0);
+        let second = cluster.join(&first, Role::Admin).await;
+        let (laptop, member) =
+            (cluster.join(&first, Role::Writer).await, cluster.join(&first, Role::Writer).await);
+        let scene = Scene { store: cluster.store(3), admins: [first, second], laptop };
+        scene.share(0, "token");
+        scene.wait().await;
+        scene.revoke().await;
+        scene.admins[1].crash();
+        scene.share(0, "new");
+        scene.store.cancel_credential("token");
+        scene.wait().await;
+        assert_eq!(member.stage(&scene.laptop), Some(Stage::Done));
+
+        scene.admins[1].start();
+        scene.admins[1].opened().await.unwrap();
+        scene.admins[1].revoke(&scene.admins[0]).await.unwrap();
+        scene.wait().await;
+        scene.share(1, "newer");
+        scene.wait().await;
+        scene.store.cancel_credential("new");
+        scene.wait().await;
+        let stages = [&scene.laptop, &scene.admins[0]].map(|lost| member.stage(lost));
+        assert_eq!(stages, [Some(Stage::Done); 2]);
+    });
+}
