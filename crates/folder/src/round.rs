@@ -9,7 +9,7 @@ use cranny_engine::LinkStage;
 use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
-    Event, Result, SkipReason,
+    Event, Result, SkipReason, WaitReason,
     disk::{Local, Tree},
     disputes,
     examine::{Case, Examiner, Finding, ancestors},
@@ -199,7 +199,11 @@ impl Round<'_> {
             for case in &pulls {
                 state.queued.remove(&case.path);
             }
-            for case in saves.iter().chain(&pulls) {
+            // Asking a lender again takes seconds, in which the file still waits for one.
+            let asks_again =
+                |case: &&Case| state.waiting.get(&case.path) == Some(&WaitReason::Lender);
+            let going = Vec::from_iter(pulls.iter().map(|it| &**it).filter(|it| !asks_again(it)));
+            for case in saves.iter().map(|it| &**it).chain(going) {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));
@@ -234,7 +238,11 @@ impl Round<'_> {
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         let pulls = pair_up(pulls);
-        for (changes, bytes) in group_binding(pulls, Incoming::size, |one| is_bound(&one.case)) {
+        // What may wait for a lender has jobs of its own, so that it holds up no recent file.
+        let (lent, common): (Vec<_>, _) =
+            pulls.into_iter().partition(|one| !is_bound(&one.case) && one.needs_loan(self.shared));
+        let group = |pulls| group_binding(pulls, Incoming::size, |one| is_bound(&one.case));
+        for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             let loans = changes.iter().map(|change| change.loan.clone()).collect();
             self.hand_over(Work::Pull(changes), paths, loans, bytes);

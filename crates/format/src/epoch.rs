@@ -16,6 +16,7 @@ use crate::{
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
     pickup::WardenKey,
+    vault::Lending,
     warden::Warden,
 };
 
@@ -51,6 +52,8 @@ pub struct Epoch {
     pub settings: Settings,
     /// The key to which tickets are sealed, if it is no longer the one in the settings.
     pub warden: Option<Warden>,
+    /// Who lends.
+    pub lending: Lending,
 }
 
 /// What is needed to find and open the objects of one epoch.
@@ -210,14 +213,15 @@ impl Epoch {
     }
 
     /// The hashes of what no later epoch may change or leave out: where each store is, where each
-    /// epoch's objects are, and the roots' papers.
+    /// epoch's objects are, the roots' papers and the vaults' deeds.
     pub fn lasting(&self) -> BTreeSet<Hash> {
         let stores = self.stores.iter().map(|store| encode(&("store", store.id, &store.url)));
         let strata = self.strata().map(|stratum| {
             let fixed = Stratum { excluded: BTreeSet::new(), emptied: false, ..stratum.clone() };
             encode(&("epoch", fixed))
         });
-        let described = stores.chain(strata).map(|bytes| Hash::of(&bytes));
+        let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
+        let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
         described.chain(self.roots.iter().map(Enrolment::hash)).collect()
     }
 
@@ -241,6 +245,7 @@ impl Epoch {
         let stores: BTreeSet<_> = self.stores.iter().map(|store| store.id).collect();
         self.settings.space == self.settings.kit.0.space()
             && self.settings.lease <= LEASE_MAX
+            && self.lending.sweep_below <= Some(self.id())
             && self.stores.iter().all(|store| store.staleness <= WAIT_MAX)
             && self.strata().all(|stratum| {
                 stratum.id == EpochId::new(&stratum.key, &stratum.parents)

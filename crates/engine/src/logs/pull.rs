@@ -48,7 +48,9 @@ impl State {
     pub fn open_logs(&self) -> BTreeSet<Log> {
         // A device that has slept may know an admin only from its epoch, and needs its closing.
         let admins = self.epochs.records.values().flat_map(|epoch| &epoch.admins).map(Identity::id);
-        self.logs_of(self.roster.devices.keys().copied().chain(admins))
+        self.logs_of(
+            self.roster.devices.keys().copied().chain(admins).chain(self.skipped_issuers()),
+        )
     }
 
     /// These devices' logs in the open epochs that they hold keys to.
@@ -75,6 +77,7 @@ impl Space {
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
         self.clock().sleep_until(visible).await;
+        self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;

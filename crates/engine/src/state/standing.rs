@@ -18,11 +18,12 @@ use super::{
     State,
     archive::Archive,
     authority::Authority,
-    epochs::{self, Epochs},
+    epochs::Epochs,
     jobs::Jobs,
     local::Local,
     roster::{Descendants, Roster},
     store_terms::staleness,
+    vaults::must_empty,
 };
 use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
@@ -141,6 +142,8 @@ fn epoch_lease(roster: &Roster) -> Duration {
     Duration::from_secs(match (roster.devices.len(), admins) {
         (..=SMALL_SPACE_DEVICES, _) => 4,
         (..=CROWD_DEVICES, ..=6) => 8,
+        // Any longer would hold `done` back.
+        (_, ..=6) => 12,
         _ => 16,
     })
 }
@@ -166,6 +169,13 @@ impl State {
     /// their admins, who may be one no longer.
     pub fn open_records(&self) -> impl Iterator<Item = &Arc<Epoch>> {
         self.epochs.records.values().filter(|epoch| self.standing.open.contains(&epoch.id()))
+    }
+
+    /// The issuers of the open epochs whose records this device lacks, because its grants led past them.
+    /// The latest closing may be one of theirs.
+    pub fn skipped_issuers(&self) -> impl Iterator<Item = DeviceId> {
+        let skipped = self.standing.open.iter().filter(|id| !self.epochs.records.contains_key(id));
+        skipped.filter_map(|id| Some(self.authority.own.chain.rotation(*id)?.0))
     }
 
     /// Whether this device is an admin, and is to stay one.
@@ -262,7 +272,8 @@ impl State {
     /// Whether some blobs are under keys or on stores that they must leave.
     pub fn owes_move(&self) -> bool {
         let top = &self.standing.top.stratum;
-        self.live_epochs().any(|id| epochs::must_move(&self.epochs.strata[&id], top))
+        self.live_epochs()
+            .any(|id| must_empty(&self.epochs.strata[&id], top, &self.standing.top.lending))
     }
 
     /// Whether `device` is revoked and can add nothing more to any open log.

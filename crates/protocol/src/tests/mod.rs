@@ -2,10 +2,13 @@
 
 mod agreement;
 mod chain;
+mod letter;
 mod mailbox;
 mod proven;
 mod roster;
+mod terms;
 mod thief;
+mod vault;
 
 use std::collections::BTreeSet;
 

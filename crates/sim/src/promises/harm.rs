@@ -12,6 +12,7 @@ use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, Hash, Name,
     document::{BlobId, UploadId},
+    enrolment::Role,
     epoch::EpochId,
 };
 
@@ -153,7 +154,10 @@ impl Harm {
     pub(super) fn unrecorded(&self, name: Name) -> Option<(Hidden, DeviceId)> {
         let entries = self.records.entries.iter().filter(|entry| entry.name == name);
         let entries: Vec<_> = entries.map(|entry| entry.own.hash).collect();
-        let is_named = |blob| self.records.rotations.iter().any(|it| it.blob(blob) == name);
+        let is_named = |blob| {
+            self.records.rotations.iter().any(|it| it.blob(blob) == name)
+                || self.records.in_vaults(blob).any(|(it, _)| it == name)
+        };
         let upload = self.uploads().find(|blob| is_named(*blob)).map(|blob| blob.upload);
         let names_it = |statement: &Statement| {
             let uploads =
@@ -231,7 +235,9 @@ impl Harm {
         let closings = self.closings();
         let spoiled = blobs.iter().find_map(|blob| {
             let (name, epoch) = self.last_place(*blob)?;
-            let touched = self.is_touched(name).then_some(ThiefTouched);
+            let in_vault = self.last_used(self.records.in_vaults(*blob)).map(|(name, _)| name);
+            let touched = [name].into_iter().chain(in_vault).any(|name| self.is_touched(name));
+            let touched = touched.then_some(ThiefTouched);
             touched.or_else(|| self.lost_epoch(epoch, &closings))
         });
         // A copy gives up its twin's reservations, and its view lets go of chunks that the twin reuses.
@@ -300,11 +306,20 @@ impl Harm {
     /// Whether a demoted device carries an edit of its own under a number that it has used for
     /// another. Readers refuse that, since a thief's would look the same.
     fn is_dated_back(&self, entry: &Entry, carried: &Statement) -> bool {
-        let mut epochs = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
+        let follows_a_rival = self.records.statements().any(|(earlier, it)| {
+            earlier.at < entry.at
+                && it.hash != carried.hash
+                && (it.author, it.sequence) == (carried.author, carried.sequence)
+        });
         carried.epoch != entry.epoch
-            && self.records.entries.iter().any(|it| it.own.hash == carried.hash)
-            && epochs.any(|it| it.demoted.contains(&carried.author))
-            && self.may_have_a_rival(carried)
+            && self.is_demoted(carried, entry, Role::Writer)
+            && follows_a_rival
+    }
+
+    /// Whether a manifest's author has been given less than a role by the epoch of an entry.
+    fn is_demoted(&self, statement: &Statement, entry: &Entry, from: Role) -> bool {
+        let epoch = self.records.rotations.iter().find(|it| it.id == entry.epoch);
+        epoch.and_then(|it| it.roles.get(&statement.author)).is_some_and(|role| *role < from)
     }
 
     /// What keeps readers from an entry.
@@ -371,7 +386,11 @@ impl Harm {
 
     fn closings(&self) -> Vec<Closing<'_>> {
         let closings = self.records.statements().filter_map(|(entry, statement)| {
-            let archive = statement.archive.as_ref()?;
+            // Readers take no closing that is carried for an admin that has been demoted.
+            let archive = statement
+                .archive
+                .as_ref()
+                .filter(|_| !self.is_demoted(statement, entry, Role::Admin))?;
             let mut places = archive.blobs.iter().filter_map(|blob| self.last_place(*blob));
             let mut epoch = self.records.rotations.iter().filter(|it| it.id == entry.epoch);
             let is_spoiled = self.is_past_a_gap(entry, &self.touched)
@@ -384,7 +403,10 @@ impl Harm {
 
     /// The name that a blob was last moved to.
     fn last_place(&self, blob: BlobId) -> Option<(Name, &Rotation)> {
-        let places = self.records.rotations.iter().map(|epoch| (epoch.blob(blob), epoch));
+        self.last_used(self.records.rotations.iter().map(|epoch| (epoch.blob(blob), epoch)))
+    }
+
+    fn last_used<T>(&self, places: impl Iterator<Item = (Name, T)>) -> Option<(Name, T)> {
         let used = places.filter_map(|place| Some((self.first_puts.get(&place.0)?, place)));
         used.max_by_key(|(at, _)| **at).map(|(_, place)| place)
     }

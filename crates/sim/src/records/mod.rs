@@ -14,7 +14,7 @@ use std::{
 
 use cranny_engine::VersionRef;
 use cranny_format::{
-    DeviceId, Hash, Name, Signed,
+    DeviceId, Hash, Name, Signed, VaultId,
     chain::Commit,
     code::Kit,
     document::{BlobId, UploadId},
@@ -27,6 +27,7 @@ use cranny_format::{
     names::EpochKey,
     news::{DIGEST_SLOTS, LANES},
     pickup::{Anchor, Share},
+    vault::{self, VaultKey},
 };
 pub use forge::Trick;
 pub(crate) use forge::{Forger, Forgery};
@@ -51,6 +52,8 @@ pub(crate) struct Records {
     pub rotations: Vec<Rotation>,
     /// In the order in which they were first put.
     pub entries: Vec<Entry>,
+    /// The key of each vault that any epoch names.
+    vaults: BTreeMap<VaultId, VaultKey>,
 }
 
 /// One epoch whose commit was sent.
@@ -62,8 +65,8 @@ pub(crate) struct Rotation {
     pub from: MachineId,
     pub ancestors: BTreeSet<EpochId>,
     pub commit: Name,
-    /// The devices that have lost the right to write in it.
-    pub demoted: BTreeSet<DeviceId>,
+    /// The roles that differ in it from those that their devices began with.
+    pub roles: BTreeMap<DeviceId, Role>,
     /// The grants that lead others to it.
     pub grants: Vec<Name>,
     key: EpochKey,
@@ -139,6 +142,9 @@ impl Records {
         for (mark, Commit { epoch, .. }, number) in
             &(Reader { ledger, ignored: &BTreeSet::new() }).commits(sources, &keys)
         {
+            let deeds = epoch.lending.deeds.iter().filter_map(|it| it.unverified().ok());
+            let key = |vault| (vault, VaultKey::of(&sources.kit.secret, vault));
+            records.vaults.extend(deeds.map(|deed| key(deed.vault)));
             records.rotations.push(Rotation::of(epoch, *number, mark.request.from, &keys));
             for device in keys.keys() {
                 let log = reader.series(|at| epoch.stratum.key.log(*device, at));
@@ -153,6 +159,13 @@ impl Records {
     pub fn statements(&self) -> impl Iterator<Item = (&Entry, &Statement)> {
         self.entries.iter().flat_map(|entry| {
             entry.carried.iter().chain([&entry.own]).map(move |statement| (entry, statement))
+        })
+    }
+
+    /// Each name that a blob can have in a vault, with its epoch.
+    pub fn in_vaults(&self, blob: BlobId) -> impl Iterator<Item = (Name, &Rotation)> {
+        self.rotations.iter().flat_map(move |epoch| {
+            self.vaults.values().map(move |key| (key.blob(epoch.id, blob).name, epoch))
         })
     }
 
@@ -216,7 +229,6 @@ impl Rotation {
     ) -> Self {
         let (issuer, key) = (epoch.issuer, epoch.stratum.key.clone());
 
-        let roles = epoch.stratum.roles.iter();
         let grant = |to: &DeviceKeys| {
             Some(keys.get(&issuer)?.pair(&to.identity()).grant(issuer, to.id(), number))
         };
@@ -227,10 +239,7 @@ impl Rotation {
             from,
             ancestors: epoch.ancestors.iter().map(|stratum| stratum.id).collect(),
             commit: key.commit().name,
-            demoted: roles
-                .filter(|(_, role)| **role == Role::ReadOnly)
-                .map(|(id, _)| *id)
-                .collect(),
+            roles: epoch.stratum.roles.clone(),
             grants: keys.values().filter(|to| to.id() != issuer).filter_map(grant).collect(),
             key,
         }
@@ -247,7 +256,7 @@ impl Rotation {
         let lanes = (0..LANES).flat_map(|lane| {
             (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
         });
-        let hints = [key.bell(), key.slow_flag(), key.spare_closing()];
+        let hints = [key.bell(), key.slow_flag(), key.knock(), key.spare_closing()];
         let mut places =
             [key.commit(), key.full_commit(), key.marker()].into_iter().chain(hints).chain(lanes);
         places.any(|place| place.name == name)
@@ -309,6 +318,10 @@ fn claims(fact: &Fact) -> Vec<Claim> {
         }
         Fact::Upload(it) => vec![Claim::Upload { upload: it.id, blobs: it.blobs.len() as u32 }],
         Fact::Copied { upload, .. } => vec![Claim::Upload { upload: *upload, blobs: 0 }],
+        Fact::Vault(_, vault::Statement::Shelving(spans)) => spans
+            .iter()
+            .map(|(upload, at)| Claim::Upload { upload: *upload, blobs: at.end })
+            .collect(),
         Fact::Release(upload) => vec![Claim::Release(*upload)],
         Fact::Freed { upload, .. } => vec![Claim::Free(*upload)],
         Fact::Drop { versions, .. } => {

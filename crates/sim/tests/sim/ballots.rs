@@ -222,8 +222,8 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
     play(setup(), async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
         let (joiner, letters) = admit_unseen(cluster, &ana, &ben).await;
-        // Only the last look finds them.
-        cluster.world().sleep(2 * STALENESS).await;
+        // Only the last look finds them, and they must have shown by then.
+        cluster.world().sleep(STALENESS).await;
         let no_reset =
             on(cluster, Action::Hold, (&ana, Verb::Put), named(unsent(cluster, &ana, &ana)));
         put_back(cluster, letters);
@@ -383,6 +383,8 @@ fn a_fork_is_reset_though_only_a_letter_names_the_other_sides_home_store() {
             let old = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
             ben.space().set_store(old).unwrap();
         };
+        let report = keys(&ben).pair(&keys(&ana).identity()).report(ben.id(), ana.id());
+        on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), named([report.name]));
         rotate_while_revoked(cluster, [&ana, &ben], change, || ()).await;
         until(cluster, "done", || ana.stage(&ben) == Some(Stage::Done)).await;
         assert!(took(cluster, "the chain of admins forked"));
