@@ -81,6 +81,9 @@ pub enum Recall {
     Moved,
     /// Everything: each kept blob is common again, and no place holds anything.
     Emptied,
+    /// Nothing, since another lender's ledger may have gaps. The speaker's own is whole on that
+    /// epoch's home stores, so the other can go on.
+    Waiting,
 }
 
 /// Shows that its giver has had a blob's bytes. No record that all can read holds it.

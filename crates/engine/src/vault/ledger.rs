@@ -12,7 +12,7 @@ use std::{
 use cranny_format::{
     DeviceId, StoreId, VaultId,
     pickup::{read_quorum, write_quorum},
-    vault::{LedgerEntry, Loan, LoanState},
+    vault::{LedgerEntry, Loan, LoanState, Recall},
 };
 
 use super::{
@@ -135,28 +135,44 @@ impl Space {
     /// Reads every ledger to its end on every home store, and fails if an entry may be gone from all.
     pub(super) async fn read_ledgers(&self, vault: &Kept) -> Result<()> {
         let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
-        let reads = lenders.iter().map(async |lender| {
-            if *lender == self.me {
-                let _alone = self.desk.ledgers.0.lock().await;
-                return self.read_ledger(vault, self.me, Need::All).await;
-            }
-            if !self.keeps(Safeguard::LedgerRead) {
-                return Ok(());
-            }
+        let others =
+            lenders.iter().filter(|it| **it != self.me && self.keeps(Safeguard::LedgerRead));
+        let reads = others.map(async |lender| {
             // A store that is wiped after its read has been heard, and one that is refilled before it
             // has everything.
             self.check_whole(vault, *lender).await?;
             self.read_ledger(vault, *lender, Need::All).await?;
             self.check_whole(vault, *lender).await
         });
-        try_concurrently(lenders.len(), reads).await.map(drop)
+        let reads = try_concurrently(lenders.len(), reads);
+        let (own, others) = tokio::join!(biased; self.read_own_ledger(vault), reads);
+        own?;
+        if others == Err(LEDGER_LOST) {
+            // That lender may be waiting for this one's ledger in the same way.
+            let top = self.top().id();
+            let is_said = |state: &State| {
+                state.vaults.all[&vault.id]
+                    .words()
+                    .any(|it| (it.lender, it.below) == (self.me, top))
+            };
+            self.spread_ledgers(vault).await?;
+            if !self.with(is_said) {
+                self.give_word(vault, top, Recall::Waiting).await?;
+            }
+        }
+        others.map(drop)
+    }
+
+    async fn read_own_ledger(&self, vault: &Kept) -> Result<()> {
+        let _alone = self.desk.ledgers.0.lock().await;
+        self.read_ledger(vault, self.me, Need::All).await
     }
 
     /// Fails unless enough home stores have lost nothing of a ledger for one to have each entry.
     async fn check_whole(&self, vault: &Kept, lender: DeviceId) -> Result<()> {
         let needed = self.with(|state| {
-            let last = state.vaults.all[&vault.id].words().find(|it| it.lender == self.me);
-            let since = state.epochs.strata.range(last.map(|it| it.below).unwrap_or_default()..);
+            let since =
+                state.epochs.strata.range(state.last_recall(vault.id).unwrap_or_default()..);
             let sizes = since.map(|(_, stratum)| stratum.homes.len());
             let most = sizes.map(|homes| homes - write_quorum(homes) + 1).max().unwrap_or(1);
             // What a lender has put on the present homes itself is whole, however few they are.
@@ -200,9 +216,15 @@ impl Space {
 
     /// Gives each home store what it may lack of this device's ledger, and of those that nobody adds to.
     pub(super) async fn spread_ledgers(&self, vault: &Kept) -> Result<()> {
+        self.settle().await?;
+        self.read_own_ledger(vault).await?;
         let mut lenders = self.held(vault.id, |held| held.lengths.clone());
-        let others = self.with(|state| state.lenders(vault.id));
-        lenders.retain(|lender, _| *lender == self.me || !others.contains(lender));
+        self.with(|state| {
+            // A copy that is not known to be whole must not pass for that.
+            let has_read_all = state.last_recall(vault.id) == Some(state.standing.top.id());
+            let others = state.lenders(vault.id);
+            lenders.retain(|it, _| *it == self.me || has_read_all && !others.contains(it));
+        });
         for home in self.reach.existing(&self.top().stratum.homes) {
             for (&lender, &length) in &lenders {
                 let known = self.held(vault.id, |held| held.spread.get(&(lender, home)).copied());

@@ -85,11 +85,17 @@ impl State {
         let vault = self.vaults.all.get(&id)?;
         let below = below.filter(|below| vault.predates(*below))?;
         let said = vault.words().filter(|it| it.lender == self.me && it.below == below);
-        match said.map(|word| word.recall).max() {
+        match said.map(|word| word.recall).filter(|it| *it != Recall::Waiting).max() {
             None => Some((below, Recall::Done)),
             Some(Recall::Done) => Some((below, Recall::Moved)),
-            Some(Recall::Moved | Recall::Emptied) => None,
+            Some(_) => None,
         }
+    }
+
+    /// The latest epoch below which this lender has read every ledger.
+    pub(super) fn last_recall(&self, vault: VaultId) -> Option<EpochId> {
+        let mut words = self.vaults.all.get(&vault)?.words();
+        words.find(|it| it.lender == self.me && it.recall != Recall::Waiting).map(|it| it.below)
     }
 
     /// Whether this lender has finished the recall of the newest epoch, so that no revoked device
@@ -165,6 +171,10 @@ impl Space {
             let answers = self.destroy(vault, self.answers_to_leavers(vault, closed)?);
             tokio::try_join!(biased; answers, urgent)?;
             return self.give_word(vault, below, Recall::Done).await.map(|()| Next::Again);
+        }
+        // `done` waits for that move, and not for this.
+        if self.with(State::owes_move) {
+            return Ok(Next::Idle);
         }
         // One batch at a time, so that the next revocation's `done` goes first.
         let fetched = self.burnt_loans(vault, closed, LoanState::Fetched)?;
@@ -264,7 +274,7 @@ impl Space {
     ) -> Result<BTreeSet<(StoreId, Name)>> {
         let (leavers, homes) = self.with(|state| {
             let known = &state.vaults.all[&vault.id];
-            let last = known.words().find(|it| it.lender == self.me).map(|word| word.below);
+            let last = state.last_recall(vault.id);
             let is_since = |epoch: &EpochId| known.predates(*epoch) && Some(*epoch) >= last;
             let chain = state.authority.roster();
             let is_new = |id: &DeviceId| chain.epochs_held_by(*id).any(|it| is_since(&it));

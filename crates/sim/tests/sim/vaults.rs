@@ -280,3 +280,24 @@ fn a_first_lender_that_dies_as_it_is_appointed_still_lends() {
         revoke(&lender, &lost).await;
     });
 }
+
+#[test]
+fn two_lenders_whose_ledgers_both_lack_stores_do_not_wait_for_each_other() {
+    // The second case leaves a single home, which alone can never vouch for an old quorum.
+    for stores in [5, 3] {
+        play(Setup { stores, ..setup() }, async |cluster| {
+            let (first, [second, lost]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+            lend(&second).await;
+            reads_all(&lost).await;
+            for store in [0, 1].map(|index| cluster.store(index).spec()) {
+                first.space().set_store(StoreSpec { state: StoreState::Retired, ..store }).unwrap();
+            }
+            revoke(&first, &lost).await;
+            until(cluster, "both have recalled", || {
+                first.says_moved(&lost) && !second.vault().is_moving
+            })
+            .await;
+            reads_all(&second).await;
+        });
+    }
+}
