@@ -63,6 +63,16 @@ impl Incoming {
         self.download().is_some_and(|entry| shared.space.needs_loan(entry.version) == Ok(true))
     }
 
+    /// The version that it brings to its path.
+    fn brings(&self) -> Option<VersionRef> {
+        self.download().map(|entry| entry.version)
+    }
+
+    /// The version that has to leave its path for that.
+    fn displaces(&self) -> Option<VersionRef> {
+        self.download().and(self.case.facts.record.as_ref()).map(|record| record.version)
+    }
+
     fn download(&self) -> Option<&Entry> {
         let needed = self.case.step == Step::Fetch && self.moved_from.is_none();
         self.case.facts.entry.as_ref().filter(|entry| needed && entry.file.is_some())
@@ -73,6 +83,15 @@ impl Incoming {
         let removes = matches!(self.case.step, Step::Remove | Step::Evict);
         if removes { Some(&self.case) } else { self.moved_from.as_deref() }
     }
+}
+
+/// The paths between which a version passes, as when it becomes a conflict copy. They change in one
+/// job or not at all: of a version that showed under both names, deleting either would delete both.
+pub fn handovers(all: &[Incoming]) -> HashSet<DocPath> {
+    let leaving: HashMap<_, _> =
+        all.iter().filter_map(|one| Some((one.displaces()?, &one.case.path))).collect();
+    let pairs = all.iter().filter_map(|one| Some([leaving.get(&one.brings()?)?, &one.case.path]));
+    pairs.flatten().cloned().collect()
 }
 
 /// Fetches and places files.
@@ -108,7 +127,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                 items.iter().map(|(one, _)| one).chain(downloads.iter().map(|(one, _)| one));
             changes.for_each(|change| state.loans.end(&change.loan));
         }
-        let mut incomplete = HashSet::new();
+        let (mut incomplete, mut staying) = (HashSet::new(), HashMap::new());
         let database = |case: &Case| case.database.clone().unwrap_or_else(|| case.path.clone());
         for ((change, staged), result) in downloads.into_iter().zip(results) {
             let path = change.case.path.clone();
@@ -127,6 +146,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                     report.troubles.push((path, WaitReason::Lender.into()));
                 }
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
+                    staying.extend(change.displaces().map(|version| (version, error.clone())));
                     report.fail([path], error.into());
                 }
                 (Err(cranny_engine::Error::Missing), _) => {
@@ -138,6 +158,16 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
             }
         }
         items.retain(|(change, _)| !change.loan.is_recalled());
+        while let Some((at, error)) = items
+            .iter()
+            .enumerate()
+            .find_map(|(at, (one, _))| Some((at, staying.remove(&one.brings()?)?)))
+        {
+            let (change, _) = items.remove(at);
+            staying.extend(change.displaces().map(|version| (version, error.clone())));
+            incomplete.insert(database(&change.case));
+            report.fail(change.paths(), error.into());
+        }
         for (change, _) in
             items.extract_if(.., |(one, _)| incomplete.contains(&database(&one.case)))
         {

@@ -19,7 +19,7 @@ use crate::{
     limits::ROUND_PATHS_MAX,
     loans::Loan,
     plan::{Step, Wish},
-    pull::Incoming,
+    pull::{self, Incoming},
     push::Outgoing,
     shuffles::guard_links,
     vanished::Arrival,
@@ -241,7 +241,12 @@ impl Round<'_> {
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
         let (lent, common): (Vec<_>, _) =
             pulls.into_iter().partition(|one| !is_bound(&one.case) && one.needs_loan(self.shared));
-        let group = |pulls| group_binding(pulls, Incoming::size, |one| is_bound(&one.case));
+        let group = |pulls: Vec<_>| {
+            let handovers = pull::handovers(&pulls);
+            let is_bound =
+                |one: &Incoming| is_bound(&one.case) || handovers.contains(&one.case.path);
+            group_binding(pulls, Incoming::size, is_bound)
+        };
         for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             let loans = changes.iter().map(|change| change.loan.clone()).collect();

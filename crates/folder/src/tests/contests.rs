@@ -1,6 +1,8 @@
 //! Colleagues' files arrive while this device's own changes cannot be saved.
 
-use cranny_engine::StoreErrorKind;
+use std::sync::Arc;
+
+use cranny_engine::{Change, StoreErrorKind, Target};
 use cranny_sim::Verb;
 
 use super::*;
@@ -106,11 +108,9 @@ fn a_merge_that_cannot_be_saved_shows_both_sides() {
             a.write("story.txt", "a\n2\n3\n4\n5\n");
             a.sync().await;
             let (base, source) = (b.space().entry(&path("story.txt")), b"1\n2\n3\n4\nb\n");
-            let (attributes, source) = (Default::default(), std::sync::Arc::new(source.to_vec()));
-            let target =
-                cranny_engine::Target::File { path: path("story.txt"), attributes, source };
-            let change =
-                cranny_engine::Change { base: vec![base.unwrap().unwrap().version], target };
+            let (attributes, source) = (Default::default(), Arc::new(source.to_vec()));
+            let target = Target::File { path: path("story.txt"), attributes, source };
+            let change = Change { base: vec![base.unwrap().unwrap().version], target };
             b.space().save(vec![change], |_| Default::default()).await.unwrap();
 
             let _obstacle = a.obstruct_uploads(action);
@@ -130,5 +130,32 @@ fn saves_that_hang_keep_no_other_file_from_arriving() {
         }
         b.edit("theirs", "theirs").await;
         assert!(a.world.until(PROMISE, || a.read("theirs").is_some()).await);
+    });
+}
+
+#[test]
+fn a_version_that_becomes_a_conflict_copy_never_shows_under_both_names() {
+    with_two(async |a, b| {
+        a.write("plan.doc", "first");
+        sync_all(&[a, b]).await;
+        a.write("plan.doc", "mine");
+        a.sync().await;
+        // The longer line of edits takes the name. This device has not read the other's.
+        let mut base = b.space().entry(&path("plan.doc")).unwrap().unwrap().version;
+        for text in ["theirs", "theirs again"] {
+            let (attributes, source) = (Default::default(), Arc::new(text.as_bytes().to_vec()));
+            let target = Target::File { path: path("plan.doc"), attributes, source };
+            let saved = b.space().save(vec![Change { base: vec![base], target }], |_| [].into());
+            base = saved.await.unwrap().remove(0).unwrap().version;
+        }
+        let (machine, outage) = (a.machine.id(), Action::Fail(StoreErrorKind::Unreachable));
+        let outage =
+            a.world.rule(outage, move |it| (it.from, it.traffic) == (machine, Traffic::Content));
+        a.folder.sync().await.unwrap_err();
+        assert_eq!(a.contents(), ["mine"]);
+
+        outage.release();
+        a.sync().await;
+        assert_eq!(a.contents(), ["mine", "theirs again"]);
     });
 }
