@@ -91,7 +91,9 @@ impl Space {
     async fn cut_off(self, device: DeviceId) {
         while self.with(|state| state.cuts_owed().contains(&device)) && self.duties.are_running() {
             let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
-            let trouble = self.destroy_pickups(device, everywhere).await.err();
+            // Once the device is cut off, the new keys and the news need the requests more.
+            let urgency = if everywhere { Urgency::Move } else { Urgency::CutOff };
+            let trouble = urgency.over(self.destroy_pickups(device, everywhere)).await.err();
             let before = self.revoker.cutting.lock().insert(device, trouble.clone());
             let before = before.flatten();
             trace::trouble(self.me, Duty::CutOff, before.as_ref(), trouble.as_ref());
@@ -228,7 +230,7 @@ impl Space {
             let mut flight = FuturesUnordered::new();
             for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
                 flight.push(async move {
-                    self.reach.delete(store, name, Traffic::Control).await.map(|()| (store, name))
+                    self.reach.erase(store, name, Traffic::Control).await.map(|()| (store, name))
                 });
             }
             let mut deleted = Vec::new();

@@ -17,6 +17,10 @@ const FIRST_REQUESTS: f64 = 512.0;
 const REQUESTS: [f64; 2] = [9.0, 1024.0];
 /// So many bytes count as one more request.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
+/// A store is kept busy by the rate of requests, and not by how many are on their way. So one counts
+/// in full on a link whose quickest round trip is this or less, and for less on a longer one.
+const FULL_WEIGHT_TRIP: Duration = Duration::from_millis(4);
+const WEIGHT_MIN: f64 = 1.0 / 16.0;
 /// The permits that stand for a helper's whole share, however wide it is.
 const PERMITS: u32 = 1 << 20;
 
@@ -25,16 +29,21 @@ pub(super) struct Leeway {
     permits: Semaphore,
     /// Held by the first in the queue, so that the others are weighed when their turn comes.
     share: Mutex<Share>,
+
+    /// How long renewals seem to queue on this link by chance.
+    spread: Duration,
 }
 
 struct Share {
     requests: f64,
+    /// What a small request counts for.
+    weight: f64,
     judged_at: Duration,
 }
 
 impl Share {
-    fn new(requests: f64, now: Duration) -> Self {
-        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), judged_at: now }
+    fn new(requests: f64, weight: f64, now: Duration) -> Self {
+        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), weight, judged_at: now }
     }
 
     /// Allows for the latest renewal, at most once for each. A lease is renewed when half gone.
@@ -45,22 +54,36 @@ impl Share {
                 _ if queued > lease / 8 => 1.0,
                 _ => 2.0,
             };
-            *self = Self::new(self.requests * factor, now);
+            // Once requests queue, it is their number that counts.
+            let weight = if factor < 1.0 { (4.0 * self.weight).min(1.0) } else { self.weight };
+            *self = Self::new(self.requests * factor, weight, now);
         }
     }
 }
 
 impl Leeway {
-    pub fn new(helpers: usize, now: Duration) -> Self {
-        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, now);
-        Self { permits: Semaphore::new(PERMITS as usize), share: Mutex::new(share) }
+    pub fn new(helpers: usize, reach: &Reach) -> Self {
+        let quickest = reach.quickest_round_trip().max(FULL_WEIGHT_TRIP);
+        let weight = FULL_WEIGHT_TRIP.div_duration_f64(quickest).max(WEIGHT_MIN);
+        let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, weight, reach.now());
+        Self {
+            permits: Semaphore::new(PERMITS as usize),
+            share: Mutex::new(share),
+
+            spread: reach.mean_latency().min(quickest.saturating_mul(6)).saturating_sub(quickest),
+        }
     }
 
     /// Waits for room for work that has this many requests and bytes on their way at a time.
     pub async fn admit(&self, reach: &Reach, requests: u64, bytes: u64) -> SemaphorePermit<'_> {
         let mut share = self.share.lock().await;
-        share.judge(reach.now(), reach.time_queued(), reach.lease_length());
-        let part = (requests as f64 + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
+        share.judge(
+            reach.now(),
+            reach.time_queued().saturating_sub(self.spread),
+            reach.lease_length(),
+        );
+        let part =
+            (requests as f64 * share.weight + bytes as f64 / BYTES_PER_REQUEST) / share.requests;
         let room = self.permits.acquire_many((part.min(1.0) * f64::from(PERMITS)) as u32).await;
         room.expect("it is never closed")
     }
@@ -74,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_share_narrows_while_renewals_queue_and_comes_back() {
-        let mut share = Share::new(128.0, Duration::ZERO);
+        let mut share = Share::new(128.0, 0.1, Duration::ZERO);
         let mut judge = |half_leases: u32, queued| {
             share.judge(LEASE / 2 * half_leases, queued, LEASE);
             share.requests
@@ -82,5 +105,6 @@ mod tests {
         assert_eq!([1, 1, 2].map(|at| judge(at, LEASE)), [64.0, 64.0, 32.0]);
         assert_eq!([3, 4, 5].map(|at| judge(at, LEASE))[2], REQUESTS[0]);
         assert_eq!([6, 7].map(|at| judge(at, Duration::ZERO))[1], 4.0 * REQUESTS[0]);
+        assert_eq!(share.weight, 1.0);
     }
 }

@@ -48,12 +48,25 @@ pub(crate) struct JobState {
     /// When this run first heard of the plan, with the pieces finished by then.
     #[serde(skip)]
     pub noticed: (Duration, usize),
+    /// The pieces that this run has heard to be deleted, read back or not.
+    #[serde(skip)]
+    pub swept: BTreeSet<u16>,
+    /// Which of them each device has reported in this run.
+    #[serde(skip)]
+    reported: BTreeMap<DeviceId, BTreeSet<u16>>,
 }
 
 impl Jobs {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let all = tables::values(db, Table::Job.key(())).collect::<Result<_>>()?;
         Ok(Self { all, ..Self::default() })
+    }
+
+    pub fn note_swept(&mut self, below: EpochId, helper: DeviceId, pieces: &[u16]) {
+        if let Some(job) = self.all.get_mut(&(below, true)) {
+            job.swept.extend(pieces);
+            job.reported.entry(helper).or_default().extend(pieces);
+        }
     }
 
     /// The epochs below which a job of this kind has finished.
@@ -85,6 +98,26 @@ impl Jobs {
 }
 
 impl JobState {
+    pub fn note_finished(&mut self, helper: DeviceId, pieces: &[u16]) {
+        self.finished.extend(pieces);
+        *self.tallies.entry(helper).or_default() += pieces.len();
+        self.reported.entry(helper).or_default().extend(pieces);
+    }
+
+    /// The pieces that may rest on each helper's word. A restart forgets which those were.
+    pub fn vouchers(&self) -> BTreeMap<DeviceId, BTreeSet<u16>> {
+        let heard = BTreeSet::from_iter(self.reported.values().flatten().copied());
+        let mut vouchers = self.reported.clone();
+        for helper in self.tallies.keys() {
+            vouchers.entry(*helper).or_default().extend(self.finished.difference(&heard));
+        }
+        vouchers
+    }
+
+    pub fn is_planned_by(&self, admin: DeviceId) -> bool {
+        self.plan.as_ref().is_some_and(|(planner, _)| *planner == admin)
+    }
+
     pub fn pieces_left(&self) -> impl Iterator<Item = u16> + '_ {
         (0..JOB_PIECES).filter(|piece| !self.finished.contains(piece))
     }
@@ -148,9 +181,13 @@ impl State {
             must_empty(&self.epochs.strata[epoch], target, &self.standing.top.lending)
         });
         from.retain(|epoch| moves || !purged.contains(epoch));
-        // Those that offered for this very job are watching for it.
-        let volunteers =
-            self.jobs.volunteers.range(below..).chain(self.jobs.volunteers.range(..below).rev());
+        // Those that offered for an earlier job have stopped watching, and would start late.
+        let since = from.get(1).unwrap_or(&below);
+        let volunteers = self
+            .jobs
+            .volunteers
+            .range(below..)
+            .chain(self.jobs.volunteers.range(*since.min(&below)..below).rev());
         let mut asked = BTreeSet::from([self.me]);
         let others = volunteers.flat_map(|(_, all)| all).copied();
         let others = others.filter(|id| !self.standing.revoked.contains(id) && asked.insert(*id));
