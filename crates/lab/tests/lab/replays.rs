@@ -51,6 +51,28 @@ fn bystanders_see_every_save_and_keep_no_file() {
 }
 
 #[test]
+fn a_space_with_a_lender_replays_and_fails_if_its_loans_are_not_recalled() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("trace"), include_str!("lenders.jsonl")).unwrap();
+    let (held, report) = lab(&dir, &["replay", "trace", "--record", "record"]);
+    assert!(held, "{report:?}");
+    assert_eq!((report.misses, report.pending, report.audited), (0, 0, 3));
+    assert!(report.opened_s.max > 0.0 && report.moved_s.max >= report.done_s.max, "{report:?}");
+
+    let mut entries = record::read(&[dir.path().join("record")]).unwrap();
+    let started = entries.iter().find(|it| matches!(it.fact, Fact::Started(_))).unwrap().t;
+    let vaulted = entries.iter().filter_map(|entry| match entry.fact {
+        Fact::Stored { name, by: Some(0), content: true, .. } if entry.t < started => Some(name),
+        _ => None,
+    });
+    let vaulted = Vec::from_iter(vaulted);
+    entries.retain(|it| !matches!(it.fact, Fact::Deleted { name, .. } if vaulted.contains(&name)));
+    record::write(&dir.path().join("doctored"), &entries).unwrap();
+    let (held, report) = lab(&dir, &["check", "doctored"]);
+    assert!(!held && report.false_done > 0, "{report:?}");
+}
+
+#[test]
 fn every_operation_replays_on_the_real_program_and_the_doctored_record_fails() {
     let dir = TempDir::new().unwrap();
     // Where every device follows everything, the folders show when all have settled.
