@@ -53,8 +53,10 @@ impl Space {
         if status.vault.lenders.contains(&self.me) {
             return Ok(Some(Hindrance::Lender));
         }
-        if !self.can_destroy_pickup().await? {
-            return Ok(Some(Hindrance::StoreOut));
+        self.reach.restate_anchor()?;
+        match self.reach_pickups_homes().await {
+            Err(Error::Unavailable { .. }) => return Ok(Some(Hindrance::StoreOut)),
+            reached => reached?,
         }
         let devices = self.devices();
         let me = devices.iter().find(|device| device.id == self.me);
@@ -63,20 +65,21 @@ impl Space {
         Ok((!has_way_back).then_some(Hindrance::NoWayBack))
     }
 
-    /// Whether enough of the stores that keep the present pickup answer.
-    async fn can_destroy_pickup(&self) -> Result<bool> {
-        self.reach.restate_anchor()?;
+    /// Fails unless enough of the stores that keep the present pickup answer to destroy it.
+    async fn reach_pickups_homes(&self) -> Result<()> {
         let ticket = self.reach.anchor().ok_or(Error::Closed)?.ticket;
         let (homes, name) = (self.reach.existing(&ticket.homes), ticket.notice().name);
         let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Control));
         let mut looks = FuturesUnordered::from_iter(looks);
         let mut missing = write_quorum(ticket.homes.len()).min(homes.len());
-        while missing > 0
-            && let Some(answer) = looks.next().await
-        {
-            missing -= usize::from(answer.is_ok());
+        while missing > 0 {
+            match looks.next().await.expect("enough looks are on their way") {
+                Ok(_) => missing -= 1,
+                Err(error) if looks.len() < missing => return Err(error),
+                Err(_) => {}
+            }
         }
-        Ok(missing == 0)
+        Ok(())
     }
 
     /// Whether any of these devices still has keys. One that went travelling stays in the roster.
@@ -100,7 +103,7 @@ impl Space {
         only_last: bool,
         record: impl FnOnce() -> Result<()>,
     ) -> Result<EarlierPickups> {
-        let mut earlier = EarlierPickups::Destroyed;
+        let (mut earlier, mut homes) = (EarlierPickups::Destroyed, anchor.homes.clone());
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         // Only the database lists the earlier pickups, so the one that opens it goes last.
@@ -109,6 +112,8 @@ impl Space {
                 Ok(space) => {
                     staleness = staleness.max(space.staleness());
                     let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
+                    let destroyed = destroyed.and(space.reach_pickups_homes().await);
+                    homes = homes.iter().filter_map(|home| space.reach.spec(home.id)).collect();
                     if destroyed.is_err() {
                         // The next try can do without a store that has been declared destroyed.
                         let _ = space.recheck_epoch().await;
@@ -124,7 +129,11 @@ impl Space {
                 Err(error) => return Err(error),
             }
         }
-        Reach::new(env.clone(), &anchor.homes, None).delete_shares(&anchor.ticket).await?;
+        let deleted = Reach::new(env.clone(), &homes, None).delete_shares(&anchor.ticket).await;
+        // A revoker can learn that a store is gone for good, and this device no longer can.
+        if earlier != EarlierPickups::LeftToRevoker {
+            deleted?;
+        }
         env.runtime.sleep(staleness).await;
         Ok(earlier)
     }

@@ -188,3 +188,30 @@ fn a_write_that_is_left_only_on_a_store_that_is_out_outlasts_a_restored_devices_
         });
     }
 }
+
+#[test]
+fn a_device_with_two_shares_leaves_though_a_store_is_destroyed_as_it_begins() {
+    for is_revoked in [false, true] {
+        play(Setup { stores: 4, ..setup() }, async |cluster| {
+            let (admin, []) = team(cluster, []).await;
+            cluster.store(2).stop();
+            let traveller = cluster.join(&admin, Writer).await;
+            let doom = async {
+                // Its disk gives the anchor up once nothing hinders it.
+                while !traveller.has_left() {
+                    cluster.world().sleep(Duration::from_millis(1)).await;
+                }
+                cluster.store(1).destroy();
+                cluster.store(2).start();
+                if is_revoked {
+                    admin.revoke(&traveller).await.unwrap();
+                    cluster.world().sleep(secs(30)).await;
+                }
+                let gone = StoreSpec { state: StoreState::Destroyed, ..cluster.store(1).spec() };
+                admin.space().set_store(gone).unwrap();
+            };
+            let journey = tokio::time::timeout(secs(600), traveller.travel());
+            tokio::join!(biased; journey, doom).0.expect("it leaves").unwrap();
+        });
+    }
+}
