@@ -85,6 +85,7 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 | after `1ef745d` | 55,000 dense | 12 | 1.0% | 977 | 394 | two false `done`, a false `cut off` |
 | with the shorter drain | 30,000 dense | 2 | 1.2% | 623 | 227 | |
 | the same, `3342559` and news as a stream | 40,000 | 0 | 1.7% | 954 | 151 | |
+| the same, and `67fca11` | 40,000 dense | 3 | 1.2% | 845 | 291 | one is [open](holes.md#open): the kit used twice, with two homes failed |
 
 ## What sweeps found in the chain
 

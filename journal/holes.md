@@ -240,7 +240,10 @@ These remain, and none follows from the stores.
   chain forks, and a device that joins one side does not see the other's saves until the kit has been used.
 - **A fork by a revoked admin can go unnoticed** if every admin of that time is lost within seconds of the cut-off, and the
   closer was appointed since. The rival's commit then stays after `done`, and its devices ask for the kit.
-- **A device with two shares cannot finish leaving** if one of their stores is destroyed between its look and its deletions.
+- **The kit, used a second time while one home is out and another has lost its disk,** can miss its own first rotation
+  and put another under the same number. An admin that slept through both may then never hear of the first recovered one, whose
+  `done` leaves the second commit. Refusing would make the last resort wait for a store that may be gone.
+- **A device with two shares cannot finish leaving** if one of their stores is destroyed in the round trip between its look and its deletions.
   `travel --offline` and a revocation remain.
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
