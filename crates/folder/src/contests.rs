@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_engine::Entry;
-use cranny_format::DocPath;
+use cranny_format::{DocId, DocPath};
 
 use crate::{Result, folder::Shared, index::Record, limits::SAVE_PATIENCE, state::State};
 
@@ -18,8 +18,8 @@ use crate::{Result, folder::Shared, index::Record, limits::SAVE_PATIENCE, state:
 #[derive(Default)]
 pub struct Contests {
     paths: BTreeMap<DocPath, Contest>,
-    /// The names under which others' versions are shown, each with the contested path.
-    copies: BTreeMap<DocPath, DocPath>,
+    /// The names under which others' versions are shown, each with the contested path and its document.
+    copies: BTreeMap<DocPath, (DocPath, DocId)>,
 }
 
 enum Contest {
@@ -71,8 +71,11 @@ impl State {
         let ended = paths.extract_if(.., |path, _| !self.queued.contains_key(path));
         let ended: BTreeSet<_> = ended.map(|(path, _)| path).collect();
         if !ended.is_empty() {
-            let copies = copies.extract_if(.., |_, origin| ended.contains(origin));
-            self.queue.mark(copies.map(|(copy, _)| copy));
+            for (copy, (_, doc)) in copies.extract_if(.., |_, (origin, _)| ended.contains(origin)) {
+                // With the copy in place already, nothing else may bring up the merge.
+                self.disputed.entry(doc).or_default();
+                self.queue.mark([copy]);
+            }
         }
     }
 
@@ -98,8 +101,7 @@ impl Shared {
             let mut copies = state.holdings.copies_of(&path);
             copies.extend(entries.into_iter().map(|it| it.path).filter(|it| *it != path));
             if let Some(entry) = shown {
-                state.merges.note_early_copy(entry.version.doc, &entry.path);
-                state.contests.copies.insert(entry.path.clone(), path);
+                state.contests.copies.insert(entry.path.clone(), (path, entry.version.doc));
                 copies.push(entry.path);
             }
             state.queue.mark(copies);
@@ -116,16 +118,17 @@ impl Shared {
         let origin = {
             let state = self.state.lock();
             let recorded = record.and_then(|record| record.conflict_of.as_ref());
-            let origin = state.contests.copies.get(path).or(recorded);
+            let origin = state.contests.copies.get(path).map(|(origin, _)| origin).or(recorded);
             origin.filter(|origin| state.awaits_stores(origin)).cloned()
         };
         let Some(origin) = origin else { return Ok(None) };
         let entry = self.beside(&origin)?.filter(|entry| entry.path == *path);
-        if entry.is_some() {
+        if let Some(doc) = entry.as_ref().map(|entry| entry.version.doc) {
             // An earlier run may have placed it.
-            let contests = &mut self.state.lock().contests;
+            let State { contests, merges, .. } = &mut *self.state.lock();
             contests.paths.entry(origin.clone()).or_insert(Contest::Shown);
-            contests.copies.insert(path.clone(), origin);
+            contests.copies.insert(path.clone(), (origin, doc));
+            merges.note_early_copy(doc, path);
         }
         Ok(entry)
     }

@@ -74,6 +74,11 @@ impl Merges {
         self.early_copies.entry(doc).or_default().insert(path.clone());
     }
 
+    /// Forgets a conflict copy that has gone from the disk.
+    pub fn forget_copy(&mut self, path: &DocPath) {
+        self.early_copies.retain(|_, copies| !copies.remove(path) || !copies.is_empty());
+    }
+
     /// When the next path stops waiting.
     pub fn deadline(&self) -> Option<Duration> {
         let awaited = self.running.iter().filter(|(_, running)| !running.paths.is_empty());

@@ -376,6 +376,9 @@ impl State {
         if let Some(old) = old {
             self.holdings.remove(path, old);
             self.shuffles.forget(old);
+            if old.conflict_of.is_some() && new.is_none() {
+                self.merges.forget_copy(path);
+            }
             if new.as_ref().is_none_or(|new| new.version != old.version) {
                 self.holdings.revived.remove(path);
             }

@@ -84,8 +84,11 @@ fn the_copy_outlasts_a_restart_and_goes_when_the_edit_is_taken_back() {
 
 #[test]
 fn prose_is_still_merged_once_the_edit_is_saved() {
-    for action in OBSTACLES {
-        with_two(async |a, b| {
+    // The seed decides which side keeps the name.
+    for (seed, action) in (0..8).flat_map(|seed| OBSTACLES.map(|action| (seed, action))) {
+        simulate(seed, async |world| {
+            let a = &Desk::create(&world).await;
+            let b = &a.invite(Role::Writer, Selection::all()).await;
             run_both(a, b, &[("story.txt", "1\n2\n3\n4\n5\n")]).await;
             let obstacle = a.obstruct_uploads(action);
             a.edit("story.txt", "a\n2\n3\n4\n5\n").await;
