@@ -330,7 +330,11 @@ impl Space {
                     Ok(Next::Again) => tokio::task::coop::consume_budget().await,
                     Ok(Next::After(wait)) => drop(self.clock().timeout(wait, changed).await),
                     Ok(Next::Idle) => drop(changed.await),
-                    Err(Error::Cloned) if duty != Duty::Forward => drop(changed.await),
+                    // The try itself may have been the change.
+                    Err(Error::Cloned) if duty != Duty::Forward => {
+                        changed.await;
+                        self.clock().sleep(RETRY_PAUSES[0]).await;
+                    }
                     Err(_) => {
                         self.clock().sleep(pause / 2 + self.clock().jitter(pause / 2)).await;
                         pause = (2 * pause).min(RETRY_PAUSES[1]);
