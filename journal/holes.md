@@ -131,6 +131,7 @@ requests makes a seed draw another run.
 | The announcement of a pickup missed one store and was lost by another. Nothing showed a gap, and the revoker's quorum was those two. | revocation | It asks every home while it waits out the lease. |
 | An admin's grants were never complete, so each rotation replaced all its earlier ones. The kit then never heard of the admin whose closing held the archive. | delivery | Readers also look in the log of each open epoch's issuer. |
 | Nobody completes the kit's grants. One was left on a single store, and its device took its epoch for abandoned and put a request there. | revocation | A device that finds no sign of life asks each home apart. |
+| A joiner read a drop before the log that held the version's successor, and for a while showed neither. | views | Such a drop waits until the device has caught up. It does not wait for all that its compactor saw, since a thief could then date one ahead. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.

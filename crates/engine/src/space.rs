@@ -237,6 +237,7 @@ impl Space {
             now: self.now(),
             wall: clocks.wall,
             settled: self.writer.knows_own_log(),
+            is_caught_up: self.is_caught_up(),
             first_sequence: self.writer.first_sequence(),
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
             heads: BTreeMap::new(),

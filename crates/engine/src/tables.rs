@@ -143,6 +143,8 @@ pub enum Table {
     Lapsed,
     /// Link: its id and the devices that have said it has ended, until this one has seen so.
     LinkHearsay,
+    /// Document, version: both, for one whose drop was read before what its compactor had seen.
+    EarlyDrop,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
 }

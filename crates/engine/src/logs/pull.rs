@@ -15,7 +15,7 @@ use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     news::wait_for_promise,
     reach::Need,
-    state::{State, chains::Verified},
+    state::{State, catalogue, chains::Verified},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -161,6 +161,7 @@ impl Space {
             }
             *self.reader.caught_up.lock() = true;
             self.reach.announce_change();
+            self.update(|_, update| catalogue::finish_early_drops(update))?;
         }
         let mut covered = self.reader.covered.lock();
         *covered = covered.max(Some(moment));

@@ -11,7 +11,10 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{Update, facts::Origin};
-use crate::{FileInfo, Result, VersionRef, tables::Table};
+use crate::{
+    FileInfo, Result, VersionRef,
+    tables::{self, Table},
+};
 
 /// What is known of one version. Its child or its drop can arrive before it does.
 #[derive(Default, Serialize, Deserialize)]
@@ -137,6 +140,16 @@ pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<(
     }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
+    Ok(())
+}
+
+/// Drops the versions that were left until this device had caught up.
+pub(crate) fn finish_early_drops(update: &mut Update) -> Result<()> {
+    for row in tables::values(&update.tx.db.clone(), Table::EarlyDrop.key(())) {
+        let version = row.map(|(doc, id)| VersionRef { doc, id })?;
+        update.tx.remove(Table::EarlyDrop.key(version));
+        drop_version(update, version)?;
+    }
     Ok(())
 }
 

@@ -69,6 +69,12 @@ impl State {
                 raise(&mut all, seen);
                 update.tx.put(key, &all);
                 let mut versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
+                // Until their successors are read too, the files would seem to be gone.
+                if !update.is_caught_up && !self.chains.covers(seen) {
+                    versions
+                        .for_each(|it| update.tx.put(Table::EarlyDrop.key(it), &(it.doc, it.id)));
+                    return Ok(());
+                }
                 return versions.try_for_each(|version| catalogue::drop_version(update, version));
             }
             Fact::View { base, beyond } => {

@@ -76,6 +76,8 @@ pub(crate) struct Update {
     /// Whether this device has read its own log to the end in this run. From then on, a manifest
     /// of its own that it did not write is a clone's.
     pub settled: bool,
+    /// Whether it has read every log to its end in this run.
+    pub is_caught_up: bool,
     /// That of this run's first manifest. A put that a restored disk has forgotten may land there.
     pub first_sequence: Option<u64>,
     /// False only in a test of the checkers.

@@ -337,3 +337,25 @@ fn a_version_that_is_lost_within_the_history_period_stays_listed_as_damaged() {
         assert!(matches!(check.damaged[..], [(_, version)] if version == old));
     });
 }
+
+#[test]
+fn a_joiner_that_reads_a_drop_before_the_successor_never_shows_neither() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let old = admin.write("plan", "old").await.unwrap();
+        sees(cluster, &writer, "plan").await;
+        writer.write("plan", "new").await.unwrap();
+        assert_eq!(compact(cluster, &admin).await.versions_dropped, 1);
+        let joiner = cluster.begin_join(&admin, Writer, false).await.unwrap();
+        let unread = on(cluster, Action::Hold, (&joiner, Verb::Get), named(log_of(&writer)));
+        let has_read = |space: cranny_engine::Space| space.heads().contains_key(&admin.id());
+        until(cluster, "it reads one log", || joiner.try_space().is_some_and(has_read)).await;
+        assert!(joiner.entry("plan").is_some());
+        joiner.start();
+        unread.release();
+        joiner.opened().await.unwrap();
+        joiner.sync().await.unwrap();
+        assert_eq!(joiner.read("plan").await.unwrap(), b"new");
+        assert_eq!(joiner.space().revision(old).unwrap(), None);
+    });
+}
