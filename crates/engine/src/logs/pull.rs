@@ -15,7 +15,7 @@ use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     news::wait_for_promise,
     reach::Need,
-    state::{State, chains::Verified},
+    state::{State, catalogue, chains::Verified},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -77,6 +77,7 @@ impl Space {
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
         self.clock().sleep_until(visible).await;
+        self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;
@@ -161,6 +162,7 @@ impl Space {
             }
             *self.reader.caught_up.lock() = true;
             self.reach.announce_change();
+            self.update(|_, update| catalogue::finish_early_drops(update))?;
         }
         let mut covered = self.reader.covered.lock();
         *covered = covered.max(Some(moment));
