@@ -42,14 +42,14 @@ impl Space {
             listener.lanes.iter().all(|lane| lane.is_alive(now) || flows && lane.was_heard());
         let bells = if all_alive { Bells::new() } else { self.listen(listener).await? };
         // A joiner that the relays have left short must still look for grants, and take over.
-        let mut covered = Ok(());
+        let (mut covered, is_guarded) = (Ok(()), self.is_guarded());
         if listener.backlog.is_newer_than(began) {
             let proven = |lane: &Lane| match lane.is_settled(&bells) {
                 true => Some(began.saturating_sub(self.staleness())),
                 false => lane.covers,
             };
             if let Some(moment) = listener.lanes.iter().filter_map(proven).max()
-                && (self.is_caught_up() || listener.backlog.is_empty())
+                && (self.is_caught_up() && !is_guarded || listener.backlog.is_empty())
             {
                 covered = self.note_swept(listener, moment + self.staleness());
             }
@@ -73,8 +73,12 @@ impl Space {
         let pause = if self.is_at_ease(listener.strain) { DIGEST_PAUSE } else { BOARD_PAUSE };
         let flowing = listener.stream.as_ref().filter(|stream| flows && stream.stalls == 0);
         let mut due = flowing.map_or(began + pause, |stream| stream.due);
-        let age_max = pace::guarded_age_max(self.reach.mean_latency());
-        if self.route() == Route::Guarded {
+        if is_guarded {
+            // With no relay at work, this device may soon be waiting on its own claim to a lane.
+            let age_max = match listener.lanes.iter().any(|lane| lane.is_publishing(now)) {
+                true => pace::guarded_age_max(self.reach.mean_latency()),
+                false => pace::RECOVERED_AGE_MAX,
+            };
             let kept = listener.lanes.iter().filter_map(|lane| lane.keeps_up_until);
             match kept.chain(self.reader.covered().map(|covered| covered + age_max)).max() {
                 Some(until) if now < until => due = due.min(until),
@@ -109,6 +113,13 @@ impl Space {
             due = due.min(turn);
         }
         covered.map(|()| due.saturating_sub(began))
+    }
+
+    /// Whether a takeover could come too late for this device, so that it sweeps when relays are behind.
+    fn is_guarded(&self) -> bool {
+        let is_far = !pace::tail(self.reach.mean_latency()).is_zero() && !self.is_hard_pressed();
+        self.route() == Route::Guarded
+            || is_far && self.with(State::headcount) <= pace::SWEEPING_DEVICES_MAX
     }
 
     /// Whether the relays may be publishing under keys that this device has yet to look for.

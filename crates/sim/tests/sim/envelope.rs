@@ -26,6 +26,24 @@ fn devices_read_the_logs_themselves_where_relays_would_be_late() {
     }
 }
 
+#[test]
+fn devices_do_not_wait_for_a_takeover_that_would_be_late() {
+    for (latency_ms, staleness, weather) in [(60, 7, Weather::Quiet), (500, 3, Weather::RelaysDie)]
+    {
+        let (latency, staleness) = (Duration::from_millis(latency_ms), secs(staleness));
+        let profile = StoreProfile {
+            latency,
+            latency_tail: 5 * latency,
+            staleness,
+            ..StoreProfile::default()
+        };
+        for seed in 0..2 {
+            let wait = longest_wait(seed, Conditions { devices: 30, profile, weather });
+            assert!(wait.is_some_and(|wait| wait <= secs(30)), "{wait:?} when {weather:?}");
+        }
+    }
+}
+
 /// Each rotation once made the relays sweep every open epoch again. With 10,000 devices and a few
 /// rotations in a row, one sweep took longer than the promise.
 #[test]
