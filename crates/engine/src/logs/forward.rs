@@ -80,7 +80,8 @@ impl Space {
                 self.waits.reset_all(Wait::Forward);
                 return Ok(Next::After(turn));
             }
-            self.hear_admins_and(missed.iter().map(|(it, _)| it.author).collect()).await?;
+            let authors = missed.iter().map(|(it, _)| it.author).collect();
+            Box::pin(self.hear_admins_and(authors)).await?;
             missed = self.missed_manifests()?;
             if missed.is_empty() {
                 return Ok(Next::Again);

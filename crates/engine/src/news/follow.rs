@@ -183,7 +183,7 @@ impl Space {
         // Mostly a later bulletin brings what is missing, so a first miss costs no request.
         let reported =
             if self.is_caught_up() { began.saturating_sub(DIGEST_PAUSE) } else { Duration::MAX };
-        if !self.recall_bulletins(venues, listener, reported).await? {
+        if !Box::pin(self.recall_bulletins(venues, listener, reported)).await? {
             return Ok(());
         }
         self.fetch_lacking(&mut listener.backlog, reported, listener.strain).await
