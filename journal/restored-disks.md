@@ -36,3 +36,10 @@ versions out for a minute, and `status` did not name them.
 The copy is an ordinary record, so it can be edited, renamed or deleted like any conflict copy. It does not count
 as a conflict that the user has seen, so prose is still merged. With it `full-stores --seed 90417` went from 16 late
 files to none.
+
+## One version under two names
+
+Seed 11 of the folder's random test said that bytes were lost. They were not: a user had overwritten them. But a
+device had gone offline between making a conflict copy from its own bytes and fetching the file that takes the
+name, and so showed one version twice. Teaching the test to count that as one copy would have hidden a real
+trap, since deleting either file deleted both. The two paths now change together or not at all.

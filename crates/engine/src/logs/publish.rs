@@ -291,7 +291,7 @@ impl Space {
         let signed = Signed::new(&manifest, self.space, &self.keys);
         if signed.size() > MANIFEST_BYTES_MAX || manifest.facts.len() > MANIFEST_FACTS_MAX {
             return Err(Error::Invalid(
-                "too many changes for one manifest; save fewer at a time".into(),
+                "too many changes for one save; save fewer at a time".into(),
             ));
         }
         let verified =
