@@ -165,7 +165,8 @@ impl Space {
                 || !state.is_kit() && state.unpublished().is_some() && !state.needs_rotation()
         };
         if !self.with(publishes_first) {
-            if self.with(|state| state.needs_rotation() && !state.knows_everyone()) {
+            let rotates = |state: &State| entrant.is_some() || state.needs_rotation();
+            if self.with(|state| rotates(state) && !state.knows_everyone()) {
                 self.catch_up().await?;
             }
             self.hear_sponsors().await?;

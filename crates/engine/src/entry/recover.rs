@@ -86,6 +86,8 @@ impl Space {
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
         let knew_everyone = as_kit.with(State::knows_everyone);
         as_kit.let_in(&root).await?;
+        // The chain may have grown meanwhile.
+        let knew_everyone = knew_everyone && as_kit.with(State::knows_everyone);
         // The pickup shows meanwhile.
         as_kit.gather_branches(&root).await;
         // The ballots may have shown an epoch whose commit a thief had erased. If this fails, the

@@ -327,3 +327,31 @@ fn a_sleeper_finds_the_kits_grant_on_the_one_home_that_has_it() {
         });
     }
 }
+
+#[test]
+fn the_kit_reaches_a_device_that_joined_after_it_had_read_the_space() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer, Writer]).await;
+        let kit = DeviceKeys::new(cluster.kit().secret);
+        let letters = unwritten(cluster, mailbox(cluster, &keys(&admin), &kit));
+        let recovered = cluster.recover();
+        let machine = recovered.machine().clone();
+        let pickup = on(cluster, Action::Watch, (&recovered, Verb::Put), move |_| {
+            machine.pause();
+            true
+        });
+        caught(cluster, &pickup, 1).await;
+        pickup.release();
+        let (first, phone) = (epoch(&admin), cluster.join_mine(&writer, Writer).await);
+        admin.space().set_role(reader.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&phone) != first).await;
+        admin.go_away();
+        // They have its papers.
+        lose(cluster, &letters).await;
+
+        recovered.machine().resume();
+        recovered.opened().await.unwrap();
+        revoke(&recovered, &admin).await;
+        agree(cluster, &recovered, &phone).await;
+    });
+}
