@@ -60,6 +60,29 @@ often outlasted the lease that they were to give. For a while I tuned the path f
 `Retry-After`, and the stand-in store sends one. A long run of 503s also first passed for a rate limit,
 and slowed the polls after the outage.
 
+## Sharing a sweep
+
+A count by kind showed that half of the ten requests went on logs, and that eight sweeps leave no room at any pace that
+keeps the promise. A bell that names the writer would not help, since a lost ring still calls for the sweep. Relays need
+every device to agree on a mode, and two of them cost as much as they save here. So whoever sweeps leaves a board, and
+the others read that. Without a revocation, eight devices that save every 5 s then use about 6.5 requests a second, and
+a file takes 7 to 24 s on virtual time.
+
+| step, on `rationed-store` with the real program | late files; `cut off` |
+|---|---|
+| before, two seeds | 32 and 55; 32 and 74 s |
+| a shared board, the same seeds | 7 and 30; 12 and 38 s |
+| and a claim before a first sweep, an order for stepping in, the long epoch lease, and a drain that gives way: six seeds | 1 to 18; 12 to 34 s |
+
+Most of the work was in keeping a slow sweeper from drawing in others, since each adds to what made it slow. Letting a
+cut-off hold back its device's other work, and holding the drain back for a minute, took the worst `cut off` on virtual
+time from 15 to 11 s and the usual worst file from about 50 to 40 s. Real replays vary too much to show either.
+
+A revocation is still too much. Its cut-off, rotation, eight changes of keys and doubled sweeps come to about 250 requests,
+on a store that has two or three a second to spare. A refusal pauses a device for a second, which often costs its lease
+too, and no device can make another wait. Two things would shorten the cut-off and were not done: asking again before the
+store's `Retry-After`, and reading a deletion back fewer than 16 times.
+
 ## Overload
 
 Abandoned requests now keep at most eight connections to a store, and the search for missed devices
