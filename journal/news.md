@@ -1,5 +1,7 @@
 # Finding news
 
+This is the first design. [Bulletins](bulletins.md) changed how readers follow the relays.
+
 ## The problem
 
 Polling every head costs each device two gets for every other device, each round. The baseline made

@@ -75,8 +75,8 @@ a file takes 7 to 24 s on virtual time.
 | and a claim before a first sweep, an order for stepping in, the long epoch lease, and a drain that gives way: six seeds | 1 to 18; 12 to 34 s |
 
 Most of the work was in keeping a slow sweeper from drawing in others, since each adds to what made it slow. Letting a
-cut-off hold back its device's other work, and holding the drain back for a minute, took the worst `cut off` on virtual
-time from 15 to 11 s and the usual worst file from about 50 to 40 s. Real replays vary too much to show either.
+cut-off hold back its device's other work, and holding the drain back for a minute, together took the median `cut off` of twelve
+seeds on virtual time from 8 to 6.5 s, and the median of their latest files from 45 to 38 s. Real replays vary too much to show either.
 
 A revocation is still too much. Its cut-off, rotation, eight changes of keys and doubled sweeps come to about 250 requests,
 on a store that has two or three a second to spare. A refusal pauses a device for a second, which often costs its lease
