@@ -53,9 +53,9 @@ pub fn play(setup: Setup, script: impl AsyncFn(&Cluster)) {
     for seed in seeds(2) {
         simulate(seed, async |world| {
             let cluster = Cluster::create(&world, setup.clone()).await;
-            let ended = tokio::time::timeout(SCRIPT_TIME_MAX, script(&cluster)).await;
+            let ended = tokio::time::timeout(SCRIPT_TIME_MAX, Box::pin(script(&cluster))).await;
             ended.expect("the script ends");
-            cluster.settle().await;
+            Box::pin(cluster.settle()).await;
         });
     }
 }
