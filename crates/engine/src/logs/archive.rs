@@ -160,6 +160,8 @@ impl Space {
         self.settle_to_write().await?;
         Box::pin(self.read_logs_closed_by_hearsay()).await?;
         Box::pin(self.read_beneath_claims(below)).await?;
+        // A queued manifest that meets a twin's needs the lock too.
+        self.flush().await?;
         let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {

@@ -156,6 +156,10 @@ impl Space {
             self.edit_local(|local| local.cloned = true)?;
             return Err(self.leave_seat().await);
         }
+        // Reading them takes the archive's lock, whose holder may be waiting for this very put.
+        if self.reader.archiving.try_lock().is_err() {
+            return Err(Error::Waiting("a copy of this device has written meanwhile"));
+        }
         // Once they are read, the entries are carried like any side of a fork.
         let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
         let queued = tables::rows(&self.db, Table::Outbox.key(())).count() as u64;

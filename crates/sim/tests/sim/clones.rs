@@ -210,3 +210,27 @@ fn a_demoted_copy_does_not_call_saved_a_queued_edit_that_readers_refuse() {
         assert_eq!(copy.fate(), Some(Error::Cloned));
     });
 }
+
+#[test]
+fn a_copy_that_meets_its_twin_while_it_writes_a_closing_stops() {
+    play(setup(), async |cluster| {
+        let (admin, [first, second]) = team(cluster, [Writer; 2]).await;
+        let before = epoch(&admin);
+        admin.space().set_role(first.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != before).await;
+        let backup = admin.snapshot();
+        let reservation = on(cluster, Action::Hold, (&admin, Verb::Put), named(log_of(&admin)));
+        caught(cluster, &reservation, 1).await;
+        admin.machine().pause();
+
+        let copy = cluster.clone_from(backup);
+        copy.opened().await.unwrap();
+        copy.sync().await.unwrap();
+        copy.space().set_role(second.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        copy.go_away();
+        reservation.release();
+        admin.machine().resume();
+        until(cluster, "the admin stops", || admin.fate() == Some(Error::Cloned)).await;
+    });
+}
