@@ -1,0 +1,46 @@
+# Crowds
+
+What broke when 2,000 to 10,000 devices first ran on the agreed chain, and what each change gained.
+[Performance](../docs/performance.md#thousands-of-devices) has the commands and the current figures. Every figure
+here is one run, on machines of 6 to 8 AMD EPYC cores with real disks.
+
+## Two herds
+
+Both were fallbacks that cost one device little, and that hundreds of devices took at the same moment.
+
+**Readers that had fallen behind.** After a 45 s partition, a quarter of the devices fetched each missed entry from
+its log. The home stores ran out of descriptors, which put more readers behind. One get of a bulletin brings what
+takes hundreds from the logs, so a lane now keeps 128 bulletins, and a reader goes back to those first.
+
+| the storm on three sites | before | after, at 50e9adc |
+|---|---|---|
+| late sightings, of about 25 million | 9.5 million | 4,446 |
+| save to seen, p99 | 163 s | 28 s |
+| revocations that were `done` | 3 of 5, in 143 to 336 s | all, in 43 to 170 s |
+
+The second run also had the next change, and eight machines for its devices where the first had six.
+
+**Carriers.** Under `storm-twenty` many devices hold a manifest that a closing has missed. Each read every log before
+carrying it, about 55 of them in every 30 s, and four minutes after the last save the space had not settled. A
+carrier needs only the admins' logs, since only they free blobs, and the author's, who mostly carries it first.
+
+## Smaller changes
+
+| change | what it saves | how that is known |
+|---|---|---|
+| A commit carries the end of the chain. | 74 bytes for each device, twice, at every device: 15 GB for each change of keys among 10,000 | arithmetic |
+| Who is an admin, and who is revoked, is kept as a set. | a seventh of a device's processor time among 2,000 | its share of a profile |
+| A device keeps 12 idle connections in all. | 40 connections for each device fell to 15 to 25, and to 44 at a peak | counted on its machine |
+| The journal is compressed, and a large database folds less often. | disk writes of a device that only reads: 105 to 125 kB/s, against 210 | measured, with other changes |
+| Above 500 devices E is 12 s, from 8 s. | a third of a reader's looks for grants | arithmetic. 16 s held `done` back. |
+| Above 3,000 devices a bulletin comes every 3 s. | half of the gets for bulletins | arithmetic |
+| A closing of up to 1 MB travels in the bulletins. | a read of the admin's log by every device at once | not measured alone |
+
+## Not done
+
+**Bulletins on other stores.** They are about a third of a home store's requests. `done` would have to wait for their
+deletion from every store, and the homes would still be above the target: each device looks for its lease every 2 s,
+which among 2,000 is up to 1,000 requests a second by itself. Only home stores for each group of devices get below that.
+
+**Fewer disk writes.** At 50 saves a second the signed entries are 22 kB/s, and the rows derived from them 50 to
+80 kB/s before any tree is written. 35 kB/s needs fewer rows for each version and a store that never rewrites them.
