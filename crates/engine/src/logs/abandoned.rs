@@ -13,6 +13,7 @@ use cranny_format::{
     manifest::Vector,
 };
 
+use super::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Obstacle, Result, Space, Traffic,
     reach::Need,
@@ -67,6 +68,8 @@ impl Space {
     /// Whether `epoch` was seen too lately to have been emptied, or one home shows its marker now.
     pub(super) async fn has_sign_of_life(&self, epoch: &Epoch) -> bool {
         let (seen, drain_time) = (*self.lookout.seen_alive.lock(), self.with(State::drain_time));
+        // A device that shares its sweeps holds the long lease, which a drain waits for too.
+        let drain_time = drain_time + SLOW_EPOCH_LEASE * u32::from(self.news.shares_sweeps());
         // A founder's first epoch is not in the stores yet, and the kit saves nothing.
         if self.reach.anchor().is_none() || seen.is_some_and(|at| self.now() < at + drain_time) {
             return true;
@@ -105,8 +108,11 @@ impl Space {
     async fn is_anything_left(&self, epoch: &Epoch) -> Result<bool> {
         let (stratum, earlier) = (&epoch.stratum, epoch.ancestors.iter().rev());
         let markers = earlier.take(EARLIER_EPOCHS_MAX).chain([stratum]).map(|it| it.key.marker());
-        let looks = markers.chain([stratum.key.commit()]);
-        let looks = looks.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
+        // Mostly the epoch is only too new to have its marker.
+        if self.shows(&stratum.homes, stratum.key.commit().name, Need::Quorum).await? {
+            return Ok(true);
+        }
+        let looks = markers.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
         Ok(try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true))
     }
 

@@ -24,7 +24,7 @@ use super::{
     survey::Survey,
     thrift::{self, SHORT_FOR},
 };
-use crate::{Error, Result, Runtime, Safeguard, Traffic, tasks::concurrently};
+use crate::{Error, Result, Runtime, Safeguard, Traffic, Urgency, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
 const NOMINAL_LEASE: Duration = Duration::from_secs(2);
@@ -158,13 +158,17 @@ impl Reach {
         }
     }
 
-    /// Renews the lease whenever half of it is gone, until that fails.
+    /// Renews the lease before it runs out, mostly once half of it is gone, until that fails.
     async fn keep_lease(&self) -> Error {
         let mut refused_at = None;
         loop {
             let length = self.lease_length();
             let until = self.lease.lock().until;
-            self.runtime().sleep_until(until.saturating_sub(length / 2)).await;
+            // A poll is soon over, and the next may do with the same lease.
+            let is_poll = Urgency::of(Traffic::Control) == Urgency::News;
+            let ahead =
+                if is_poll { (2 * self.best_round_trip()).max(length / 16) } else { length };
+            self.runtime().sleep_until(until.saturating_sub(ahead.min(length / 2))).await;
             if self.are_homes_short() {
                 self.runtime().sleep_until(until.saturating_sub(length / 16)).await;
                 // Work that can wait makes do with the leases that other work has taken.
@@ -227,15 +231,26 @@ impl Reach {
         self.lease.lock().round_trips.iter().copied().max().unwrap_or_default()
     }
 
+    /// The quickest renewal in this run.
+    pub fn quickest_round_trip(&self) -> Duration {
+        self.lease.lock().quickest
+    }
+
     /// The quickest of the latest renewals.
     pub fn best_round_trip(&self) -> Duration {
         self.lease.lock().round_trips.iter().copied().min().unwrap_or_default()
     }
 
-    /// How much longer the latest renewal took than the quickest.
+    /// How much longer both of the last two renewals took than the quickest. One alone may be chance.
     pub fn time_queued(&self) -> Duration {
         let lease = self.lease.lock();
-        lease.round_trips.back().map_or(Duration::ZERO, |trip| trip.saturating_sub(lease.quickest))
+        lease
+            .round_trips
+            .iter()
+            .rev()
+            .take(2)
+            .min()
+            .map_or(Duration::ZERO, |trip| trip.saturating_sub(lease.quickest))
     }
 
     /// Lengthens the lease with no help from the space, which cannot be touched without one.

@@ -1,7 +1,7 @@
 //! Looking for oneself. `done` must rest on nothing that only its target vouched for: that a piece
 //! was moved, that an epoch is empty, where a log ends, that a link has ended or that a store is destroyed.
 //!
-//! An admin looks at each emptied epoch once at most, and only at one that a leaver had a say in.
+//! An admin looks at each piece of an emptied epoch once at most, and only at one that a leaver had a say in.
 
 use std::collections::BTreeSet;
 
@@ -14,34 +14,33 @@ use cranny_format::{
 
 use crate::{
     Result, Space, Traffic,
-    state::{doubts::Evidence, facts::raise},
+    state::{doubts::all_pieces, facts::raise},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
 
 const LOOKS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 16;
+const EPOCHS_AT_ONCE: usize = 4;
 /// Logs are archived long before they are this long, and a thief must not keep an admin walking.
 const UNLISTED_ENTRIES_MAX: u64 = 10_000;
 
 impl Space {
     /// Moves and deletes whatever a job's leavers have falsely said to be gone.
     pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
-        let (doubted, follows_an_admin) =
-            self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
-        if follows_an_admin {
-            let answering = self.ask_destroyed_stores().await?;
+        if self.with(|state| state.follows_an_admin(job)) {
+            let answering = &self.ask_destroyed_stores().await?;
             let emptied = self.with(|state| state.standing.emptied.clone());
-            for epoch in emptied.iter().chain(&job.from) {
+            let checks = emptied.iter().chain(&job.from).map(|epoch| async move {
                 let (stratum, mut stores) = (self.stratum(*epoch), answering.clone());
-                let may_be_cut_short = doubted.contains(epoch) || job.from.contains(epoch);
-                if may_be_cut_short && self.measure_logs(&stratum).await? {
+                if job.from.contains(epoch) && self.measure_logs(&stratum).await? {
                     stores.extend(&stratum.homes);
                 }
-                self.sweep_leftovers(&stratum, &stores, &job.from).await?;
-            }
+                self.sweep_leftovers(&stratum, (&stores, &all_pieces()), &job.from).await
+            });
+            try_concurrently(EPOCHS_AT_ONCE, checks).await?;
             for store in answering {
-                self.withdraw_cuts_undone_by(store).await?;
+                self.withdraw_cuts_undone_by(*store).await?;
             }
         }
         // Any writer can say that a link has ended.
@@ -51,25 +50,51 @@ impl Space {
                 self.sweep_links(store).await?;
             }
         }
-        self.look_at_emptied(doubted, &job.from).await
+        self.check_emptied(job).await
     }
 
-    /// Asks for every name of these epochs, so that nobody's word for them is needed again. `leaving`
-    /// are those that an unfinished job is emptying.
+    /// The part of [`Self::check_hearsay`] that is about earlier jobs. It need not wait for the move.
+    pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
+        let (doubted, follows_an_admin) =
+            self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
+        if follows_an_admin && !doubted.is_empty() {
+            self.ask_destroyed_stores().await?;
+        }
+        let checks = doubted.into_iter().map(|(epoch, pieces)| async move {
+            if follows_an_admin {
+                self.measure_logs(&self.stratum(epoch)).await?;
+            }
+            self.look_at_pieces(epoch, pieces, &job.from).await
+        });
+        try_concurrently(EPOCHS_AT_ONCE, checks).await.map(drop)
+    }
+
+    /// [`Self::look_at_pieces`] for the whole of each of these epochs.
     pub(crate) async fn look_at_emptied(
         &self,
         epochs: Vec<EpochId>,
         leaving: &[EpochId],
     ) -> Result<()> {
-        for stratum in epochs.into_iter().map(|epoch| self.stratum(epoch)) {
-            self.sweep_leftovers(&stratum, &stratum.stores.iter().copied().collect(), leaving)
-                .await?;
-            self.update(|state, update| {
-                state.doubts.edit(update, |it| it.evidence.insert(stratum.id, Evidence::Seen));
-                Ok(())
-            })?;
-        }
-        Ok(())
+        let looks =
+            epochs.into_iter().map(|epoch| self.look_at_pieces(epoch, all_pieces(), leaving));
+        try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+    }
+
+    /// Asks for every name in these pieces of an emptied epoch, so that nobody's word for them is
+    /// needed again.
+    async fn look_at_pieces(
+        &self,
+        epoch: EpochId,
+        pieces: BTreeSet<u16>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let stratum = self.stratum(epoch);
+        let stores = stratum.stores.iter().copied().collect();
+        self.sweep_leftovers(&stratum, (&stores, &pieces), leaving).await?;
+        self.update(|state, update| {
+            state.doubts.edit(update, |doubts| doubts.note_seen(epoch, &pieces));
+            Ok(())
+        })
     }
 
     /// Finds the stores that answer although another admin has declared them destroyed. For the rest
@@ -131,25 +156,32 @@ impl Space {
         Ok(end)
     }
 
-    /// Asks stores for every name of an epoch, and sweeps each that serves one.
+    /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
+    /// are the epochs that an unfinished job is emptying.
     async fn sweep_leftovers(
         &self,
         stratum: &Stratum,
-        stores: &BTreeSet<StoreId>,
+        (stores, pieces): (&BTreeSet<StoreId>, &BTreeSet<u16>),
         leaving: &[EpochId],
     ) -> Result<()> {
-        let mut stores = Vec::from_iter(stores.iter().copied());
-        stores.retain(|store| stratum.stores.contains(store));
-        let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
-            let names = self.names_on(stratum, store)?.into_iter();
-            let looks = names.map(|name| self.reach.holds(store, name, Traffic::Move));
-            let served = try_concurrently(LOOKS_AT_ONCE / 4, looks).await?;
-            Ok(served.contains(&true).then_some(store))
-        });
-        for store in try_concurrently(STORES_AT_ONCE, looks).await?.into_iter().flatten() {
-            self.reach.rare("an epoch was not as empty as reported");
-            self.sweep_again(stratum, store, leaving).await?;
+        let stores = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
+        if stores.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let mut names = self.names_by_store(stratum, |piece| pieces.contains(&piece))?;
+        names.retain(|store, _| stores.contains(store));
+        let looks = names.into_iter().map(|(store, names)| async move {
+            let reach = self.reach.clone();
+            let serves_one = async move {
+                let looks = names.into_iter().map(|name| reach.holds(store, name, Traffic::Move));
+                Ok(try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true))
+            };
+            if self.reach.apart(serves_one).await? {
+                self.reach.rare("an epoch was not as empty as reported");
+                self.sweep_again(stratum, store, leaving).await?;
+            }
+            Ok(())
+        });
+        try_concurrently(STORES_AT_ONCE, looks).await.map(drop)
     }
 }

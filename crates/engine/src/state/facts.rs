@@ -108,6 +108,10 @@ impl State {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());
             }
+            Fact::Swept(below, pieces) => {
+                self.jobs.note_swept(*below, author, pieces);
+                return Ok(());
+            }
             Fact::AtWork(chore) => {
                 self.jobs.signs.note(author, *chore, update.now);
                 return Ok(());
@@ -116,11 +120,9 @@ impl State {
             Fact::Unshare { link, finished } => self.links.end(update, author, *link, *finished),
             Fact::Clear(job) => self.jobs.start(update, author, &self.completed(job)),
             Fact::Progress { below, moves, pieces } => {
-                self.jobs.edit(update, (*below, *moves), |job| {
-                    job.finished.extend(pieces);
-                    *job.tallies.entry(origin.author).or_default() += pieces.len();
-                });
+                self.jobs.edit(update, (*below, *moves), |job| job.note_finished(author, pieces));
             }
+            Fact::Vouched(epochs, vouchers) => self.note_vouchers(update, epochs, vouchers),
             Fact::Cleared { below, moves } => {
                 self.jobs.edit(update, (*below, *moves), |job| job.cleared = true);
             }

@@ -35,6 +35,7 @@ pub(crate) enum Duty {
     Archive,
     Volunteer,
     Clear,
+    FinishJob,
     Forward,
     Report,
     Audit,
@@ -92,7 +93,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 30] = [
+    const ALL: [Self; 31] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -104,6 +105,7 @@ impl Duty {
         Self::Archive,
         Self::Volunteer,
         Self::Clear,
+        Self::FinishJob,
         Self::Forward,
         Self::Report,
         Self::Audit,
@@ -139,6 +141,7 @@ impl Duty {
             | Self::Archive
             | Self::Volunteer
             | Self::Clear
+            | Self::FinishJob
             | Self::Recall => Urgency::Move,
             Self::Audit
             | Self::Trail
@@ -163,6 +166,7 @@ impl Duty {
                 | Self::Drain
                 | Self::Volunteer
                 | Self::Clear
+                | Self::FinishJob
                 | Self::Report
                 | Self::Compact
         );
@@ -181,6 +185,7 @@ impl Duty {
             Self::Archive => Box::pin(space.check_concurrent_closings()),
             Self::Volunteer => Box::pin(space.volunteer()),
             Self::Clear => Box::pin(space.clear()),
+            Self::FinishJob => Box::pin(space.finish_job()),
             Self::Forward => Box::pin(space.forward()),
             Self::Report => {
                 Box::pin(async { space.part_from_removed_admins().await.map(|()| Next::Idle) })
@@ -322,6 +327,9 @@ impl Space {
         let work = async {
             let mut pause = RETRY_PAUSES[0];
             loop {
+                if !matches!(duty, Duty::StateRevocations | Duty::CutOff) {
+                    self.yield_to_cut_offs().await;
+                }
                 let changes = self.reach.changed.get();
                 let result = duty.urgency().over(duty.step(&self)).await;
                 self.note_trouble(duty, result.as_ref().err());
