@@ -89,7 +89,7 @@ impl Space {
         self.flush().await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
-        let recipes = self.recipes_for(job, pieces).await?;
+        let recipes = self.recipes_for(job, pieces, &tasks).await?;
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
         let (window, rebuilt) = (self.freight.budget.for_move(), Mutex::default());
@@ -135,14 +135,27 @@ impl Space {
     }
 
     /// How to make these pieces' blobs from local files, in one batch for each piece.
-    async fn recipes_for(&self, job: &Job, pieces: &[u16]) -> Result<Recipes> {
+    async fn recipes_for(
+        &self,
+        job: &Job,
+        pieces: &[u16],
+        tasks: &BTreeMap<u16, Vec<Task>>,
+    ) -> Result<Recipes> {
         if !job.moves {
             return Ok(Recipes::default());
         }
         let begun = self.with(|state| progress(state, job).map(|it| it.begun.clone()));
         let mut turns: BTreeMap<u16, u16> = pieces.iter().copied().zip(0..).collect();
         turns.retain(|piece, _| !begun.as_ref().is_some_and(|begun| begun.contains(piece)));
-        self.recipes(move |blob| turns.get(&piece_of(&blob)).copied()).await
+        // With a vault, most of the user's files have nothing to move.
+        let carried = BTreeSet::from_iter(tasks.values().flatten().filter_map(|task| match task {
+            Task::Blob(row, blob) => row.is_wanted(blob.index).then_some(row.id),
+            Task::Control(..) => None,
+        }));
+        let turn_of = move |blob: BlobId| {
+            carried.contains(&blob.upload).then(|| turns.get(&piece_of(&blob)).copied())?
+        };
+        self.recipes(turn_of).await
     }
 
     fn tasks(&self, job: &Job, pieces: &[u16]) -> Result<BTreeMap<u16, Vec<Task>>> {
