@@ -131,6 +131,7 @@ requests makes a seed draw another run.
 | The announcement of a pickup missed one store and was lost by another. Nothing showed a gap, and the revoker's quorum was those two. | revocation | It asks every home while it waits out the lease. |
 | An admin's grants were never complete, so each rotation replaced all its earlier ones. The kit then never heard of the admin whose closing held the archive. | delivery | Readers also look in the log of each open epoch's issuer. |
 | Nobody completes the kit's grants. One was left on a single store, and its device took its epoch for abandoned and put a request there. | revocation | A device that finds no sign of life asks each home apart. |
+| A joiner read a drop before the log that held the version's successor, and for a while showed neither. | views | Such a drop waits until the device has caught up. It does not wait for all that its compactor saw, since a thief could then date one ahead. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.
@@ -240,7 +241,10 @@ These remain, and none follows from the stores.
   chain forks, and a device that joins one side does not see the other's saves until the kit has been used.
 - **A fork by a revoked admin can go unnoticed** if every admin of that time is lost within seconds of the cut-off, and the
   closer was appointed since. The rival's commit then stays after `done`, and its devices ask for the kit.
-- **A device with two shares cannot finish leaving** if one of their stores is destroyed between its look and its deletions.
+- **The kit, used a second time while one home is out and another has lost its disk,** can miss its own first rotation
+  and put another under the same number. An admin that slept through both may then never hear of the first recovered one, whose
+  `done` leaves the second commit. Refusing would make the last resort wait for a store that may be gone.
+- **A device with two shares cannot finish leaving** if one of their stores is destroyed in the round trip between its look and its deletions.
   `travel --offline` and a revocation remain.
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
