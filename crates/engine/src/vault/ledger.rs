@@ -249,7 +249,7 @@ impl Space {
     pub(super) async fn destroy_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
         let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
         let mut sites = BTreeSet::new();
-        for lender in lenders {
+        for lender in lenders.into_iter().filter(|_| !stores.is_empty()) {
             let name = |position| vault.key.ledger(lender, position).name;
             let at = |positions: Range<u64>| {
                 positions.flat_map(move |it| stores.iter().map(move |store| (*store, name(it))))

@@ -27,10 +27,7 @@ impl Space {
     pub(super) async fn watch_vaults(&self, passes: &mut Passes) -> Result<()> {
         for vault in self.with(State::kept_vaults) {
             if self.now() >= passes.inspect_at {
-                let stores = self.reach.existing(&self.top().stratum.stores);
-                let looks = stores.into_iter().map(|it| self.inspect_markers(&vault, vec![it]));
-                // One that is out is looked at when it comes back.
-                concurrently(BLOBS_AT_ONCE, looks).await;
+                self.inspect_each_store(&vault).await;
                 if self.with(|state| state.is_recalled(vault.id)) {
                     let _ = self.spread_ledgers(&vault).await;
                 }
@@ -49,6 +46,30 @@ impl Space {
             passes.inspect_at = self.now() + INSPECTION_PAUSE;
         }
         Ok(())
+    }
+
+    /// Looks at the markers on the stores in use, and on the retired ones that have any. One that is
+    /// out is looked at when it comes back.
+    async fn inspect_each_store(&self, vault: &Kept) {
+        let mut stores =
+            self.held(vault.id, |held| BTreeSet::from_iter(held.marks.keys().copied()));
+        stores.extend(&self.top().stratum.stores);
+        concurrently(
+            BLOBS_AT_ONCE,
+            stores.into_iter().map(|it| self.inspect_markers(vault, vec![it])),
+        )
+        .await;
+    }
+
+    /// Has a store swept that has brought common objects back. One that was retired before this device
+    /// lent has no marker to show that.
+    pub(crate) async fn doubt_vaults_on(&self, store: StoreId) -> Result<()> {
+        for vault in self.with(State::kept_vaults) {
+            if !self.held(vault.id, |held| held.marks.contains_key(&store)) {
+                self.edit_held(vault.id, |held| held.restored.extend([store]))?;
+            }
+        }
+        self.inspect_vaults_on(store).await
     }
 
     /// Looks at this lender's markers on a store that has come back.
@@ -152,9 +173,10 @@ impl Space {
             self.destroy(vault, sites.collect()).await?;
             after = Some(last.id);
         }
-        if is_emptied {
-            self.destroy_ledgers(vault, &existing).await?;
-        }
+        let homes = self.top().stratum.homes.clone();
+        let former =
+            Vec::from_iter(existing.into_iter().filter(|it| is_emptied || !homes.contains(it)));
+        self.destroy_ledgers(vault, &former).await?;
         self.reach.rare("a restored store was swept of recalled places");
         self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)
     }
@@ -200,13 +222,18 @@ impl Space {
         if !self.with(State::has_vault) {
             return Ok((check, lost));
         }
+        let kept = self.with(State::kept_vaults);
+        if repair && !kept.is_empty() {
+            for vault in &kept {
+                self.inspect_each_store(vault).await;
+            }
+            // A store that is out prevents this, and shows in the check.
+            let patience = 3 * self.with(State::drain_time);
+            self.clock().timeout(patience, self.bring_vault_to_rest()).await;
+        }
         let vaults = self.with(State::live_kept_vaults);
         for vault in &vaults {
             if repair && self.with(|state| state.is_vault_open(vault.id)) {
-                // A store that is out prevents these, and shows in the check.
-                let _ = self.inspect_markers(vault, self.top().stratum.stores.clone()).await;
-                let patience = 3 * self.with(State::drain_time);
-                self.clock().timeout(patience, self.bring_vault_to_rest()).await;
                 let _ = self.spread_ledgers(vault).await;
             }
             let (one, missing) = self.check_vault(vault, None, repair).await?;

@@ -207,9 +207,7 @@ impl Space {
             Vec::from_iter(state.epochs.strata.range(below..).map(|it| it.1.clone()))
         };
         former.retain(|store| self.with(since).iter().all(|it| !it.homes.contains(store)));
-        if !former.is_empty() {
-            self.destroy_ledgers(vault, &self.reach.existing(&former)).await?;
-        }
+        self.destroy_ledgers(vault, &self.reach.existing(&former)).await?;
         self.give_word(vault, below, Recall::Moved).await.map(|()| Next::Again)
     }
 

@@ -301,3 +301,24 @@ fn two_lenders_whose_ledgers_both_lack_stores_do_not_wait_for_each_other() {
         });
     }
 }
+
+#[test]
+fn a_retired_store_that_is_restored_is_swept_of_an_emptied_vault() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (lost, [admin]) = vaulted(cluster, [Role::Admin]).await;
+        reads_all(&admin).await;
+        let (store, backup) = (cluster.store(1), cluster.store(1).backup());
+        let key = vault_keys(&*lost.space().db()).unwrap().into_values().next().unwrap();
+        admin.revoke(&lost).await.unwrap();
+        admin.space().set_store(StoreSpec { state: StoreState::Retired, ..store.spec() }).unwrap();
+        lend(&admin).await;
+        admin.reach(&lost, Stage::Done).await;
+        store.restore(backup);
+        let entry = key.ledger(lost.id(), 1).name;
+        assert!(store.peek(entry).is_some());
+        cluster.world().sleep(STALENESS).await;
+        admin.insist(async |space| space.check(true).await).await.unwrap();
+        admin.reach(&lost, Stage::Done).await;
+        assert!(store.peek(entry).is_none());
+    });
+}
