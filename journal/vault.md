@@ -66,3 +66,17 @@ Three ways were weighed.
   their epochs, so they have their own put, which waits for every piece.
 - **Receipts were the same in every vault,** so a stolen lender's store of them would have served a
   second thief in the next. They are bound to the vault.
+
+## What the sweeps found
+
+The simulator's thief found these once its runs had lenders. None lost content.
+
+| what went wrong | the fix |
+|---|---|
+| A lost lender's `done` left its ledger and markers readable. They hold no content, but say who borrowed what. | Markers are named by the lender's own key. Emptying a vault deletes its ledgers. |
+| A retired store that was restored kept an emptied vault's objects. | The sweep of restored stores covers the vault's too. |
+| A `lender on` cut short left a lender without a key. | Running it again finishes the appointment. |
+| Two lenders each waited for the other's ledger to end. | A lender ends its own ledger before it waits. |
+| Cancelled or lost downloads filled a borrower's window for ten minutes. | They leave it after one. |
+| A space that never rested was never swept. | The sweep no longer waits for rest. |
+| Renewing a link to vaulted content held up sync while no lender answered. | Sync no longer waits for it. |
