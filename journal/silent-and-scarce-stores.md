@@ -76,7 +76,7 @@ a file takes 7 to 24 s on virtual time.
 
 Most of the work was in keeping a slow sweeper from drawing in others, since each adds to what made it slow. Letting a
 cut-off hold back its device's other work, and holding the drain back for a minute, together took the median `cut off` of twelve
-seeds on virtual time from 8 to 6.5 s, and the median of their latest files from 45 to 38 s. Real replays vary too much to show either.
+seeds on virtual time from 8 to 6.5 s, and the median of their latest files from 45 to 41 s. Real replays vary too much to show either.
 
 A revocation is still too much. Its cut-off, rotation, eight changes of keys and doubled sweeps come to about 250 requests,
 on a store that has two or three a second to spare. A refusal pauses a device for a second, which often costs its lease
