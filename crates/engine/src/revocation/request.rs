@@ -240,7 +240,13 @@ impl State {
         let stays = |(id, device): &(DeviceId, &Device)| {
             intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
         };
-        self.children(lost).filter(stays).map(|(id, _)| id).collect()
+        // A device that has seen only the reset which took a root in takes its signer for the sponsor.
+        let is_taken_in = |(id, device): &(&DeviceId, &Device)| {
+            let admitted = self.authority.roster().devices().get(id);
+            device.sponsor.is_none() && admitted.is_some_and(|it| it.signer == lost)
+        };
+        let roots = self.roster.devices.iter().filter(is_taken_in).map(|(id, _)| *id);
+        self.children(lost).filter(stays).map(|(id, _)| id).chain(roots).collect()
     }
 
     /// Other people's devices that `lost` enrolled after it went missing, by its owner's word. Only

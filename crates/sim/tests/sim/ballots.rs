@@ -415,3 +415,31 @@ fn a_new_deputy_hears_of_a_fork_whose_finder_is_lost_before_its_reset() {
         assert!(deputy.space().stores().contains(&added.spec()), "Ben's change is lost");
     });
 }
+
+#[test]
+fn a_recovered_admin_that_a_reset_took_in_can_revoke_its_signer() {
+    play(setup(), async |cluster| {
+        let (ana, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+        let (kit, first) = (DeviceKeys::new(cluster.kit().secret), epoch(&ana));
+        let grant = kit.pair(&keys(&ana).identity()).grant(kit.id(), ana.id(), 1);
+        let news = [mailbox(cluster, &kit, &keys(&ana)), vec![grant]].concat();
+        [&ana, &writer, &laptop].into_iter().for_each(Node::crash);
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        recovered.crash();
+        let hidden = hide(cluster, &news).await;
+        ana.start();
+        ana.opened().await.unwrap().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        put_back(cluster, hidden);
+        until(cluster, "a reset", || epoch(&ana).depth > first.depth + 1).await;
+        for node in [&writer, &recovered] {
+            node.start();
+            agree(cluster, &ana, node).await;
+        }
+
+        revoke(&recovered, &ana).await;
+        agree(cluster, &recovered, &writer).await;
+        writer.write("plan", "").await.unwrap();
+    });
+}
