@@ -258,6 +258,13 @@ impl State {
 
     /// Follows a chain, which the caller has chosen or decided.
     pub fn follow(&mut self, update: &mut Update, branch: Branch) -> Result<()> {
+        if self.authority.is_forked {
+            // A device that joined another side looks for this admin's grants from that side's count on.
+            for side in self.authority.sides() {
+                let count = side.roster().rotations().get(&self.me).copied().unwrap_or(0);
+                self.authority.notes.granted = self.authority.notes.granted.min(count);
+            }
+        }
         let Authority { own, notes, .. } = &mut self.authority;
         notes.heard_out.extend(own.signers());
         notes.heard_out.retain(|admin| !branch.roster().may_sign(admin.id()));

@@ -443,3 +443,30 @@ fn a_recovered_admin_that_a_reset_took_in_can_revoke_its_signer() {
         writer.write("plan", "").await.unwrap();
     });
 }
+
+#[test]
+fn a_reset_reaches_a_device_that_joined_the_other_side() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (first, news) = (epoch(&ana), unsent(cluster, &ben, &ana));
+        let news = [news, unwritten(cluster, grants(&ben, &ana))].concat();
+        [&ana, &laptop].into_iter().for_each(Node::crash);
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "Ben rotates", || epoch(&ben) != first).await;
+        // His closing would take the logs from under her.
+        let closing = on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), is_content);
+        let joiner = cluster.join(&ben, Writer).await;
+        ben.crash();
+        closing.release();
+        let hidden = hide(cluster, &news).await;
+        ana.start();
+        let added = cluster.world().add_store(cluster.setup().profile);
+        ana.opened().await.unwrap().set_store(added.spec()).unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        cluster.world().sleep(secs(1)).await;
+        put_back(cluster, hidden);
+
+        until(cluster, "a reset", || epoch(&ana).depth > first.depth + 1).await;
+        agree(cluster, &ana, &joiner).await;
+    });
+}
