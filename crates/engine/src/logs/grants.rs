@@ -13,7 +13,7 @@ use cranny_format::{
     DeviceId, Signed, SpaceId, StoreId,
     chain::Commit,
     envelope::unwrap,
-    epoch::{Epoch, Grant, Offer},
+    epoch::{Epoch, Grant},
     keys::{DeviceKeys, Identity, Secret},
     pickup::{WardenKey, read_quorum},
 };
@@ -21,17 +21,14 @@ use cranny_protocol::proven::Proven;
 use futures::FutureExt;
 
 pub(crate) use self::commit::read_commit;
+use super::leads::{Granted, Trail, follow_leads};
 use super::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Found, Need, Reach},
     state::{State, authority::Branch, standing::FORKED},
-    tasks::{concurrently, try_concurrently},
+    tasks::concurrently,
 };
-
-/// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
-pub(crate) const LEADS_MAX: usize = 20_000;
-pub(crate) const LEADS_AT_ONCE: usize = 32;
 
 /// The shortest epoch lease for puts.
 const PUT_LEASE_MIN: Duration = Duration::from_secs(4);
@@ -95,25 +92,14 @@ pub(crate) async fn walk(
     (known, kit): (Known<'_>, Identity),
     leads: BTreeSet<Lead>,
 ) -> Result<Walk> {
-    let (mut seen, mut next) = (leads.clone(), leads);
-    let (mut commits, mut wardens) = (Vec::new(), Vec::new());
-    while !next.is_empty() && seen.len() < LEADS_MAX {
-        let looks =
-            std::mem::take(&mut next).into_iter().map(|lead| follow(reach, keys, known, lead));
-        for (lead, offer, commit) in
-            try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten()
-        {
-            next.insert(Lead { number: lead.number.saturating_add(1), ..lead.clone() });
-            let homes: Vec<_> = offer.homes.iter().map(|home| home.id).collect();
-            let issuers = offer.admins.iter().chain([&lead.issuer, &kit]);
-            next.extend(issuers.map(|issuer| Lead::after(*issuer, &offer.rotations, &homes)));
-            wardens.extend(offer.warden);
-            match commit {
-                Some(commit) => commits.push((commit, reach.now())),
-                None => reach.rare("a grant had no commit"),
-            }
+    let Trail { found, wardens, .. } =
+        follow_leads(leads, kit, |lead| follow(reach, keys, known, lead)).await?;
+    let mut commits = Vec::new();
+    for (commit, read_at) in found {
+        match commit {
+            Some(commit) => commits.push((commit, read_at)),
+            None => reach.rare("a grant had no commit"),
         }
-        next.retain(|lead| seen.insert(lead.clone()));
     }
     let followed = commits.iter().flat_map(|((_, found), _)| &found.values[0].epoch.ancestors);
     let followed: BTreeSet<_> = followed.map(|stratum| stratum.id).collect();
@@ -158,7 +144,7 @@ async fn follow(
     keys: &DeviceKeys,
     known: Known<'_>,
     lead: Lead,
-) -> Result<Vec<(Lead, Offer, Option<(Branch, Found<Commit>)>)>> {
+) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
     let name = reach.pair(keys, &lead.issuer).grant(lead.issuer.id(), keys.id(), lead.number);
     let open = |bytes: bytes::Bytes| {
         let grant =
@@ -169,7 +155,7 @@ async fn follow(
     let mut followed = Vec::new();
     for offer in reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values {
         let commit = read_commit(reach, known, &offer).await?;
-        followed.push((lead.clone(), offer, commit));
+        followed.push((Some(offer), (commit, reach.now())));
     }
     Ok(followed)
 }

@@ -5,6 +5,7 @@ mod archive;
 mod audit;
 mod forward;
 mod grants;
+mod leads;
 
 mod mend;
 mod omissions;
@@ -22,7 +23,8 @@ mod unheard;
 mod unread;
 
 pub(crate) use self::{
-    grants::{EpochLease, LEADS_AT_ONCE, LEADS_MAX, Lead, put_lease, read_commit, sure_part, walk},
+    grants::{EpochLease, Lead, put_lease, read_commit, sure_part, walk},
+    leads::{Granted, Trail, follow_leads},
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,

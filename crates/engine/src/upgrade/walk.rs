@@ -14,10 +14,9 @@ use cranny_format::{
 
 use crate::{
     Result, Space, Traffic,
-    logs::{LEADS_AT_ONCE, LEADS_MAX, Lead},
+    logs::{Granted, Lead, Trail, follow_leads},
     reach::{Need, Reach},
     state::State,
-    tasks::try_concurrently,
 };
 
 /// What following every lead turned up.
@@ -37,23 +36,9 @@ pub(crate) async fn walk(
     (space, kit): (SpaceId, Identity),
     leads: BTreeSet<Lead>,
 ) -> Result<Walk> {
-    let (mut seen, mut next) = (leads.clone(), leads);
-    let (mut walk, mut wardens) = (Walk::default(), Vec::new());
-    while !next.is_empty() && seen.len() < LEADS_MAX {
-        let looks = std::mem::take(&mut next).into_iter().map(|it| follow(reach, keys, space, it));
-        for (lead, grant, epoch) in
-            try_concurrently(LEADS_AT_ONCE, looks).await?.into_iter().flatten()
-        {
-            next.insert(Lead { number: lead.number.saturating_add(1), ..lead.clone() });
-            let Some(offer) = grant.offer else { continue };
-            let homes = Vec::from_iter(offer.homes.iter().map(|home| home.id));
-            let issuers = offer.admins.iter().chain([&lead.issuer, &kit]);
-            next.extend(issuers.map(|issuer| Lead::after(*issuer, &offer.rotations, &homes)));
-            wardens.extend(offer.warden);
-            walk.epochs.extend(epoch);
-        }
-        next.retain(|lead| seen.insert(lead.clone()));
-    }
+    let Trail { found, wardens, leads: seen } =
+        follow_leads(leads, kit, |lead| follow(reach, keys, space, lead)).await?;
+    let mut walk = Walk { epochs: found.into_iter().flatten().collect(), ..Walk::default() };
     walk.epochs.sort_by_cached_key(|epoch| epoch.terms().id());
     let key = walk.epochs.last().map(|epoch| epoch.terms().settings.warden);
     walk.warden = wardens.into_iter().find(|secret| Some(WardenKey::of(secret)) == key);
@@ -69,7 +54,7 @@ async fn follow(
     keys: &DeviceKeys,
     space: SpaceId,
     lead: Lead,
-) -> Result<Option<(Lead, Grant, Option<Epoch>)>> {
+) -> Result<Vec<Granted<Option<Epoch>>>> {
     let name = reach.pair(keys, &lead.issuer).former_grant(space, lead.issuer.id(), lead.number);
     let open = |bytes: Bytes| {
         let grant =
@@ -79,12 +64,14 @@ async fn follow(
     let found =
         reach.find(&lead.homes, name, reach.for_absence(Need::Quorum), Traffic::Control, open);
     let grants = found.await?.values.into_iter().filter(|grant| !grant.is_stop());
-    let Some(grant) = grants.max_by_key(|grant| grant.offer.is_some()) else { return Ok(None) };
+    let Some(grant) = grants.max_by_key(|grant| grant.offer.is_some()) else {
+        return Ok(Vec::new());
+    };
     let epoch = match &grant.offer {
         Some(offer) => read_commit(reach, space, &lead.issuer, offer).await?,
         None => None,
     };
-    Ok(Some((lead, grant, epoch)))
+    Ok(vec![(grant.offer, epoch)])
 }
 
 async fn read_commit(
