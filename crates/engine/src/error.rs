@@ -2,7 +2,10 @@
 
 use cranny_format::FormatError;
 
-use crate::env::{DiskError, StoreError, StoreErrorKind};
+use crate::{
+    Obstacle,
+    env::{DiskError, StoreError, StoreErrorKind},
+};
 
 /// The engine's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -21,6 +24,9 @@ pub enum Error {
     /// Something else has to happen first, as the text says.
     #[error("{0}")]
     Waiting(&'static str),
+    /// The same, where it takes more than trying again.
+    #[error("{}", .0.words())]
+    Obstacle(Obstacle),
     /// This device is revoked, and has wiped its keys.
     #[error("this device has been revoked")]
     Revoked,
@@ -53,7 +59,12 @@ pub enum Error {
 impl Error {
     /// Whether trying again later can succeed with no action from the user.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable { .. } | Self::Waiting(_))
+        matches!(self, Self::Unavailable { .. }) || self.is_waiting()
+    }
+
+    /// Whether nothing has failed, and something else has to happen first.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self, Self::Waiting(_) | Self::Obstacle(_))
     }
 
     /// Whether a store has no room.

@@ -139,6 +139,7 @@ fn cause(error: &Error) -> String {
         Error::Disk(_) => "the local disk failed".into(),
         Error::Format(_) => "a stored object cannot be used".into(),
         Error::Waiting(_)
+        | Error::Obstacle(_)
         | Error::Forbidden(_)
         | Error::Revoked
         | Error::PickupLost

@@ -8,7 +8,7 @@ use crate::Error;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Warning {
     /// Someone has to act.
-    #[error("{}", .0.error())]
+    #[error("{}", .0.words())]
     Obstacle(Obstacle),
     /// The admins with these names have revoked each other, so no other may reset unasked.
     #[error(
@@ -74,21 +74,13 @@ pub enum Obstacle {
 }
 
 impl Obstacle {
-    const ALL: [Self; 9] = [
-        Self::Forked,
-        Self::BeingRevoked,
-        Self::Abandoned,
-        Self::NoAdmin,
-        Self::KeysUnchanged,
-        Self::ArchiveUnreadable,
-        Self::UpgraderUnknown,
-        Self::NoLender,
-        Self::OwnHistoryLost,
-    ];
-
     /// What an operation that meets it fails with.
     pub const fn error(self) -> Error {
-        Error::Waiting(match self {
+        Error::Obstacle(self)
+    }
+
+    pub(crate) fn words(self) -> &'static str {
+        match self {
             Self::Forked => {
                 "saving is paused, because two admins changed the keys without knowing of each other. Nothing is lost. `cranny sync` on an admin's device mends it, unless `cranny status` says that the two have revoked each other"
             }
@@ -110,14 +102,16 @@ impl Obstacle {
             Self::UpgraderUnknown => {
                 "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space"
             }
-        })
+        }
     }
 }
 
 impl From<Error> for Warning {
     fn from(error: Error) -> Self {
-        let obstacle = Obstacle::ALL.into_iter().find(|obstacle| obstacle.error() == error);
-        obstacle.map_or(Self::Trouble(error), Self::Obstacle)
+        match error {
+            Error::Obstacle(obstacle) => Self::Obstacle(obstacle),
+            trouble => Self::Trouble(trouble),
+        }
     }
 }
 
@@ -127,11 +121,9 @@ mod tests {
 
     #[test]
     fn an_error_keeps_its_obstacle_and_its_words() {
-        for obstacle in Obstacle::ALL {
-            let warning = Warning::from(obstacle.error());
-            assert_eq!(warning, Warning::Obstacle(obstacle));
-            assert_eq!(warning.to_string(), obstacle.error().to_string());
-        }
+        let (error, warning) = (Obstacle::Forked.error(), Warning::Obstacle(Obstacle::Forked));
+        assert!(error.is_transient() && error.to_string() == warning.to_string());
+        assert_eq!(Warning::from(error), warning);
         assert_eq!(Warning::from(Error::Cloned), Warning::Trouble(Error::Cloned));
     }
 }

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cranny_engine::{Batch, Change, Error, Event, InviteTerms, NewSpace, Space, Target};
+use cranny_engine::{Batch, Change, Event, InviteTerms, NewSpace, Space, Target};
 use cranny_format::{
     DeviceTag, DocPath,
     enrolment::{Profile, Role},
@@ -120,7 +120,7 @@ pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process
         let open = async move {
             loop {
                 match Space::open(env.clone(), anchor.clone()).await {
-                    Err(Error::Waiting(_)) => env.runtime.sleep(BUSY).await,
+                    Err(error) if error.is_waiting() => env.runtime.sleep(BUSY).await,
                     opened => return opened,
                 }
             }

@@ -32,7 +32,7 @@ impl Context {
             };
             failure = (&error).into();
             let patience = match error {
-                Error::Engine(cranny_engine::Error::Waiting(_)) => STEP_PATIENCE,
+                Error::Engine(ref error) if error.is_waiting() => STEP_PATIENCE,
                 _ => OUTAGE_PATIENCE,
             };
             let waited = first_failed.get_or_insert_with(Instant::now).elapsed();

@@ -208,7 +208,7 @@ impl Device {
                     continue;
                 }
                 match self.session(slot.id).await {
-                    Err(Error::Engine(cranny_engine::Error::Waiting(_))) => {}
+                    Err(Error::Engine(error)) if error.is_waiting() => {}
                     opened => {
                         opened?;
                         continue;

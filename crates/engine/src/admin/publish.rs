@@ -161,7 +161,8 @@ impl Space {
             if everywhere { stratum.homes.len() } else { write_quorum(stratum.homes.len()) };
         let put = async |place: Place, commit: &Commit| {
             let (name, commit) = (place.name, place.seal(commit, &mut self.rng()));
-            // This run may end before it learns that the put came late.
+            // Noted before, since this run may end first, and after, since a put that came late may
+            // have missed the sweep that the first note brought about.
             self.sweep_once_emptied(&stratum, name)?;
             let put = self.reach.put_until(&cover, &stratum.homes, name, commit, needed).await;
             self.sweep_if_followed(&stratum, name).await.and(put.map(drop))

@@ -129,7 +129,7 @@ impl Space {
                     return self.discard_tries(tried.into_values().collect()).map(|()| epoch);
                 }
                 Ok(false) => {}
-                Err(Error::Waiting(_)) if self.top().id() != epoch => {}
+                Err(error) if error.is_waiting() && self.top().id() != epoch => {}
                 Err(error) => sit_out(error).await?,
             }
             tried.insert(epoch, self.blob_sites(&lease.epoch.stratum, blob));

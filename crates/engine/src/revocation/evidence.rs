@@ -7,7 +7,7 @@ use cranny_format::{
 };
 use cranny_protocol::revocation::{Evidence, Keys, Part, Target};
 
-use crate::{Awaited, Blocker, Error, Revocation, Space, state::State, upkeep::Duty};
+use crate::{Awaited, Blocker, Revocation, Space, state::State, upkeep::Duty};
 
 /// The duties that carry a revocation on after the cut-off, in that order.
 const LATER_STEPS: [Duty; 7] = [
@@ -91,7 +91,7 @@ impl Space {
             stage: verdict.stage(),
             is_moved: evidence.is_moved(),
             waiting_for: verdict.blocker().map(awaited),
-            hindrance: trouble.filter(|trouble| !matches!(trouble, Error::Waiting(_))),
+            hindrance: trouble.filter(|trouble| !trouble.is_waiting()),
             undecided: state.undecided(device),
         }
     }

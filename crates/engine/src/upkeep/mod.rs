@@ -260,7 +260,7 @@ impl Space {
             if !owes_work()? {
                 return self.flush().await;
             }
-            let is_failure = |error: &Error| !matches!(error, Error::Waiting(_));
+            let is_failure = |error: &Error| !error.is_waiting();
             // A rotation may be what ends the other duties' trouble, by writing off a dead store.
             let failure = if self.owes_decision() {
                 self.duties.troubles().remove(&Duty::Govern).filter(is_failure)
