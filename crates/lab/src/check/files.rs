@@ -130,15 +130,15 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
         }
     }
     let (mut written, mut last, mut replaced) = (HashSet::new(), HashMap::new(), HashMap::new());
-    // What a user found in a folder before the library had told of it.
-    let mut untold = HashSet::new();
+    // What a user found in a folder before the library had told of it, and when.
+    let mut untold = HashMap::new();
     for &Entry { t, ref fact } in entries {
         match *fact {
             Fact::Changed { device, ref path, before, after } => {
                 written.extend(after);
                 replaced.insert((device, path), (before, t));
                 if last.insert((device, path), after).flatten() != before && !timeline.ran_program {
-                    untold.insert((device, path, before));
+                    untold.insert((device, path, before), t);
                 }
             }
             Fact::Renamed { device, ref from, ref to, content, .. } => {
@@ -150,7 +150,8 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
                 let is_old_news = replaced.get(&(device, path)).is_some_and(|&(before, at)| {
                     !timeline.ran_program && before == Some(content) && t - at < SECOND
                 });
-                if untold.remove(&(device, path, Some(content))) || is_old_news {
+                let found_at = untold.remove(&(device, path, Some(content)));
+                if found_at.is_some_and(|at| t - at < SEEN_WITHIN) || is_old_news {
                     continue;
                 }
                 let say = |what: &str| {

@@ -603,6 +603,9 @@ fn a_busy_library_may_tell_late_of_a_file_that_its_user_has_found_but_only_once(
     let mut story = honest();
     story.remove(6, |fact| *fact == placed(1, OLD)).add(23, placed(1, OLD)).shows(&[]);
     story.add(24, placed(1, OLD)).shows(&[Breach::WentBack]);
+    let mut story = honest();
+    story.remove(6, |fact| *fact == placed(1, OLD)).add(58, placed(1, OLD));
+    story.shows(&[Breach::WentBack]);
 }
 
 #[test]
