@@ -350,7 +350,8 @@ impl Round {
             let sealed = space.seal_blob(&lease, blob, plain).await;
             match space.spread_blob(&lease, sealed.clone(), Traffic::Move).await {
                 Ok(true) => return Ok(()),
-                Ok(false) | Err(Error::Waiting(_)) if space.top().id() != target.id => {}
+                Ok(false) | Err(Error::Waiting(_) | Error::Obstacle(_))
+                    if space.top().id() != target.id => {}
                 outcome => return outcome.and(Err(KEYS_CHANGED)),
             }
             plain = offload(&space.runtime(), move || sealed.reopen()).await?;
