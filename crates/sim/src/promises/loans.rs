@@ -3,14 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Loot, Served};
-use cranny_engine::{Stage, Status};
 use cranny_format::{DeviceId, Name};
 use tokio::time::timeout;
 
 use super::{demand, settle::SETTLE_TIME_MAX};
 use crate::{Cluster, Mark, Node, Verb};
 
-/// How long users wait for a vault with no lender to be emptied, before they fetch the kit.
+/// How long users take to fetch the kit, once `status` asks for it.
 const KIT_AFTER: Duration = Duration::from_secs(90);
 
 /// Gives a thief every answer that its device was ever sent, and the vault keys of every lender that
@@ -56,17 +55,13 @@ pub(super) fn may_keep<'a>(
 impl Cluster {
     /// Does as `status` asks when a vault has no lender left: makes an admin one with the kit.
     pub(super) async fn keep_a_lender(&self, admin: &Node) -> Result<(), String> {
-        let Some(Status { vault, revocations, .. }) = admin.try_space().map(|it| it.status())
-        else {
-            return Ok(());
-        };
-        let is_unmoved = revocations.iter().any(|it| it.stage > Stage::Pending && !it.is_moved);
-        let has_lent = !self.history().lenders.is_empty();
-        let is_needed = vault.vaulted_bytes > 0 || has_lent && is_unmoved;
-        // The lenders that are left may have the key to another vault only.
-        if !vault.is_emptying && (!is_needed || !vault.lenders.is_empty()) {
+        let Some(vault) = admin.try_space().map(|it| it.status().vault) else { return Ok(()) };
+        if !vault.needs_kit {
             self.history().lenderless_since = None;
-            return Ok(());
+            return match vault.is_emptying {
+                true => Err(format!("a vault is not emptied: {vault:?}")),
+                false => Ok(()),
+            };
         }
         let now = self.world().now();
         if *self.history().lenderless_since.get_or_insert(now) + KIT_AFTER <= now {
@@ -74,7 +69,7 @@ impl Cluster {
             // A failure shows in the next round.
             drop(timeout(KIT_AFTER, admin.lend(Duration::from_secs(3600))).await);
         }
-        Err(format!("a vault has no lender, or is not emptied: {vault:?}"))
+        Err(format!("a vault has no lender: {vault:?}"))
     }
 
     /// Has every lender among these members resign, and checks that nothing stays in the vault.

@@ -38,12 +38,16 @@ fn a_stolen_admin_plays_every_trick_and_every_promise_is_kept() {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_lenders() {
+    const FORGED: &str = "a thief forged a receipt";
     let options = Options { lenders: true, ..Options::default() };
     for (threat, totals) in sweep(0..24, THREADS, &options, |_, _| {}) {
         assert_eq!(totals.failed, [].into(), "against {threat}");
         assert!(totals.saved > 0 && totals.done > 0, "the runs did nothing: {totals:?}");
-        assert_eq!(totals.rare.contains_key("a thief forged a receipt"), threat == Threat::Thief);
+        assert!(threat == Threat::Thief || !totals.rare.contains_key(FORGED));
     }
+    // Which seeds get that far changes with the engine.
+    let options = Options { threat: Some(Threat::Thief), ..options };
+    assert!((24..124).any(|seed| run_seed(seed, &options).rare.contains_key(FORGED)));
 }
 
 #[test]
