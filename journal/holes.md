@@ -130,6 +130,9 @@ requests makes a seed draw another run.
 | A device with two shares began to leave while one store was out, and that store was then destroyed. Its pickup no longer opened, so it could never learn that. | progress | It does not begin unless enough stores answer. |
 | The announcement of a pickup missed one store and was lost by another. Nothing showed a gap, and the revoker's quorum was those two. | revocation | It asks every home while it waits out the lease. |
 | An admin's grants were never complete, so each rotation replaced all its earlier ones. The kit then never heard of the admin whose closing held the archive. | delivery | Readers also look in the log of each open epoch's issuer. |
+| The kit gave no grant to a device that had joined since it read the space. That device never heard of the recovered admin, and went on in a closed epoch. | delivery | The kit reads the missing papers before its ballot, and grants again after. |
+| A device that joined one side of a fork looked for the reset under a number that its signer had used on the other side. | delivery | A reset's signer grants again from the fork on. |
+| A device that had seen only a reset took its signer for the sponsor of a recovered admin. When that one revoked the signer, the device said for good that no admin was left. | progress | The request spares such an admin by name. |
 | Nobody completes the kit's grants. One was left on a single store, and its device took its epoch for abandoned and put a request there. | revocation | A device that finds no sign of life asks each home apart. |
 | A joiner read a drop before the log that held the version's successor, and for a while showed neither. | views | Such a drop waits until the device has caught up. It does not wait for all that its compactor saw, since a thief could then date one ahead. |
 
@@ -230,22 +233,16 @@ ranked the third store last on purpose, for lacking its share.
 ## Open
 
 The [agreed chain](agreed-chain.md) closed the holes that came from admins not agreeing on the next epoch.
-These remain, and none follows from the stores.
+These remain. The numbers are those of the five things that [such stores make impossible](limits.md).
 
-- **An upload that the first release reserved** belongs to whoever is read first, until a closing archives it.
-- **A write that only a home that is out has left,** and that its restored author has forgotten, shows only once
-  that author runs or the epoch is closed. It is lost if that home wakes to a reader's copy of the entry that took its
-  place, which is sent there only when the third home fails too.
-- **Two admins that remove each other at one moment need the kit,** if no third is left: the revoker has cut its target
-  off by the time it hears of its own demotion. If the stores also hide that record from it for longer than S, the
-  chain forks, and a device that joins one side does not see the other's saves until the kit has been used.
-- **A fork by a revoked admin can go unnoticed** if every admin of that time is lost within seconds of the cut-off, and the
-  closer was appointed since. The rival's commit then stays after `done`, and its devices ask for the kit.
-- **The kit, used a second time while one home is out and another has lost its disk,** can miss its own first rotation
-  and put another under the same number. An admin that slept through both may then never hear of the first recovered one, whose
-  `done` leaves the second commit. Refusing would make the last resort wait for a store that may be gone.
-- **A device with two shares cannot finish leaving** if one of their stores is destroyed in the round trip between its look and its deletions.
-  `travel --offline` and a revocation remain.
+| hole | what comes of it | why it stays |
+|---|---|---|
+| An upload that the first release reserved belongs to whoever is read first, until a closing archives it. | a thief can claim it | 1: its id names no owner |
+| A write is left only on a home that is out, and its restored author has forgotten it. | It shows only once that author runs or the epoch is closed. It is lost if that home wakes to a reader's copy of the entry that took its place, which is sent there only when the third home fails too. | 3 |
+| The kit is used a second time while one home is out and another has lost its disk. It misses its own first rotation, and puts another under that number. | An admin that slept through both may never hear of the first recovered one, whose `done` leaves the second commit. | 3. Refusing would make the last resort wait for a store that may be gone. |
+| A revoked admin's last rotation is heard of by no admin of that time, since all are lost within seconds of the cut-off. | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
+| An admin demotes the only other at the moment at which that one revokes it. | The revoker has cut its target off when it hears that it is demoted, so the kit is needed. If the stores hide that record for longer than S, the chain forks too, and a device that joins one side misses the other's saves until then. | A loud stop. Each side is what a thief would sign. |
+| A device with two shares is leaving, and one of their stores is destroyed in the round trip between its look and its deletions. | It cannot finish. `travel --offline` and a revocation remain. | A loud stop. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 
