@@ -78,5 +78,12 @@ The simulator's thief found these once its runs had lenders. None lost content.
 | A `lender on` cut short left a lender without a key. | Running it again finishes the appointment. |
 | Two lenders each waited for the other's ledger to end. | A lender ends its own ledger before it waits. |
 | Cancelled or lost downloads filled a borrower's window for ten minutes. | They leave it after one. |
+| Lost blobs can have no receipt, so reading a lost file filled the window and caused a rotation each minute. | They take no room once a recall has found them gone. |
+| A lender found a ledger that another had just deleted, and said `Emptied` without waiting out S. | It always reads a deletion back. |
 | A space that never rested was never swept. | The sweep no longer waits for rest. |
 | Renewing a link to vaulted content held up sync while no lender answered. | Sync no longer waits for it. |
+
+Still open: a device that does not lend sweeps a restored store of the common names and shows `done` again, before any
+lender has swept the vault's. To close that, the sweeper would wait for a lender's word in a later epoch. Readers cannot
+ask for a rotation, and an emptied vault may have no lender, so both would need new statements. docs/security.md states
+the limit.

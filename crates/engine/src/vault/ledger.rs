@@ -35,7 +35,7 @@ pub(super) const STATES: [LoanState; 4] =
     [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
 
 const LEDGER_LOST: Error = Error::Waiting(
-    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost",
+    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost or lends no more",
 );
 
 /// How much of its own ledgers this run has seen acknowledged. It is held while one is written.
@@ -270,7 +270,8 @@ impl Space {
                 held.walked.entry(lender).and_modify(|it| *it = end.max(*it)).or_insert(end);
             })?;
             let walked = self.held(vault.id, |held| held.walked[&lender]);
-            sites.extend(at(0..walked));
+            // Another lender may just have deleted it, which needs reading back all the same.
+            sites.extend(at(0..walked.max(1)));
         }
         self.destroy(vault, sites).await
     }

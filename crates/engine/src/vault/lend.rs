@@ -53,6 +53,23 @@ struct Listening {
     /// The asks that have been answered lately.
     answered: BTreeMap<(DeviceId, u64), Duration>,
     turn: usize,
+    /// The blobs that a recall found nowhere. They take no room in a window, since nobody can give a
+    /// receipt for one and it costs nothing to move.
+    lost: BTreeSet<BlobId>,
+}
+
+impl Lender {
+    pub fn note_lost(&self, blob: BlobId) {
+        self.0.lock().lost.insert(blob);
+    }
+
+    pub fn note_found(&self, blob: BlobId) {
+        self.0.lock().lost.remove(&blob);
+    }
+
+    fn is_lost(&self, blob: BlobId) -> bool {
+        self.0.lock().lost.contains(&blob)
+    }
 }
 
 /// What one round of asks comes to.
@@ -217,11 +234,12 @@ impl Space {
             return Ok(());
         };
         let Some((_, place)) = self.loan_places(borrower, self.me) else { return Ok(()) };
-        let owed = self.with(|state| {
+        let mut owed = self.with(|state| {
             let is_members = |loan: &&Loan| state.member_to_lend_to(loan.borrower) == Some(member);
             let loans = round.open.values().flatten().filter(is_members);
             BTreeMap::from_iter(loans.map(|loan| (loan.blob, loan.time)))
         });
+        owed.retain(|blob, _| !self.desk.lender.is_lost(*blob));
         let sizes = self.items(owed.keys().copied())?;
         let sizes = sizes.iter().map(|item| (item.1, size_of(item)));
         let mut window = Window::new(self.reach.env.loan_bytes, sizes);
@@ -232,7 +250,7 @@ impl Space {
             else {
                 continue;
             };
-            if !window.admit(blob, size_of(&item)) {
+            if !self.desk.lender.is_lost(blob) && !window.admit(blob, size_of(&item)) {
                 answer.later.push(blob);
                 continue;
             }

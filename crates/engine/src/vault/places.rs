@@ -201,6 +201,7 @@ impl Space {
         blob: BlobId,
         plain: Bytes,
     ) -> Result<()> {
+        self.desk.lender.note_found(blob);
         let layout = self.vault_layout(vault, epoch, blob);
         let mut ranks = self.ranks_to_try(&layout);
         let mut lacking = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);

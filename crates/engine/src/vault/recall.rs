@@ -338,9 +338,13 @@ impl Space {
             // A thief can delete what it has borrowed.
             let lost = Vec::from_iter(moves.await?.into_iter().flatten());
             let recipes = self.recipes_of(&lost).await?;
-            for (row, blob) in lost {
-                if let Some(plain) = self.rebuild(&recipes, &row, blob).await {
-                    self.shelve_blob(vault, epoch, blob, plain).await?;
+            for item @ (row, blob) in &lost {
+                let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
+                if let Some(plain) = self.rebuild(&recipes, row, *blob).await {
+                    self.shelve_blob(vault, epoch, *blob, plain).await?;
+                } else if self.read_shelves(vault, &shelves, item, Traffic::Move).await == Ok(None)
+                {
+                    self.desk.lender.note_lost(*blob);
                 }
             }
         }

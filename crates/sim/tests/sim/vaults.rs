@@ -1,6 +1,6 @@
 //! A vault from its first lender to its end: what stays readable, and what a revocation moves.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cranny_engine::{Obstacle, Safeguard, Stage, StoreErrorKind::Unreachable, vault_keys};
 use cranny_format::{
@@ -320,5 +320,39 @@ fn a_retired_store_that_is_restored_is_swept_of_an_emptied_vault() {
         admin.insist(async |space| space.check(true).await).await.unwrap();
         admin.reach(&lost, Stage::Done).await;
         assert!(store.peek(entry).is_none());
+    });
+}
+
+#[test]
+fn lost_blobs_do_not_fill_a_window_for_ever() {
+    let setup = Setup { adapt: Arc::new(|env| env.loan_bytes = 1500), ..setup() };
+    play(setup, async |cluster| {
+        let (lender, [reader]) = vaulted(cluster, [Role::Writer]).await;
+        let is_large = |it: &&Exchange| it.request.verb == Verb::Put && it.size > Some(500_000);
+        let names = |log: &[Exchange]| {
+            Vec::from_iter(log.iter().filter(is_large).map(|it| it.request.name))
+        };
+        let held = cluster.world().with_log(|log| names(log)).into_iter().flat_map(|name| {
+            let stores = cluster.world().stores().into_iter();
+            stores.filter_map(move |store| Some((store.peek(name)?, store, name)))
+        });
+        let held = Vec::from_iter(held);
+        held.iter().for_each(|(_, store, name)| store.poke(*name, None));
+        reader.sync().await.unwrap();
+        let version = reader.entry("old/large").unwrap().version;
+        let attempts = async {
+            loop {
+                assert!(reader.call(async |space| space.read(version).await).await.is_err());
+                cluster.world().sleep(secs(10)).await;
+            }
+        };
+        let rest = async {
+            cluster.world().sleep(secs(1800)).await;
+            let epoch = lender.space().status().epoch;
+            cluster.world().sleep(secs(600)).await;
+            assert_eq!(lender.space().status().epoch, epoch);
+        };
+        tokio::select! { biased; () = attempts => {}, () = rest => {} }
+        held.into_iter().for_each(|(bytes, store, name)| store.poke(name, Some(bytes)));
     });
 }
