@@ -115,7 +115,15 @@ impl Space {
         if turn > 0 && self.give_way(Chore::Rotation(0)).await {
             return Ok(Next::Again);
         }
+        let progress = |state: &State| {
+            (state.authority.place(), state.authority.notes.published, state.is_committed())
+        };
+        let before = self.with(progress);
         self.advance_chain(None).await?;
+        // A record may have nowhere to be published, as in an epoch that looks emptied.
+        if self.with(|state| progress(state) == before && state.check_writable().is_err()) {
+            return Ok(Next::After(TAKEOVER_STEP));
+        }
         // The signer of a rotation that turns out to lack its commit has had its turn already.
         if self.with(State::is_committed) {
             self.waits.reset_all(Wait::Decide);
