@@ -33,6 +33,8 @@ pub(super) struct History<'a> {
     children: HashMap<Id, Vec<&'a Version>>,
     /// Versions superseded by one that a restored disk forgot, and that may have been published.
     in_doubt: HashSet<Id>,
+    /// The queued manifests that a restored disk forgot: author, sequence, and the time of the restore.
+    forgotten: Vec<(DeviceNo, u32, Micros)>,
 }
 
 /// The highest sequence number that one reader has seen of each device.
@@ -43,7 +45,7 @@ impl<'a> History<'a> {
     pub fn new(entries: &'a [Entry], timeline: &Timeline, report: &mut Report) -> Self {
         let mut chains: Vec<BTreeMap<u32, Manifest>> = Vec::new();
         chains.resize_with(timeline.setup.devices as usize, BTreeMap::new);
-        let mut in_doubt = HashSet::new();
+        let (mut in_doubt, mut forgotten) = (HashSet::new(), Vec::new());
         for &Entry { t, ref fact } in entries {
             match *fact {
                 Fact::Authored { device, sequence, ref versions } => {
@@ -84,8 +86,10 @@ impl<'a> History<'a> {
                 Fact::Restored { device } => {
                     let unsaved = chains[device as usize]
                         .extract_if(.., |_, it| it.saved.or(it.landed).is_none());
-                    let versions = unsaved.flat_map(|(_, manifest)| manifest.versions);
-                    in_doubt.extend(versions.flat_map(|version| &version.parents));
+                    for (sequence, manifest) in unsaved {
+                        in_doubt.extend(manifest.versions.iter().flat_map(|it| &it.parents));
+                        forgotten.push((device, sequence, t));
+                    }
                 }
                 _ => {}
             }
@@ -104,7 +108,13 @@ impl<'a> History<'a> {
                 }
             }
         }
-        Self { chains, places, superseders, children, in_doubt }
+        Self { chains, places, superseders, children, in_doubt, forgotten }
+    }
+
+    /// Whether a device's own head at `t` covers a manifest that was never saved, and is in no chain.
+    pub fn had_forgotten(&self, device: DeviceNo, view: &View, t: Micros) -> bool {
+        let mut all = self.forgotten.iter();
+        all.any(|&(no, sequence, at)| no == device && t < at && sequence <= view.head(device))
     }
 
     /// Every version, with its manifest.

@@ -29,6 +29,9 @@ pub(super) fn check(
         match *fact {
             Fact::Showed { device, ref heads, catalogue, last: is_last } => {
                 let view = history.view(heads);
+                if history.had_forgotten(device, &view, *t) {
+                    continue;
+                }
                 // Manifests with no versions change no catalogue, but for one case: a restored
                 // device can read that a version is dropped before it reads again what replaced it.
                 let is_behind = |(no, since, had): &(_, _, View)| {
