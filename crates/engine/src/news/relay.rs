@@ -368,7 +368,7 @@ impl Space {
         });
         // Not until a time-out: the next may get through at once.
         let outcome = self.clock().timeout(BOARD_PAUSE + self.reach.patience(), outcome);
-        let slow = Error::Waiting("the home stores answer slowly");
+        let slow = Error::Waiting("the stores answer slowly");
         Ok(async { outcome.await.and_then(Result::ok).unwrap_or(Err(slow)) })
     }
 

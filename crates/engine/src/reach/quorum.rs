@@ -163,7 +163,9 @@ impl Reach {
                     failed.push(store);
                     failure = Some(error);
                 }
-                Some(None) => return Err(Error::Waiting("every home store is destroyed")),
+                Some(None) => {
+                    return Err(Error::Waiting("every store that held the keys is destroyed"));
+                }
             }
         }
         let (sender, receiver) = oneshot::channel();

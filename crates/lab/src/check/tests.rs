@@ -226,6 +226,25 @@ fn same_manifests_with_other_catalogues_diverged() {
 }
 
 #[test]
+fn catalogue_with_a_queued_manifest_that_a_restore_forgot_is_like_no_other() {
+    let with = |heads: &[_]| {
+        let showed = |device, heads: &[_], catalogue| Fact::Showed {
+            device,
+            heads: heads.to_vec(),
+            catalogue,
+            last: false,
+        };
+        let mut story = honest();
+        story.add(60, Fact::Copied { device: 1 }).add(65, showed(2, &[(0, 1), (1, 1)], 7));
+        story.add(66, authored(1, 2, version(3, &[2], 103))).add(67, showed(1, heads, 9));
+        story.add(70, Fact::Restored { device: 1 });
+        story
+    };
+    with(&[(0, 1), (1, 2)]).shows(&[]);
+    with(&[(0, 1), (1, 1)]).shows(&[Breach::Diverged]);
+}
+
+#[test]
 fn restored_device_that_is_still_behind_is_compared_by_all_its_manifests() {
     let restored = |heads: &[_]| {
         let showed = |heads: &[_], catalogue| Fact::Showed {
