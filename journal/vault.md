@@ -80,6 +80,8 @@ The simulator's thief found these once its runs had lenders. None lost content.
 | Cancelled or lost downloads filled a borrower's window for ten minutes. | They leave it after one. |
 | Lost blobs can have no receipt, so reading a lost file filled the window and caused a rotation each minute. | They take no room once a recall has found them gone. |
 | A lender found a ledger that another had just deleted, and said `Emptied` without waiting out S. | It always reads a deletion back. |
+| A demoted lender's ledger was lost, and `done` waited for it for ever. | The recall closes the vault, so everything moves. |
+| A device that began a ledger and was never appointed left its first entry behind. | Every device's first entry is deleted with the ledgers. |
 | A space that never rested was never swept. | The sweep no longer waits for rest. |
 | Renewing a link to vaulted content held up sync while no lender answered. | Sync no longer waits for it. |
 

@@ -91,7 +91,7 @@ impl Space {
         self.edit_custody(|custody| custody.held.retain(|id, _| !left.contains(id)))
     }
 
-    fn propose_deed(&self, vault: VaultId, act: Act, signer: &DeviceKeys) -> Result<()> {
+    pub(super) fn propose_deed(&self, vault: VaultId, act: Act, signer: &DeviceKeys) -> Result<()> {
         let deed = Signed::new(&Deed { vault, epoch: self.top().id(), act }, self.space, signer);
         self.edit_custody(|custody| custody.deeds.push(deed))
     }

@@ -35,7 +35,7 @@ pub(super) const STATES: [LoanState; 4] =
     [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
 
 const LEDGER_LOST: Error = Error::Waiting(
-    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost or lends no more",
+    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost",
 );
 
 /// How much of its own ledgers this run has seen acknowledged. It is held while one is written.
@@ -163,6 +163,15 @@ impl Space {
         others.map(drop)
     }
 
+    /// Whether the home stores have lost the ledger of a device that lends no more, and so will not
+    /// put it back.
+    pub(super) async fn has_lost_former_ledger(&self, vault: &Kept) -> bool {
+        let mut former = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
+        self.with(|state| former.retain(|it| !state.lenders(vault.id).contains(it)));
+        let checks = former.into_iter().map(|lender| self.check_whole(vault, lender));
+        try_concurrently(1, checks).await == Err(LEDGER_LOST)
+    }
+
     async fn read_own_ledger(&self, vault: &Kept) -> Result<()> {
         let _alone = self.desk.ledgers.0.lock().await;
         self.read_ledger(vault, self.me, Need::All).await
@@ -245,10 +254,16 @@ impl Space {
         Ok(())
     }
 
-    /// Deletes every ledger from these stores. They tell who has read what.
+    /// Deletes every ledger from these stores. They tell who has read what. One that another lender has
+    /// just deleted is read back all the same.
     pub(super) async fn destroy_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
         let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
-        let mut sites = BTreeSet::new();
+        // A device begins its ledger before its appointment, which may never come.
+        let devices =
+            self.with(|it| Vec::from_iter(it.authority.roster().devices().keys().copied()));
+        let firsts = devices.into_iter().map(|device| vault.key.ledger(device, 0).name);
+        let mut sites =
+            BTreeSet::from_iter(firsts.flat_map(|name| stores.iter().map(move |it| (*it, name))));
         for lender in lenders.into_iter().filter(|_| !stores.is_empty()) {
             let name = |position| vault.key.ledger(lender, position).name;
             let at = |positions: Range<u64>| {
@@ -270,8 +285,7 @@ impl Space {
                 held.walked.entry(lender).and_modify(|it| *it = end.max(*it)).or_insert(end);
             })?;
             let walked = self.held(vault.id, |held| held.walked[&lender]);
-            // Another lender may just have deleted it, which needs reading back all the same.
-            sites.extend(at(0..walked.max(1)));
+            sites.extend(at(0..walked));
         }
         self.destroy(vault, sites).await
     }

@@ -14,7 +14,7 @@ use cranny_format::{
     document::BlobId,
     epoch::EpochId,
     manifest::Fact,
-    vault::{Loan, LoanState, Recall, Statement},
+    vault::{Act, Loan, LoanState, Recall, Statement},
 };
 
 use super::{
@@ -30,6 +30,8 @@ use crate::{
 
 /// How long each lender leaves a recall to the one before it.
 const TURN: Duration = Duration::from_secs(10);
+/// How long another lender is given to put back the ledger of a device that lends no more.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(60);
 
 const UNKNOWN_EPOCH: Error =
     Error::Waiting("another lender has lent under keys that this device has not seen yet");
@@ -156,7 +158,17 @@ impl Space {
         if !due.has_read_ledgers {
             self.settle().await?;
             let looks = self.inspect_markers(vault, self.top().stratum.stores.clone());
-            tokio::try_join!(biased; self.read_ledgers(vault), looks)?;
+            let read = tokio::try_join!(biased; self.read_ledgers(vault), looks);
+            if read.is_err()
+                && self.now() > due.noticed_at + LEDGER_PATIENCE
+                && !self.with(|state| state.vaults.custody.wants_more_than(&state.standing.top))
+                && self.has_lost_former_ledger(vault).await
+            {
+                // Nobody can tell what that device lent, so everything moves.
+                self.reach.rare("a vault was closed for want of a ledger");
+                self.propose_deed(vault.id, Act::Close, &self.keys)?;
+            }
+            read?;
             due.has_read_ledgers = true;
             return Ok(Next::Again);
         }

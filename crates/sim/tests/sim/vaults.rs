@@ -356,3 +356,42 @@ fn lost_blobs_do_not_fill_a_window_for_ever() {
         held.into_iter().for_each(|(bytes, store, name)| store.poke(name, Some(bytes)));
     });
 }
+
+#[test]
+fn a_vault_is_emptied_when_a_former_lenders_ledger_is_lost() {
+    play(setup(), async |cluster| {
+        let (first, [second, lost]) = vaulted(cluster, [Role::Admin, Role::Writer]).await;
+        lend(&second).await;
+        first.insist(async |space| space.stop_lending().await).await.unwrap();
+        second.tend_vault().await.unwrap();
+        let key = vault_keys(&*second.space().db()).unwrap().into_values().next().unwrap();
+        for store in cluster.world().stores() {
+            store.poke(key.ledger(first.id(), 0).name, None);
+        }
+        cluster.world().sleep(STALENESS).await;
+        revoke(&second, &lost).await;
+        assert_eq!(second.vault().vaulted_bytes, 0);
+        reads_all(&first).await;
+    });
+}
+
+#[test]
+fn an_emptied_vault_keeps_no_ledger_of_an_appointment_that_failed() {
+    play(setup(), async |cluster| {
+        let (lender, [second]) = vaulted(cluster, [Role::Admin]).await;
+        let key = vault_keys(&*lender.space().db()).unwrap().into_values().next().unwrap();
+        let (name, stores) = (key.ledger(second.id(), 0).name, cluster.world().stores());
+        let is_begun = || stores.iter().any(|store| store.peek(name).is_some());
+        let entry = on(cluster, Action::HoldReply, (&second, Verb::Put), named([name]));
+        tokio::select! {
+            biased;
+            () = until(cluster, "its ledger is begun", is_begun) => second.crash(),
+            _ = second.lend(Duration::ZERO) => panic!("the replies are held"),
+        }
+        entry.release();
+        second.start();
+        lender.insist(async |space| space.stop_lending().await).await.unwrap();
+        until(cluster, "the vault is empty", || !lender.vault().is_emptying).await;
+        assert!(!is_begun());
+    });
+}
