@@ -63,10 +63,14 @@ impl Loot {
         }
     }
 
-    /// Every name that it knows for the blob that it was lent at `name`, in a vault or not.
+    /// Every name that it knows for the bytes that it was lent at `name`, in a vault or not.
     pub fn names_of_loan(&self, name: Name) -> BTreeSet<Name> {
         let Some((blob, ..)) = self.loans.places.get(&name) else { return BTreeSet::new() };
-        let lent = self.loans.places.iter().filter(|(_, (other, ..))| other == blob);
+        // A lender's check of this blob fits the receipt of any blob with the same bytes.
+        let checks = self.loans.published.get(blob);
+        let fits = |receipt: &Receipt| checks.is_some_and(|it| it.contains(&receipt.check()));
+        let is_same = |other| other == blob || self.loans.receipts.get(other).is_some_and(fits);
+        let lent = self.loans.places.iter().filter(|(_, (other, ..))| is_same(other));
         let common = self.keys.values().map(|key| key.blob(*blob).name);
         lent.map(|(name, _)| *name).chain(common).collect()
     }
