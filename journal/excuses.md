@@ -87,6 +87,7 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 | the same, `3342559` and news as a stream | 40,000 | 0 | 1.7% | 954 | 151 | |
 | the same, and `67fca11` | 40,000 dense | 3 | 1.2% | 845 | 291 | one is [open](holes.md#open): the kit used twice, with two homes failed |
 | `43c4d9f` | 50,000 dense | 2 | 1.2% | 1,076 | 365 | both a device that the kit missed |
+| `34cde19` | 35,000 dense | 1 | 1.2% | 772 | 249 | a link that lagged |
 
 ## What sweeps found in the chain
 
