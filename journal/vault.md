@@ -85,6 +85,9 @@ The simulator's thief found these once its runs had lenders. None lost content.
 | A space that never rested was never swept. | The sweep no longer waits for rest. |
 | Renewing a link to vaulted content held up sync while no lender answered. | Sync no longer waits for it. |
 
+The former lender's ledger is taken for lost also when most home stores are new, though a lender that stayed may have
+read all of it. A record of that would save the move. It must not outlive a second appointment, so it was left out.
+
 Still open: a device that does not lend sweeps a restored store of the common names and shows `done` again, before any
 lender has swept the vault's. To close that, the sweeper would wait for a lender's word in a later epoch. Readers cannot
 ask for a rotation, and an emptied vault may have no lender, so both would need new statements. docs/security.md states

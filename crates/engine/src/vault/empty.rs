@@ -38,6 +38,8 @@ impl Space {
         let Some(last) = rows.last().map(|row| row.id) else {
             let homes = self.with(|state| state.ledger_stores(vault.id));
             self.destroy_ledgers(vault, &self.reach.existing(&homes)).await?;
+            // The stores in use must answer. A retired one may be gone.
+            self.inspect_each_store(vault).await;
             self.inspect_markers(vault, self.top().stratum.stores.clone()).await?;
             self.give_word(vault, self.top().id(), Recall::Emptied).await?;
             if self.held(vault.id, |held| held.restored.is_empty()) {

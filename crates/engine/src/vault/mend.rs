@@ -50,7 +50,7 @@ impl Space {
 
     /// Looks at the markers on the stores in use, and on the retired ones that have any. One that is
     /// out is looked at when it comes back.
-    async fn inspect_each_store(&self, vault: &Kept) {
+    pub(super) async fn inspect_each_store(&self, vault: &Kept) {
         let mut stores =
             self.held(vault.id, |held| BTreeSet::from_iter(held.marks.keys().copied()));
         stores.extend(&self.top().stratum.stores);
