@@ -8,7 +8,7 @@ here is one run, on machines of 6 to 8 AMD EPYC cores with real disks.
 
 Both were fallbacks that cost one device little, and that hundreds of devices took at the same moment.
 
-**Readers that had fallen behind.** After a 45 s partition, a quarter of the devices fetched each missed entry from
+**Readers that had fallen behind.** After a 45 s partition, hundreds of devices fetched each missed entry from
 its log. The home stores ran out of descriptors, which put more readers behind. One get of a bulletin brings what
 takes hundreds from the logs, so a lane now keeps 128 bulletins, and a reader goes back to those first.
 
@@ -36,9 +36,15 @@ carrier needs only the admins' logs, since only they free blobs, and the author'
 | Above 3,000 devices a bulletin comes every 3 s. | half of the gets for bulletins | arithmetic |
 | A closing of up to 1 MB travels in the bulletins. | a read of the admin's log by every device at once | not measured alone |
 
+## The first storm
+
+At 3821b2d, before these changes and with no faults, 21,121 of 25.7 million sightings were late. Save to seen took 12 s at the
+median and 43 s at p99, and three of five revocations were not `done` 200 s after the trace. Its six machines for devices were 90
+to 97% busy. Later runs had eight, and a ninth for the admins, so they do not compare.
+
 ## Not done
 
-**Bulletins on other stores.** They are about a third of a home store's requests. `done` would have to wait for their
+**Bulletins on other stores.** With the grants they are a third to a half of a home store's requests. `done` would have to wait for their
 deletion from every store, and the homes would still be above the target: each device looks for its lease every 2 s,
 which among 2,000 is up to 1,000 requests a second by itself. Only home stores for each group of devices get below that.
 
