@@ -81,7 +81,11 @@ impl Space {
             Err(Error::Missing) => false,
             Err(error) => return Err(error),
         };
-        let number = self.read_head(&ticket).await?.map(|head| head.number);
-        Ok(!is_whole || number < kept.row.shown.map(|(_, number)| number))
+        let head = self.read_head(&ticket).await?;
+        // A put that failed and the one that made up for it can have one number.
+        let is_earlier = |(version, number)| {
+            head.is_none_or(|it| it.number < number || it.number == number && it.version != version)
+        };
+        Ok(!is_whole || kept.row.shown.is_some_and(is_earlier))
     }
 }

@@ -445,3 +445,24 @@ fn a_link_ends_when_its_only_store_is_removed() {
         assert!(scene.cluster.open_link(&link).await.is_err());
     });
 }
+
+#[test]
+fn a_late_head_does_not_bring_back_a_deleted_document_under_the_same_number() {
+    with_link(async |scene| {
+        let (sharer, head) = (&scene.sharer, scene.link.key.head().name);
+        scene.admin.crash();
+        let late = on(&scene.cluster, Action::Late, (sharer, Verb::Put), named([head]));
+        sharer.write(PATH, "second draft").await.unwrap();
+        late.wait_for(3).await;
+        late.disarm();
+        let refusal = Action::Fail(Full);
+        let refused = on(&scene.cluster, refusal, (sharer, Verb::Put), named([head]));
+        sharer.delete(PATH).await.unwrap();
+        refused.release();
+        scene.world.sleep(A_WHILE / 2).await;
+        assert!(scene.open().await.is_err());
+        late.release();
+        scene.world.sleep(3 * A_WHILE).await;
+        assert!(scene.open().await.is_err());
+    });
+}
