@@ -11,7 +11,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Power, Result, Safeguard, Space, Traffic, Urgency,
+    Error, Power, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Need},
     state::{State, local::Cut, roster::Papers},
     tables::{self, Table},
@@ -184,6 +184,10 @@ impl Space {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
         self.update(|state, update| {
+            // The twin's side of this device's log may name a pickup that it has not read of.
+            if state.local.cloned {
+                return Err(Error::Cloned);
+            }
             if tickets.len() < count {
                 state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
             }

@@ -169,6 +169,12 @@ impl Space {
             return Ok(());
         }
         let mut names = self.names_by_store(stratum, |piece| pieces.contains(&piece))?;
+        // A store may hold nothing of an epoch but its marker. A job deletes those of its own.
+        if *pieces == all_pieces() && !leaving.contains(&stratum.id) {
+            for store in &stratum.stores {
+                names.entry(*store).or_default().push(stratum.key.marker().name);
+            }
+        }
         names.retain(|store, _| stores.contains(store));
         let looks = names.into_iter().map(|(store, names)| async move {
             let reach = self.reach.clone();

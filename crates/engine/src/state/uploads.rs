@@ -207,7 +207,10 @@ impl State {
                 !matches!(fact, Fact::Copied { .. } | Fact::Freed { .. }) && row.claim(author);
             match fact {
                 Fact::Reserve { blobs, epoch, .. } if owns => {
-                    row.reserved = Some((author, *blobs, *epoch));
+                    // It only grows, or a thief could hide from the move what its device has put.
+                    let before = row.reserved.filter(|(_, blobs, _)| *blobs > 0);
+                    let (_, most, first) = before.unwrap_or((author, *blobs, *epoch));
+                    row.reserved = Some((author, most.max(*blobs), first.min(*epoch)));
                 }
                 Fact::Upload(upload) if owns => {
                     let born = upload.epochs.iter().min().copied().unwrap_or_default();

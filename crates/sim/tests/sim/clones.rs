@@ -234,3 +234,24 @@ fn a_copy_that_meets_its_twin_while_it_writes_a_closing_stops() {
         until(cluster, "the admin stops", || admin.fate() == Some(Error::Cloned)).await;
     });
 }
+
+#[test]
+fn a_copy_that_knows_of_its_twin_does_not_vouch_for_a_cut_off() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, blind_setup()).await;
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let copy = cluster.clone_from(admin.snapshot());
+        copy.opened().await.unwrap();
+        copy.sync().await.unwrap();
+        let _outage =
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), named(log_of(&admin)));
+        admin.write("queued", "").await.unwrap_err();
+        copy.write("plan", "").await.unwrap();
+        copy.go_away();
+        cluster.world().sleep(secs(20)).await;
+        // Its twin's side of the log may hold a closing, and that a pickup which it has not read.
+        admin.space().revoke(&[laptop.id()], Some(0)).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(admin.stage(&laptop), Some(Stage::Pending));
+    });
+}

@@ -158,3 +158,17 @@ fn a_stolen_admin_cannot_have_a_made_up_admin_finish_its_revocation() {
         revoke_and_check(&admin, &stolen, &forger).await;
     });
 }
+
+#[test]
+fn the_marker_of_an_epoch_that_is_called_empty_goes_from_a_store_that_holds_nothing_else() {
+    cranny_sim::simulate(0, async |world| {
+        let setup = cranny_sim::Setup { stores: 5, ..crate::script::setup() };
+        let cluster = &Cluster::create(&world, setup).await;
+        let (admin, stolen, mut forger) = scene(cluster).await;
+        let marker = forger.chain.epoch.ancestors[0].key.marker().name;
+        (0..3).for_each(|home| cluster.store(home).poke(marker, None));
+        forger.issue(&admin, Plot::terms(|it| it.ancestors[0].emptied = true)).await;
+        revoke_and_check(&admin, &stolen, &forger).await;
+        assert!(!is_stored(cluster, marker));
+    });
+}

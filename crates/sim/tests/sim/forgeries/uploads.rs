@@ -8,9 +8,9 @@ use cranny_format::{
 };
 use cranny_sim::{Action, Verb};
 
-use super::{Forger, last, revoke_stolen, theft};
+use super::{Forger, last, readable, revoke_stolen, theft};
 use crate::script::{
-    epoch, epoch_key, is_content, log_of, lose, named, on, revoke, secs, sees, team,
+    epoch, epoch_key, is_content, log_of, lose, named, noise, on, revoke, secs, sees, team,
 };
 
 /// Lets the thief say something of the reservation that a writer keeps for its next save.
@@ -79,5 +79,35 @@ fn a_closing_keeps_no_page_that_another_admin_has_freed() {
         cluster.world().sleep(secs(60)).await;
         let joiner = cluster.begin_join(&admin, Role::Writer, false).await.unwrap();
         sees(cluster, &joiner, "plan").await;
+    });
+}
+
+#[test]
+fn a_thief_cannot_shrink_its_own_devices_reservation() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        let mut entries = 0;
+        let is_entry = named(log_of(&stolen));
+        let finishing = on(
+            cluster,
+            Action::Fail(cranny_engine::StoreErrorKind::Unreachable),
+            (&stolen, Verb::Put),
+            move |put| {
+                entries += usize::from(is_entry(put));
+                is_entry(put) && entries > 3
+            },
+        );
+        stolen.write("film", noise(3 << 20)).await.unwrap_err();
+        let facts = last(cluster, &stolen).unverified().unwrap().facts;
+        let Some(&Fact::Reserve { upload, blobs: 2.., epoch }) = facts.last() else {
+            panic!("the upload is not unfinished: {facts:?}")
+        };
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        finishing.release();
+        admin.sync().await.unwrap();
+        forger.next.sequence = admin.space().heads()[&stolen.id()] + 1;
+        forger.append(vec![Fact::Reserve { upload, blobs: 1, epoch }], Vec::new()).await;
+        revoke_stolen(&admin, &stolen).await;
+        assert_eq!(readable(cluster, &forger.loot).await, []);
     });
 }
