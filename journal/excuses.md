@@ -71,6 +71,42 @@ Each line is the first run of new seeds. The simulator changed between lines, as
 
 The first two sweeps of the chain are missing, since some seeds never ended: 3 of 600 honest ones.
 
+### With a thief or clones
+
+Each line is the first run of new seeds. The excuses are counted in seeds, in the order `ThiefTouched`, `ErasedRecord`,
+`ThiefAtWork` and `SignedInRole` for a thief, and `TwinOverwrote` and `TwinUnaware` for clones.
+
+| engine | against | seeds | failed | checks of `done` with an excuse | excuses | |
+|---|---|---:|---:|---:|---|---|
+| `ee34286` | thief | 4,000 | 3 | 22% | 1,391, 104, 161, 12 | two were the checker's |
+| | clones | 3,000 | 3 | 1.3% | 9, 11 | |
+| | both | 1,000 | 4 | 18% | | a false `done`: an epoch that was called empty |
+| `31b1198`, narrower excuses | thief | 5,000 | 6 | 22% | 1,708, 129, 210, 13 | three missed papers that a thief had erased |
+| | clones | 4,000 | 3 | 1.2% | 8, 12 | two false claims by a copy that left |
+| | both | 3,000 | 8 | 19% | | four leftovers that only the removed excuse had covered |
+| before `d1ed8cf` | thief | 5,000 | 5 | 21% | 1,639, 121, 210, 14 | two `done` on another stolen admin's word |
+| | clones | 3,000 | 2 | 1.0% | 6, 11 | |
+| `da4f0bd` and the shorter drain | thief | 5,000 | 4 | 23% | 1,688, 133, 202, 14 | two members that never tried a credential again |
+| | clones | 5,000 | 4 | | | an edit falsely called saved. A fifth seed never ended, so there are no totals |
+| `a390b1f` and the shorter drain | thief | 5,000 | 2 | 23% | 1,675, 141, 221, 9 | a made-up credential, and a duty that spun |
+| | clones | 5,000 | 2 | | | a third seed never ended |
+| `5e8e49d` | thief | 5,000 | 6 | 22% | 979, 80, 122, 9 in the first 3,000 | three false `done`. A seventh seed never ended |
+| | clones | 5,000 | 1 | 1.3% | 21, 23 | a false `cut off` |
+
+The share of excused checks did not fall when the excuses were narrowed. A name that a thief had once touched used to excuse
+whatever an honest device put there later, and now only a copy of the thief's own bytes counts. What is left is nearly all that:
+the thief puts old objects back, or forges an entry, and then finds it. A pickup's share is excused only by the one record that
+names that pickup, and a reader that copies a thief's entry is no longer taken for a twin.
+
+Four excuses grew, each on the ledger's evidence, where the engine does as [the limits](omissions.md#what-follows-from-the-stores) say:
+
+- an object that another stolen device has reported moved, until that device's own `done`;
+- a demoted writer's edit that is dated back;
+- a manifest or closing that is carried for a demoted author, which readers refuse, and so does not count as published again;
+- a pickup whose only record is an erased enrolment, and a write whose number a restored disk has used again.
+
+`ThiefAtWork` is still wider than the names that were touched: any strike excuses all late news until its `done`.
+
 ### With honest faults only
 
 Again each line is the first run of new seeds. *Dense* runs have more kinds of fault, and twice as many of each. They failed
@@ -96,9 +132,6 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 - An admin admitted a device from its own unsaved manifest, and a restore then lost the papers.
 - The kit could not grant to an admin whose enrolment a thief had erased. Letters now carry their sender's.
 - After a reset, a sponsor sent the other side's epochs too, and the joiner refused them all.
-
-Still open: copies of the only admin that fork the chain neither reset it nor stop. A copy can forward
-manifests without end.
 
 ## What the thief found
 

@@ -243,6 +243,10 @@ These remain. The numbers are those of the five things that [such stores make im
 | A revoked admin's last rotation is heard of by no admin of that time, since all are lost within seconds of the cut-off. | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
 | An admin demotes the only other at the moment at which that one revokes it. | The revoker has cut its target off when it hears that it is demoted, so the kit is needed. If the stores hide that record for longer than S, the chain forks too, and a device that joins one side misses the other's saves until then. | A loud stop. Each side is what a thief would sign. |
 | A device with two shares is leaving, and one of their stores is destroyed in the round trip between its look and its deletions. | It cannot finish. `travel --offline` and a revocation remain. | A loud stop. |
+| A writer saves in a stolen admin's epoch, whose commit is erased. Then that writer and every admin are lost (`thief` 31401856). | The kit never learns of the epoch, and says `done` while its bell and logs remain. | Partly traced. Probably 1 and 4, but no excuse covers it. |
+| A demoted, stolen admin dates a drop back (`thief` 31404570). | A reader that saw it before the closing shows other files than the closer. | Not fixed. |
+| A thief names a credential that does not exist (`thief` 31400745). | A member stays at `cut off`, and asks for it to be cancelled. | A loud stop. |
+| A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 

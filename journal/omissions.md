@@ -17,6 +17,13 @@ closer's word. Sweeps against a thief, and the list of open holes, gave these. E
 | A thief used its device's id for a second document at the same path, and `restore` chose that. | retention | The earlier of the two is restored. |
 | Entries beyond an erased one were carried before the closing, and no job knew their names. | revocation | A carried manifest tells how far its log went. |
 | A copy that had stopped left for a journey, kept its earlier pickups, and said that they were destroyed. | travel | It opens its database all the same. With no pickup left it says that it cannot tell. |
+| The kit waited for an admin to write a destroyed archive anew, and that admin was the one to revoke. | progress | The device that it lets in waits in its place. |
+| A demoted copy carried a queued edit under a number that it had used since. Readers refused it, and the copy said that it was saved. | delivery | It stops, with the edit unsaved. |
+| A copy met its twin's entry while it wrote a closing, and waited for its own lock. | progress | That put fails, and is made outside the lock. |
+| A member doubted a cancellation once the admin that had recorded it was revoked, and never looked. The script is in `credentials.rs`. | progress | It tries the credential itself. |
+| A thief reserved its device's unfinished upload again with fewer blobs, so the move missed the rest. | `done` | A reservation only grows. |
+| An epoch that was called empty kept its marker on a store that is not a home. | `done` | The sweep asks for markers too. |
+| A copy that had met its twin said `cut off`, and the twin's side of the log named one more pickup. | `cut off` | It stops instead. |
 
 ## Options for a closing that lies
 
@@ -38,6 +45,7 @@ each time with a later fork, and an admin forwarded and rewrote without end.
 | A stolen admin says that another's move is finished. Two of 5,000 seeds drew it. | Its keys open all that the other's did, and can put it back after any check. Asking for the marker or for a closing would catch only this simulator's thief, who changes one thing at a time. | 1 |
 | A revoked admin's keys sign a manifest, and a stolen writer carries it. | It looks like one that was erased, and refusing those loses saved writes. The writer could delete the document and its blobs anyway. | 1 |
 | A demoted writer passes changes off as queued ones. | The same. `undo` takes them back. | 1 |
+| A thief finishes its device's upload with fewer blobs than it holds. No seed has drawn it. | Those blobs are its own device's, in no saved version, and it could put them back after any sweep. | 1 |
 | Papers that no remaining device has. | Nothing can name that device's grants or its pickup. It stops and says so. | 1 |
 | A stolen admin eases a store's terms before another admin joins. | Powers to list and undelete are tried again. A bound that is too low is a store that is staler than declared. | 3 |
 | It moves one device to other homes, twice. | Reporting on every former home was drafted. The thief declares them destroyed, and a device that still waited for those would stall after every honest loss. | 3, 4 |
