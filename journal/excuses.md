@@ -124,6 +124,7 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 | the same, and `67fca11` | 40,000 dense | 3 | 1.2% | 845 | 291 | one is [open](holes.md#open): the kit used twice, with two homes failed |
 | `43c4d9f` | 50,000 dense | 2 | 1.2% | 1,076 | 365 | both a device that the kit missed |
 | `34cde19` | 35,000 dense | 1 | 1.2% | 772 | 249 | a link that lagged |
+| `2c6e337` | 100,000 | 0 | 1.5% | 2,210 | 410 | 3 needed the kit to end a fork |
 
 ## What sweeps found in the chain
 
