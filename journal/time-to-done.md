@@ -72,7 +72,7 @@ after the commit, and by then the job is at its last wait.
 
 | option for puts | drain at S = 3 s | why not |
 |---|---:|---|
-| a lease of L | 8 s | On 150 ms links about one look in 30 outlasts it, and three in a row raise the slow flag, which costs 32 s. |
+| a lease of L | 8 s | On 150 ms links about one look in 30 outlasts it (estimate), and three in a row raise the slow flag, which costs 32 s. |
 | the old lease, and a look after every put | 6 s, but nothing deleted for 11 s | Helpers share no clock, so the job would have to carry that wait. |
 | **a lease of 2L, confirmed within its first quarter or by a later look** | 7 s | It costs about one look for each save. A later look works however slow it is. |
 
