@@ -246,6 +246,7 @@ These remain. The numbers are those of the five things that [such stores make im
 | A writer saves in a stolen admin's epoch, whose commit is erased. Then that writer and every admin are lost (`thief` 31401856). | The kit never learns of the epoch, and says `done` while its bell and logs remain. | Partly traced. Probably 1 and 4, but no excuse covers it. |
 | A demoted, stolen admin dates a drop back (`thief` 31404570). | A reader that saw it before the closing shows other files than the closer. | Not fixed. |
 | A thief names a credential that does not exist (`thief` 31400745). | A member stays at `cut off`, and asks for it to be cancelled. | A loud stop. |
+| The kit's device waits for papers that are in no store (`thief` 31404322). | It stays at `cut off` and says why. The run never ended: its time goes in the checker's `Harm::assess`. | Not traced. |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 | A file is moved onto its own conflict copy, and a new one is made under the old name before the move is saved. Seed 1804 of the folder's random test, one in 3,000. | The two copies hold the same bytes for a moment, and are merged. The moved text is then only in the history. | Found too late to change how versions merge. |
 | A version shows under two names for a second after it is renamed during a conflict. Seed 2052 of the same test. | Overwriting one name in that second removes the other too. The history has the text. | The same. |
