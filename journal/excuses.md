@@ -125,6 +125,7 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 | `43c4d9f` | 50,000 dense | 2 | 1.2% | 1,076 | 365 | both a device that the kit missed |
 | `34cde19` | 35,000 dense | 1 | 1.2% | 772 | 249 | a link that lagged |
 | `2c6e337` | 100,000 | 0 | 1.5% | 2,210 | 410 | 3 needed the kit to end a fork |
+| `c4d3020` | 100,000 | 1 | 1.5% | 2,237 | 362 | a false `done`, which is open |
 
 ## What sweeps found in the chain
 
