@@ -83,6 +83,8 @@ floor with these waits is 5S + 1 s + about twelve round trips, or 17 s. The last
 **The misses.** At S = 0 a reader's lease of 8 s runs from a commit at 2 s, so 10 s is the floor itself. On 350 ms
 links one rotation takes 25 to 35 s, 14 of them in the ballot's waits, and the trace asks for one every 27 s. They
 queue, and so do the jobs. The first revocation there, which meets no queue, took 78 s.
+With the revoker killed, `done` took 65 to 71 s where 2dfd085 took 44 to 53. That was measured last, and not traced. The next
+admin waits 3S + 4 s for each place in the queue, and then gives the dead one's open ballot two steps, which it need not.
 
 ## Wrong guesses
 
