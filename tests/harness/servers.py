@@ -1,0 +1,152 @@
+"""Real servers and peers on loopback."""
+
+import contextlib
+import http.client
+import os
+import socket
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import SplitResult, urlsplit
+
+import rig
+from rig import Answer, Headers, Word, wait_until
+
+KEY, SECRET = "testkey", "test-secret-key"
+ENV = {k: v for k, v in os.environ.items() if "proxy" not in k.lower()} | {
+    "AWS_ACCESS_KEY_ID": KEY,
+    "AWS_SECRET_ACCESS_KEY": SECRET,
+    "AWS_DEFAULT_REGION": "us-east-1",
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "MINIO_ROOT_USER": KEY,
+    "MINIO_ROOT_PASSWORD": SECRET,
+    "MINIO_SITE_REGION": "us-east-1",
+    "MINIO_UPDATE": "off",
+    "MINIO_BROWSER": "off",
+    "MINIO_CALLHOME_ENABLE": "off",
+}
+
+
+def need(*programs: str) -> None:
+    for name in programs:
+        rig.need(name)
+
+
+@contextlib.contextmanager
+def serving(*argv: Word) -> Iterator[str]:
+    """Runs a server whose address is the argument "ADDR"; yields its URL."""
+    need(str(argv[0]))
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        port = probe.getsockname()[1]
+    words = [f"127.0.0.1:{port}" if a == "ADDR" else str(a) for a in argv]
+    server = subprocess.Popen(words, env=ENV, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def listening() -> bool:
+        with socket.socket() as s:
+            return s.connect_ex(("127.0.0.1", port)) == 0
+
+    try:
+        wait_until(listening, 20, words[0])
+        yield f"http://127.0.0.1:{port}"
+    finally:
+        server.kill()
+        server.wait()
+
+
+@contextlib.contextmanager
+def minio(root: Path) -> Iterator[tuple[str, dict[str, str]]]:
+    """Yields the endpoint, with the bucket `bar` made, and an environment where rclone knows it as `s3:`."""
+    need("rclone")
+    with serving("minio", "server", "--address", "ADDR", root / "minio") as url:
+        remote = {
+            "TYPE": "s3",
+            "PROVIDER": "Minio",
+            "ENDPOINT": url,
+            "REGION": "us-east-1",
+            "ACCESS_KEY_ID": KEY,
+            "SECRET_ACCESS_KEY": SECRET,
+        }
+        env = ENV | {f"RCLONE_CONFIG_S3_{k}": v for k, v in remote.items()} | {"RCLONE_CONFIG": os.devnull}
+        env.pop("AWS_CA_BUNDLE", None)
+        wait_until(lambda: subprocess.run(["rclone", "mkdir", "s3:bar"], env=env, capture_output=True).returncode == 0, 30, "minio")
+        yield url, env
+
+
+def s3_url(endpoint: str) -> str:
+    return f"s3://bar/space?endpoint={endpoint}&region=us-east-1"
+
+
+def s3(endpoint: str, method: str, path: str, body: str | None = None) -> int:
+    """Sends one signed request; returns its HTTP status."""
+    need("curl")
+    argv = [
+        "curl",
+        "-s",
+        "-o",
+        os.devnull,
+        "-w",
+        "%{http_code}",
+        "--aws-sigv4",
+        "aws:amz:us-east-1:s3",
+        "--user",
+        f"{KEY}:{SECRET}",
+        "-H",
+        "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+        "-X",
+        method,
+        *(["--data", body] if body else []),
+        endpoint + path,
+    ]
+    return int(subprocess.run(argv, env=ENV, capture_output=True, timeout=30).stdout)
+
+
+def webdav(folder: Path) -> contextlib.AbstractContextManager[str]:
+    """Serves the folder with no login. It lists only for PROPFIND."""
+    folder.mkdir()
+    return serving(
+        "rclone", "serve", "webdav", folder, "--addr", "ADDR", "--config", os.devnull, "--disable-dir-list", "--dir-cache-time", "1s"
+    )
+
+
+@contextlib.contextmanager
+def front(server: str, rule: Callable[[str, SplitResult, Headers], Answer | None]) -> Iterator[str]:
+    """Yields a URL that passes requests to `server`, unless `rule(method, url, headers)` returns a (status, body)."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
+        def serve(self) -> None:
+            body, headers = self.rfile.read(int(self.headers.get("Content-Length", 0))), []
+            if answer := rule(self.command, urlsplit(self.path), self.headers):
+                status, reply = answer
+            else:
+                with contextlib.closing(http.client.HTTPConnection(urlsplit(server).netloc)) as behind:
+                    behind.request(self.command, self.path, body or None, dict(self.headers))
+                    response = behind.getresponse()
+                    status, headers, reply = response.status, response.getheaders(), response.read()
+            self.send_response_only(status)
+            for name, value in headers:
+                if name.lower() not in ("content-length", "transfer-encoding", "connection"):
+                    self.send_header(name, value)
+            self.send_header("Content-Length", str(len(reply)))
+            self.end_headers()
+            self.wfile.write(reply)
+
+        do_GET = do_PUT = do_DELETE = do_HEAD = do_POST = do_OPTIONS = do_PROPFIND = do_MKCOL = serve
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 1024
+
+        def handle_error(self, *_: object) -> None:
+            pass
+
+    with Server(("127.0.0.1", 0), Handler) as door:
+        threading.Thread(target=door.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{door.server_port}"
+        finally:
+            door.shutdown()
