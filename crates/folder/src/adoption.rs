@@ -1,26 +1,32 @@
-//! Files that were in the folder before it was attached, as when a device joins again.
+//! Files that no record explains, in a folder whose past the index does not know.
 //!
-//! No record says which of them are new work. One with the path, time and bytes of a version that
-//! has since been replaced, moved or deleted is not. If the space no longer keeps that version, the
-//! folder's former tally still tells that the file was saved and is untouched.
+//! That is so when the folder is attached, when it and the index [differ in age](crate::age), and
+//! for what a changed ignore rule uncovers. A file with the path, time and bytes of a version is
+//! then no new work. It gets that version's record, and is brought up to date, moved or removed like
+//! any other. If the space no longer keeps the version, the folder's former tally still tells that
+//! the file was saved and is untouched.
 
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
 };
 
-use cranny_engine::FileInfo;
+use cranny_engine::{FileInfo, Revision, Space, VersionRef};
 use cranny_format::{DocPath, Hash};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Result, SkipReason,
-    disk::{Local, Stamp},
+    Result, SkipReason, age,
+    disk::{Local, Stamp, Tree},
     examine::Examiner,
+    folder::Shared,
+    ignores::Ignores,
+    index::{Index, LocalCopy, Record},
     past::lineage::each_history,
     plan::Facts,
     state::State,
-    tally,
+    tally::{self, Fingerprint},
 };
 
 /// Some disks keep times no closer than this.
@@ -30,8 +36,17 @@ const TIME_TOLERANCE_NS: u64 = 2_000_000_000;
 const CONFLICT_MARK: &str = ".conflict-";
 const CONFLICT_DIGITS: usize = 8;
 
-/// The versions that are no longer live, by the local path that seems to hold one. `None` is a folder.
-pub type Retired = HashMap<DocPath, Vec<Option<Hash>>>;
+/// Why a folder is being adopted. The index stores these, so new ones go last. Earlier releases
+/// stored `true`, which reads as the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grounds {
+    /// The index is of another age.
+    OtherAge,
+    /// The files are new to this device, or were ignored.
+    Unseen,
+    /// The folder has been synced before, and its files may be copies whose times say nothing.
+    Copied,
+}
 
 /// How far a folder has come with the files that it found.
 #[derive(Clone, Default)]
@@ -39,45 +54,146 @@ pub enum Adoption {
     /// Each has been judged, so a file that turns up now is the user's doing.
     #[default]
     Over,
-    /// The retired versions are read once, when the first unrecorded file is found.
-    Going(Arc<Mutex<Option<Arc<Retired>>>>),
+    /// The likenesses are read once, when the first unrecorded file is found.
+    Going(Grounds, Arc<Mutex<Option<Arc<Likenesses>>>>),
+}
+
+/// The versions that local paths seem to hold.
+#[derive(Default)]
+pub struct Likenesses {
+    paths: HashMap<DocPath, Vec<Likeness>>,
+    /// Whether the space keeps every version. A file that none explains was then never saved, or the
+    /// stores have lost it.
+    is_complete: bool,
+}
+
+/// A version that a path seems to hold.
+pub struct Likeness {
+    version: VersionRef,
+    /// `None` for a folder.
+    pub file: Option<FileInfo>,
+    mine: bool,
+    live: bool,
+}
+
+/// The record that a file with this hash deserves, if it is a copy of one of these.
+pub fn recognise(all: &[Likeness], hash: Hash, stamp: Stamp, trusted: bool) -> Option<Record> {
+    let equal = all.iter().filter(|one| one.file.is_some_and(|file| file.hash == hash));
+    let Likeness { version, file, mine, .. } = *equal.max_by_key(|one| one.live)?;
+    let file = file.map(|info| LocalCopy { info, stamp, trusted });
+    Some(Record { version, twins: Vec::new(), conflict_of: None, mine, file })
+}
+
+/// The fingerprints of the files that a folder had saved, by its own account.
+pub fn once_synced(tree: &Tree, root: &std::path::Path) -> Result<HashSet<Fingerprint>> {
+    let synced = Mutex::new(&tally::saved(root) | &tally::former(root));
+    // Copying gives every file a new fingerprint. In doubt, one from before that is not published.
+    if let Some(dated_ns) = tree.dating().ok().and_then(|dating| dating.copied_from_ns) {
+        tree.walk(None, &Ignores::default(), &|path, local| {
+            if let Local::File(stamp) = local
+                && stamp.modified_ns <= dated_ns
+            {
+                synced.lock().insert(tally::fingerprint(path, &stamp));
+            }
+        })?;
+    }
+    Ok(synced.into_inner())
+}
+
+/// Drops every record that the folder does not bear out, and has its other files judged.
+///
+/// With `keeps_edits`, the two are of one age, and a file that is like no version of its document
+/// stays an edit of the recorded one.
+pub fn begin(space: &Space, tree: &Tree, grounds: Grounds, keeps_edits: bool) -> Result<()> {
+    let (index, mut doubted) = (Index(space.db()), Vec::new());
+    index.each(None, |path, record| match (tree.look(&path), record.file) {
+        (Local::File(stamp), Some(copy)) if stamp == copy.stamp => {}
+        (Local::Folder { .. }, None) => {}
+        (Local::File(stamp), Some(_)) if keeps_edits => {
+            let is_like = |one: &Revision| one.file.is_some_and(|file| file.size == stamp.size);
+            let is_edit = space.history(record.version.doc).is_ok_and(|it| !it.iter().any(is_like));
+            doubted.extend((!is_edit).then_some(path));
+        }
+        _ => doubted.push(path),
+    })?;
+    index.adopt(tree.dating().unwrap_or_default().age, grounds, &doubted)
+}
+
+impl Shared {
+    /// Adopts the folder if it and the index differ in age.
+    pub fn adopt_if_of_other_age(&self, tree: &Tree) -> Result<()> {
+        if self.is_of_one_age(tree)? {
+            return Ok(());
+        }
+        if !self.state.lock().jobs.is_empty() {
+            return Err(age::replaced());
+        }
+        tally::keep_as_former(&self.root, once_synced(tree, &self.root)?);
+        let is_copy = tree.dating().is_ok_and(|dating| dating.copied_from_ns.is_some());
+        self.state.lock().unload();
+        begin(&self.space, tree, if is_copy { Grounds::Copied } else { Grounds::OtherAge }, false)
+    }
+
+    /// Has unrecorded files judged, if the ignore rules are not those of the last survey.
+    pub fn adopt_if_uncovered(&self, ignores: &Ignores) -> Result<()> {
+        let (before, now) = (self.index.rules()?, ignores.digest());
+        if before.is_some_and(|before| before != now) {
+            let grounds = self.index.adopting()?.unwrap_or(Grounds::Unseen);
+            self.index.set_adopting(Some(grounds))?;
+            self.state.lock().adoption = Adoption::Going(grounds, Arc::default());
+        }
+        if before != Some(now) {
+            // If this is not stored, the same files are judged again.
+            let _ = self.index.set_rules(now);
+        }
+        Ok(())
+    }
 }
 
 impl Examiner<'_> {
-    /// What an unrecorded file or folder may be an outdated copy of.
-    pub fn retired_like(&self, path: &DocPath, facts: &Facts) -> Result<Vec<Option<Hash>>> {
+    /// What an unrecorded file or folder may be a copy of.
+    pub fn likenesses_at(&self, path: &DocPath, facts: &Facts) -> &[Likeness] {
         let is_there = matches!(facts.local, Local::File(_) | Local::Folder { empty: true });
-        if facts.record.is_some() || facts.ignored || !is_there {
-            return Ok(Vec::new());
-        }
-        let mut like = Vec::new();
-        if let (Some(entry), Some(stamp)) = (&facts.entry, facts.stamp()) {
-            let history = self.shared.space.history(entry.version.doc)?;
-            let files = history.iter().filter(|old| !old.live).filter_map(|old| old.file);
-            like.extend(files.filter(|file| is_like(file, &stamp)).map(|file| Some(file.hash)));
-        }
-        like.extend(self.retired.iter().filter_map(|retired| retired.get(path)).flatten());
-        Ok(like)
+        let is_judged = facts.record.is_none() && !facts.ignored && is_there;
+        let found = self.likenesses.as_ref().filter(|_| is_judged);
+        found.and_then(|all| all.paths.get(path)).map_or(&[], Vec::as_slice)
     }
 
-    /// Reads the retired versions, if the folder is being adopted and has unrecorded files.
+    /// The record that an ignore rule took from a file, if that is untouched since.
+    pub fn shelved(&self, path: &DocPath, facts: &Facts) -> Result<Option<Record>> {
+        let Some(stamp) = facts.stamp().filter(|_| facts.record.is_none() && !facts.ignored) else {
+            return Ok(None);
+        };
+        let shelved = self.shared.index.shelved(path)?;
+        Ok(shelved.filter(|record| record.file.is_some_and(|copy| copy.stamp == stamp)))
+    }
+
+    /// Whether an unrecorded file may be a copy of a version that the space no longer keeps.
+    pub fn may_be_outdated(&self, path: &DocPath, stamp: &Stamp) -> bool {
+        self.likenesses.as_ref().is_none_or(|all| !all.is_complete)
+            && self.shared.state.lock().was_synced_before(path, stamp)
+    }
+
+    /// Reads the likenesses, if the folder is being adopted and has unrecorded files.
     pub fn prepare_adoption(&mut self) -> Result<()> {
         let (adoption, has_changes) = {
             let state = self.shared.state.lock();
             (state.adoption.clone(), !state.queued.is_empty())
         };
-        let (Adoption::Going(known), true) = (adoption, has_changes) else { return Ok(()) };
+        let (Adoption::Going(grounds, known), true) = (adoption, has_changes) else {
+            return Ok(());
+        };
         let mut known = known.lock();
-        self.retired = match &*known {
-            Some(retired) => Some(retired.clone()),
-            None => Some(self.read_retired()?.into()),
+        self.likenesses = match &*known {
+            Some(likenesses) => Some(likenesses.clone()),
+            None => Some(self.read_likenesses(grounds)?.into()),
         };
         // A round that only looks may not have the whole catalogue.
-        *known = self.retired.clone().filter(|_| self.acting);
+        *known = self.likenesses.clone().filter(|_| self.acting);
         Ok(())
     }
 
-    fn read_retired(&self) -> Result<Retired> {
+    fn read_likenesses(&self, grounds: Grounds) -> Result<Likenesses> {
         let copies: HashMap<_, _> = {
             let queued = &self.shared.state.lock().queued;
             let id = |path: &DocPath| {
@@ -86,37 +202,41 @@ impl Examiner<'_> {
             };
             queued.keys().filter_map(id).collect()
         };
-        let (mut retired, mut is_complete) = (Retired::new(), true);
+        let is_like = |path: &DocPath, file: &FileInfo, stamp: &Stamp| {
+            file.size == stamp.size
+                && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
+                    || grounds == Grounds::Copied
+                    || self.shared.state.lock().was_synced_before(path, stamp))
+        };
+        let mut found = Likenesses { is_complete: true, ..Likenesses::default() };
         each_history(&self.shared.space, |history| {
             let kept: HashSet<_> = history.iter().map(|one| one.version.id).collect();
-            is_complete &= history.iter().flat_map(|one| &one.parents).all(|id| kept.contains(id));
-            for old in history {
+            found.is_complete &=
+                history.iter().flat_map(|one| &one.parents).all(|id| kept.contains(id));
+            for one in history {
                 let copy =
-                    (!copies.is_empty()).then(|| format!("{:.CONFLICT_DIGITS$}", old.version.id));
-                let copy = copy.and_then(|id| copies.get(&id));
-                for path in old.path.iter().filter(|_| !old.live).chain(copy) {
-                    let is_there = match (self.tree.look(path), &old.file) {
-                        (Local::File(stamp), Some(file)) => is_like(file, &stamp),
+                    (!copies.is_empty()).then(|| format!("{:.CONFLICT_DIGITS$}", one.version.id));
+                for path in one.path.iter().chain(copy.and_then(|id| copies.get(&id))) {
+                    let is_there = match (self.tree.look(path), &one.file) {
+                        (Local::File(stamp), Some(file)) => is_like(path, file, &stamp),
                         (local, file) => file.is_none() && local == Local::Folder { empty: true },
                     };
                     if is_there {
-                        retired.entry(path.clone()).or_default().push(old.file.map(|it| it.hash));
+                        let Revision { version, file, live, .. } = *one;
+                        let mine = one.author == self.shared.device;
+                        let like = Likeness { version, file, mine, live };
+                        found.paths.entry(path.clone()).or_default().push(like);
                     }
                 }
             }
         })?;
-        if is_complete && self.acting {
-            // A file that no version explains was then never saved, or the stores have lost it.
-            self.shared.state.lock().former.clear();
-            tally::drop_former(&self.shared.root);
-        }
-        Ok(retired)
+        Ok(found)
     }
 }
 
 impl State {
     /// Whether an unrecorded file is just as it was when an earlier enrolment last saved or fetched it.
-    pub fn was_synced_before(&self, path: &DocPath, stamp: &Stamp) -> bool {
+    fn was_synced_before(&self, path: &DocPath, stamp: &Stamp) -> bool {
         !self.former.is_empty() && self.former.contains(&tally::fingerprint(path, stamp))
     }
 
@@ -126,17 +246,13 @@ impl State {
         let is_judged = self.is_idle()
             && self.loaded
             && self.only_looked.is_none()
-            && self.waiting.values().all(|reason| reason.is_unsaved());
-        (is_judged && matches!(self.adoption, Adoption::Going(_))).then(|| {
+            && self.paused.is_none()
+            && self.failure.is_none();
+        (is_judged && matches!(self.adoption, Adoption::Going(..))).then(|| {
             self.adoption = Adoption::Over;
             let is_needed = self.skipped.values().any(|why| *why == SkipReason::Outdated);
             self.former.retain(|_| is_needed);
             is_needed
         })
     }
-}
-
-fn is_like(file: &FileInfo, stamp: &Stamp) -> bool {
-    file.size == stamp.size
-        && file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
 }

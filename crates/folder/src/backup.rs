@@ -16,6 +16,7 @@ use cranny_format::{DocId, DocPath, Hash};
 
 use crate::{
     Result,
+    adoption::Grounds,
     disk::{FileSource, Local, Stamp, Tree},
     examine::Case,
     folder::Shared,
@@ -66,6 +67,10 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     if forgotten_after.is_none() && !queued.values().any(|held_file| *held_file) {
         return Ok(false);
     }
+    if shared.index.adopting()?.is_some_and(|grounds| grounds != Grounds::Unseen) {
+        // The disk is no witness of what this index has forgotten.
+        return Ok(shared.space.clear_forgotten().map(|()| false)?);
+    }
     let (forgotten, missing, settled, records) = Default::default();
     let mut mending = Mending { shared, tree, sighted, forgotten, missing, settled, records };
     if let Some(sequence) = forgotten_after {
@@ -78,7 +83,7 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
 
     let edit = |(path, new)| Ok(Edit { old: shared.index.record(&path)?, path, new: Some(new) });
     let edits: Vec<_> = mending.records.into_iter().map(edit).collect::<Result<_>>()?;
-    shared.index.commit(&edits, None)?;
+    shared.record(tree, &edits, None)?;
     if forgotten_after.is_some() {
         shared.space.clear_forgotten()?;
     }

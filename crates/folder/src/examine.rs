@@ -7,7 +7,7 @@ use cranny_format::{DocPath, Hash};
 
 use crate::{
     Result, Selection, SkipReason, WaitReason,
-    adoption::Retired,
+    adoption::{self, Likenesses},
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     folder::Shared,
     ignores::Ignores,
@@ -29,8 +29,8 @@ pub struct Examiner<'a> {
     pub writable: bool,
     /// Whether large files are left to jobs of their own to hash.
     pub acting: bool,
-    /// While the folder is being adopted, the old versions that it seems to hold.
-    pub retired: Option<Arc<Retired>>,
+    /// While the folder is being adopted, the versions that it seems to hold.
+    pub likenesses: Option<Arc<Likenesses>>,
 }
 
 /// One path's facts and next step.
@@ -112,18 +112,19 @@ impl Examiner<'_> {
             let reason = if self.writable { reason } else { WaitReason::Open };
             return Ok(Finding::Trouble(path.clone(), reason.into()));
         }
-        let retired = self.retired_like(path, &facts)?;
-        facts.outdated = retired.contains(&None);
-        let mut trusted = true;
+        let likenesses = self.likenesses_at(path, &facts);
+        facts.outdated = likenesses.iter().any(|one| one.file.is_none());
+        let (mut trusted, mut deserved) = (true, self.shelved(path, &facts)?);
         if let Some(stamp) = facts.stamp().filter(|_| !facts.is_as_stamped() && !facts.ignored) {
             trusted = stamp.wait_until_telling();
-            if facts.needs_hash() || !retired.is_empty() {
+            if facts.needs_hash() || !likenesses.is_empty() {
                 match self.hash(path, stamp) {
                     Ok(Some(hash)) => facts.hash = Some(hash),
                     Ok(None) => return Ok(Finding::Unhashed(path.clone(), stamp)),
                     Err(trouble) => return Ok(Finding::Trouble(path.clone(), trouble)),
                 }
-                facts.outdated = retired.contains(&facts.hash);
+                deserved = deserved
+                    .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted));
             }
             facts.remnant = match remnant::judge(&facts, &stamp) {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
@@ -140,12 +141,14 @@ impl Examiner<'_> {
             facts.entry = None;
         }
         let mut step = plan(&facts);
-        if let (Step::Save, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
-            && self.shared.state.lock().was_synced_before(path, &stamp)
+        if let Some(record) = deserved.filter(|_| step != Step::Adopt) {
+            step = Step::Recognise(record.into());
+        } else if let (Step::Save, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
+            && self.may_be_outdated(path, &stamp)
         {
             step = Step::Skip(SkipReason::Outdated);
         }
-        if let Some(database) = &database {
+        if let Some(database) = database.as_ref().filter(|_| !matches!(step, Step::Recognise(_))) {
             step = database.adjust(&facts, step);
         }
         if step.displaces() && facts.stamp().is_some() && self.tree.is_being_written(path) {

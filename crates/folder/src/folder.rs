@@ -18,6 +18,7 @@ use tokio::sync::{
 
 use crate::{
     Error, Event, FolderStatus, Progress, Result, Selection, Watch,
+    adoption::{self, Grounds},
     disk::{self, Tree},
     index::Index,
     job::Meter,
@@ -49,7 +50,9 @@ pub(crate) struct Shared {
     pub meter: Meter,
     pub next_intent: AtomicU64,
     /// Tells this opening of the folder from earlier ones.
-    run: u128,
+    pub run: u128,
+    /// Held while the age is read or changed.
+    pub aging: Mutex<()>,
 }
 
 impl Folder {
@@ -59,15 +62,23 @@ impl Folder {
     /// the rest are saved. Files that are not there are fetched, never taken for deleted.
     pub fn attach(space: Space, root: &Path, selection: Selection) -> Result<Self> {
         let index = Index(space.db());
-        if Tree::open(root, Some(&owner(&space)), 0).is_err() || index.selection()?.is_none() {
-            index.clear()?;
-            index.set_adopting(true)?;
-            let is_same_space =
-                disk::owner_of(root).is_some_and(|was| was.starts_with(&marker_start(&space)));
-            let former = is_same_space.then(|| &tally::saved(root) | &tally::former(root));
-            disk::mark(root, &owner(&space))?;
-            tally::keep_as_former(root, former.unwrap_or_default());
+        let (owner, was_attached) = (owner(&space), index.selection()?.is_some());
+        let is_same_space =
+            disk::owner_of(root).is_some_and(|was| was.starts_with(&marker_start(&space)));
+        let found = is_same_space.then(|| Tree::open(root, None, 0).ok()).flatten();
+        let former = found.as_ref().map(|tree| adoption::once_synced(tree, root)).transpose()?;
+        let dating = found.and_then(|tree| tree.dating().ok());
+        let is_marked = was_attached && Tree::open(root, Some(&owner), 0).is_ok();
+        if !is_marked {
+            disk::mark(root, &owner)?;
         }
+        tally::keep_as_former(root, former.unwrap_or_default());
+        let is_copy = was_attached || dating.is_some_and(|it| it.copied_from_ns.is_some());
+        let (ages, is_at_rest) = (index.ages()?, index.intents()?.is_empty());
+        let keeps_edits =
+            is_marked && is_at_rest && dating.is_some_and(|it| ages.contains(&it.age));
+        let grounds = if is_copy { Grounds::Copied } else { Grounds::Unseen };
+        adoption::begin(&space, &Tree::open(root, Some(&owner), 0)?, grounds, keeps_edits)?;
         space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
         Self::open(space, root)
@@ -89,6 +100,7 @@ impl Folder {
             state: Mutex::new(State::new(selection, stranded)),
             wake: Notify::new(),
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
+            aging: Mutex::default(),
             meter: Meter::counting(),
             index,
             space,

@@ -112,6 +112,11 @@ impl Ignores {
         Self::load(root).is_ok_and(|now| now.text == self.text)
     }
 
+    /// Stands for these rules.
+    pub fn digest(&self) -> cranny_format::Hash {
+        cranny_format::Hash::of(self.text.as_bytes())
+    }
+
     fn parse(text: String) -> Result<Self, ignore::Error> {
         Ok(Self { own: Some(compile(&text)?), text })
     }

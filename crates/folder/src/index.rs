@@ -7,10 +7,15 @@ use std::{
 };
 
 use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, VersionRef};
-use cranny_format::{DeviceId, DocPath, decode, encode};
+use cranny_format::{DeviceId, DocPath, Hash, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Item, Result, Selection, SkipReason, backup::Sighted, disk::Stamp};
+use crate::{
+    Item, Result, Selection, SkipReason,
+    adoption::Grounds,
+    backup::Sighted,
+    disk::{Age, Stamp},
+};
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
 const RECORDS: u8 = 0x80;
@@ -22,6 +27,9 @@ const FAILURES: u8 = 0x85;
 const ADOPTING: u8 = 0x86;
 const FOLLOWED_AT: u8 = 0x87;
 const SIGHTED: u8 = 0x88;
+const AGES: u8 = 0x89;
+const SHELVED: u8 = 0x8a;
+const RULES: u8 = 0x8b;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -92,6 +100,14 @@ pub struct Edit {
     pub new: Option<Record>,
 }
 
+impl Edit {
+    /// Whether it says something new of what is on the disk, and not only of its version.
+    pub fn is_news_of_disk(&self) -> bool {
+        let seen = |it: &Option<Record>| it.as_ref().map(|it| it.file.map(|copy| copy.stamp));
+        seen(&self.old) != seen(&self.new)
+    }
+}
+
 /// A version that did not reach its path, and why.
 pub type Failure = (VersionRef, SkipReason);
 
@@ -145,7 +161,8 @@ impl Index {
         edits.iter().map(write).collect()
     }
 
-    /// Makes edits, and ends the intent that announced them.
+    /// Makes edits, and ends the intent that announced them. What they say must be [durable on the
+    /// disk](crate::age).
     pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let mut batch = Self::batch(edits);
         batch.extend(intent.map(|intent| (key(INTENTS, intent.to_be_bytes()), None)));
@@ -153,10 +170,10 @@ impl Index {
     }
 
     /// Notes edits before the files are touched, so that a crash between the two is not taken for
-    /// the user's work.
+    /// the user's work. It becomes durable with the change of age that has to follow.
     pub fn intend(&self, intent: u64, edits: &[Edit]) -> Result<()> {
         let batch = [(key(INTENTS, intent.to_be_bytes()), Some(encode(edits)))];
-        Ok(self.0.write(batch.into(), true)?)
+        Ok(self.0.write(batch.into(), false)?)
     }
 
     /// The edits noted under an intent.
@@ -206,13 +223,57 @@ impl Index {
         Ok(self.0.write(failures.iter().map(write).collect(), true)?)
     }
 
-    /// Whether files that were in the folder before it was attached may still be unjudged.
-    pub fn is_adopting(&self) -> Result<bool> {
-        Ok(self.0.get(&[ADOPTING])?.is_some())
+    /// Why unrecorded files are being judged, if some may still be unjudged.
+    pub fn adopting(&self) -> Result<Option<Grounds>> {
+        self.get(&[ADOPTING])
     }
 
-    pub fn set_adopting(&self, is_adopting: bool) -> Result<()> {
-        Ok(self.0.write([(vec![ADOPTING], is_adopting.then(|| encode(&true)))].into(), true)?)
+    pub fn set_adopting(&self, grounds: Option<Grounds>) -> Result<()> {
+        Ok(self.0.write([(vec![ADOPTING], grounds.as_ref().map(encode))].into(), true)?)
+    }
+
+    /// Starts over with a folder of this age, in one write: drops these records, and all that was
+    /// noted of unfinished work.
+    pub fn adopt(&self, age: Age, grounds: Grounds, dropped: &[DocPath]) -> Result<()> {
+        let mut batch =
+            Batch::from_iter(dropped.iter().map(|it| (key(RECORDS, it.as_str()), None)));
+        for table in [INTENTS, SIGHTED] {
+            self.scan(&[table], |(key, _)| {
+                batch.insert(key, None);
+                Ok(())
+            })?;
+        }
+        batch.insert(vec![AGES], Some(encode(&vec![age])));
+        batch.insert(vec![ADOPTING], Some(encode(&grounds)));
+        Ok(self.0.write(batch, true)?)
+    }
+
+    /// The ages that the folder may have.
+    pub fn ages(&self) -> Result<Vec<Age>> {
+        Ok(self.get(&[AGES])?.unwrap_or_else(|| vec![Age::default()]))
+    }
+
+    pub fn set_ages(&self, ages: &[Age], durable: bool) -> Result<()> {
+        Ok(self.0.write([(vec![AGES], Some(encode(ages)))].into(), durable)?)
+    }
+
+    /// The record that a path had when an ignore rule last came to cover it.
+    pub fn shelved(&self, path: &DocPath) -> Result<Option<Record>> {
+        self.get(&key(SHELVED, path.as_str()))
+    }
+
+    /// It becomes durable with the edit that drops the record.
+    pub fn shelve(&self, path: &DocPath, record: &Record) -> Result<()> {
+        Ok(self.0.write([(key(SHELVED, path.as_str()), Some(encode(record)))].into(), false)?)
+    }
+
+    /// Stands for the ignore rules of the last survey.
+    pub fn rules(&self) -> Result<Option<Hash>> {
+        self.get(&[RULES])
+    }
+
+    pub fn set_rules(&self, rules: Hash) -> Result<()> {
+        Ok(self.0.write([(vec![RULES], Some(encode(&rules)))].into(), false)?)
     }
 
     /// Notes how far each device's chain had come when the user chose to follow a path.
@@ -247,18 +308,6 @@ impl Index {
 
     pub fn set_selection(&self, selection: &Selection) -> Result<()> {
         Ok(self.0.write([(vec![SELECTION], Some(encode(selection)))].into(), true)?)
-    }
-
-    /// Forgets everything, so that the files are adopted afresh.
-    pub fn clear(&self) -> Result<()> {
-        let mut batch = Batch::new();
-        for table in [RECORDS, SELECTION, INTENTS, REVIVED, FAILURES, FOLLOWED_AT, SIGHTED] {
-            self.scan(&[table], |(key, _)| {
-                batch.insert(key, None);
-                Ok(())
-            })?;
-        }
-        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {

@@ -12,6 +12,7 @@
 //! sides of a conflict, and the folder then mirrors what it shows.
 
 mod adoption;
+mod age;
 mod api;
 mod backup;
 mod carry;

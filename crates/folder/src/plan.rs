@@ -31,7 +31,7 @@ pub struct Facts {
     pub entry: Option<Entry>,
     /// The local file's hash, if [`Self::needs_hash`].
     pub hash: Option<Hash>,
-    /// Whether the recorded version is superseded, or what is unrecorded is a copy of one that is.
+    /// Whether the recorded version is superseded, or an unrecorded folder is a copy of one.
     pub outdated: bool,
     /// Whether the local file is what a power cut left of one that was synced.
     pub remnant: bool,
@@ -51,6 +51,8 @@ pub enum Step {
     Forget,
     /// Record that the disk already holds what the space shows.
     Adopt,
+    /// Give an unrecorded file the record that it deserves, and look again.
+    Recognise(Box<Record>),
     /// The user deleted or moved it.
     Vanish,
     /// Publish what is on the disk.
@@ -192,8 +194,6 @@ fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
     let shown = facts.entry.as_ref().and_then(|entry| entry.file);
     if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) {
         Step::Adopt
-    } else if facts.record.is_none() && facts.outdated {
-        if shown.is_some() { Step::Fetch } else { Step::Remove }
     } else if stamp.size > FILE_BYTES_MAX {
         Step::Skip(SkipReason::TooLarge)
     } else if facts.writable {
@@ -264,9 +264,8 @@ mod tests {
             let step = plan(&facts);
             let is_recorded = facts.is_as_stamped()
                 || facts.copy().is_some_and(|copy| Some(copy.info.hash) == facts.hash);
-            let is_old_version = facts.record.is_none() && facts.outdated;
             if facts.stamp().is_some() && matches!(step, Step::Fetch | Step::Remove | Step::Evict) {
-                prop_assert!(is_recorded || is_old_version, "{step:?} would destroy unsaved bytes");
+                prop_assert!(is_recorded, "{step:?} would destroy unsaved bytes");
             }
             if matches!(step, Step::Save | Step::Vanish) {
                 prop_assert!(facts.writable && !facts.ignored);

@@ -237,8 +237,7 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
         };
         edit.new.as_ref().map_or_else(|| !edit.old.as_ref().is_some_and(holds), holds)
     });
-    tree.flush_parents(edits.iter().map(|edit| &edit.path)).map_err(|t| shared.disk_error(t))?;
-    shared.index.commit(&edits, Some(intent))?;
+    shared.record(tree, &edits, Some(intent))?;
     Ok(edits)
 }
 
@@ -288,6 +287,7 @@ impl Placing<'_> {
         let intent = shared.next_intent.fetch_add(1, Relaxed);
         shared.index.intend(intent, &self.intentions(&items))?;
         self.report.stranded = Some(intent);
+        shared.grow_older(tree)?;
 
         // Removals come first, since a file may take the place of a folder or of another spelling.
         items.retain_mut(|(change, staged)| self.remove(change, staged));
@@ -299,10 +299,7 @@ impl Placing<'_> {
             self.note_placed(change, placed);
         }
 
-        let paths = self.report.edits.iter().map(|edit| &edit.path);
-        let flushed = if self.flush_singly { tree.flush_parents(paths) } else { tree.flush_disk() };
-        flushed.map_err(|trouble| shared.disk_error(trouble))?;
-        shared.index.commit(&self.report.edits, Some(intent))?;
+        shared.record(tree, &self.report.edits, Some(intent))?;
         self.report.stranded = None;
         Ok(())
     }

@@ -13,6 +13,7 @@ use crate::{
     index::{Edit, Index, LocalCopy, Record},
     job::Report,
     plan::Step,
+    workers::offload,
 };
 
 /// A path to save or to delete.
@@ -107,7 +108,11 @@ impl Outgoing {
 }
 
 /// Saves changes in one manifest, and records them in the same write.
-pub async fn run(shared: &Shared, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
+pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
+    let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
+    let (folder, disk) = (shared.clone(), tree.clone());
+    offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&paths))).await?;
+
     let source = |change: &Outgoing| {
         let stamp = change.case.facts.stamp().filter(|_| !change.deletes())?;
         let path = change.case.path.clone();

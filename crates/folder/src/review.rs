@@ -30,6 +30,7 @@ use crate::{
 /// Opens the folder, and marks what differs in these subtrees.
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
     let tree = Arc::new(shared.open_tree()?);
+    shared.adopt_if_of_other_age(&tree)?;
     let (resumed, loaded, stranded, looks_again) = {
         let mut state = shared.state.lock();
         let looks_again = std::mem::take(&mut state.looks_again);
@@ -137,16 +138,17 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
             }
         }
         let (failures, sighted) = (shared.index.failures()?, shared.read_sighted()?);
-        let (is_adopting, former) = (shared.index.is_adopting()?, tally::former(&shared.root));
+        let (grounds, former) = (shared.index.adopting()?, tally::former(&shared.root));
         let mut state = shared.state.lock();
         (state.failures, state.former, state.sighted) = (failures, former, sighted);
-        state.adoption = if is_adopting { Adoption::Going(Arc::default()) } else { Adoption::Over };
+        state.adoption = grounds.map_or(Adoption::Over, |it| Adoption::Going(it, Arc::default()));
         drop(state);
         let status = shared.space.status();
         if status.saved == status.written {
             tally::mend(&shared.root, &fingerprints);
         }
     }
+    shared.adopt_if_uncovered(&ignores)?;
     recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();
     if loaded {

@@ -50,7 +50,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     };
     let writable = status.role >= Role::Writer;
     let mut round = Round {
-        examiner: Examiner { shared, tree, selection, ignores, writable, acting, retired: None },
+        examiner: Examiner { shared, tree, selection, ignores, writable, acting, likenesses: None },
         shared,
         saved: status.saved,
         room: (!acting).then(|| tree.room()).flatten(),
@@ -179,7 +179,11 @@ impl Round<'_> {
         for case in cases {
             match &case.step {
                 Step::Rest => self.report.settled.push(case.path),
-                Step::Forget => self.forget(&case),
+                Step::Forget => self.forget(&case)?,
+                Step::Recognise(record) => {
+                    self.report.edits.push(case.edit(Some(Record::clone(record))));
+                    self.report.again.push(case.path);
+                }
                 Step::Adopt => self.adopt(&case),
                 Step::Vanish => self.note_vanished(&case),
                 Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
@@ -252,7 +256,7 @@ impl Round<'_> {
             let loans = changes.iter().map(|change| change.loan.clone()).collect();
             self.hand_over(Work::Pull(changes), paths, loans, bytes);
         }
-        self.shared.index.commit(&self.report.edits, None)
+        self.shared.record(self.examiner.tree, &self.report.edits, None)
     }
 
     /// Takes out the cases of files that moved into one another's places.
@@ -272,9 +276,13 @@ impl Round<'_> {
         (sorted.plain, sorted.moves)
     }
 
-    fn forget(&mut self, case: &Case) {
+    fn forget(&mut self, case: &Case) -> Result<()> {
+        if let Some(record) = case.facts.record.as_ref().filter(|_| case.facts.ignored) {
+            self.shared.index.shelve(&case.path, record)?;
+        }
         self.report.edits.push(case.edit(None));
         self.report.again.push(case.path.clone());
+        Ok(())
     }
 
     fn adopt(&mut self, case: &Case) {
@@ -370,7 +378,7 @@ impl Round<'_> {
                 }
             } else if case.facts.outdated {
                 // An edit beats a deletion.
-                self.forget(&case);
+                self.forget(&case)?;
             } else {
                 pushes.push(Outgoing::new(case, None));
             }

@@ -175,7 +175,7 @@ impl Shared {
         drop(state);
         tally::toggle(&self.root, &untallied);
         // If this is not stored, the next run judges the same files in the same way.
-        if adopted.is_some() && self.index.set_adopting(false).is_ok() && adopted == Some(false) {
+        if adopted.is_some() && self.index.set_adopting(None).is_ok() && adopted == Some(false) {
             tally::drop_former(&self.root);
         }
         tasks.into_iter().for_each(|task| self.runtime.spawn(task));

@@ -188,6 +188,14 @@ impl State {
         }
     }
 
+    /// Forgets what was known of the folder's files, so that the next round reads the index afresh.
+    /// No job may be under way.
+    pub fn unload(&mut self) {
+        (self.loaded, self.is_mended) = (false, false);
+        (self.vanished, self.shuffles, self.overwrites) = Default::default();
+        (self.stranded, self.untallied) = Default::default();
+    }
+
     /// Takes in accepted manifests, and says whether they concern this folder. News of a path that
     /// is neither followed nor held costs a few lookups in memory.
     pub fn hear(

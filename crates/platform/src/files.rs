@@ -63,6 +63,23 @@ pub fn flush(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Like [`flush`], for another program's file. One on a disk that has nothing to flush is no error.
+pub fn flush_found(file: &File) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+    match file.sync_all() {
+        Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => {
+            Ok(())
+        }
+        flushed => flushed,
+    }
+}
+
+/// Durably replaces the first bytes of a file. That takes no room if it has as many already.
+pub fn overwrite(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 0)?;
+    file.sync_data()
+}
+
 /// Starts writing part of a file to disk without waiting, so that a later flush has little to do.
 #[allow(unsafe_code, reason = "no safe binding has this call")]
 pub fn start_flush(_file: &File, _offset: u64, _length: usize) {

@@ -3,6 +3,7 @@
 //! Every path is opened one part at a time from the folder's own open directory, refusing links. So
 //! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
 
+mod dating;
 mod direct;
 mod lending;
 mod marker;
@@ -15,6 +16,7 @@ mod stamp;
 mod tree;
 mod walk;
 
+pub use dating::Age;
 pub use marker::{CLIENT_DIRECTORY, mark, owner_of};
 pub use source::FileSource;
 pub use staged::Staged;

@@ -9,10 +9,13 @@ use std::{
 };
 
 use cranny_format::DocPath;
-use cranny_platform::directory::{Directory, Kind, Node, Writers};
+use cranny_platform::{
+    directory::{Directory, Kind, Node, Writers},
+    files,
+};
 
 use super::{Local, Stamp, Trouble, marker, spelling::Spelling};
-use crate::{Error, SkipReason, examine::ancestors};
+use crate::{Error, SkipReason, examine::ancestors, limits::SINGLE_FLUSHES_MAX, workers::map_all};
 
 /// The directory, inside the client's, for files on their way in or out.
 const STAGING_DIRECTORY: &str = "staging";
@@ -23,6 +26,7 @@ pub struct Tree {
     device: u64,
     is_on_local_disk: bool,
     writers: Writers,
+    pub(super) client: Directory,
     pub(super) staging: Directory,
     /// Starts the names of staged files, which tells them from those that a crash left.
     pub(super) run: u128,
@@ -61,7 +65,16 @@ impl Tree {
             let spelling = Spelling::probe(&client)?;
             let (device, is_on_local_disk) = (top.node()?.device, top.is_on_local_disk());
             let writers = Writers::default();
-            Ok(Self { root: top, device, is_on_local_disk, writers, staging, run, spelling })
+            Ok(Self {
+                root: top,
+                device,
+                is_on_local_disk,
+                writers,
+                client,
+                staging,
+                run,
+                spelling,
+            })
         };
         open().map_err(|error| Error::Paused(format!("the folder cannot be used: {error}")))
     }
@@ -162,6 +175,22 @@ impl Tree {
     /// Makes everything written to the folder's disk durable.
     pub fn flush_disk(&self) -> Result<(), Trouble> {
         Ok(self.root.flush_disk()?)
+    }
+
+    /// Makes these paths durable as they are now: names, bytes and attributes, or their absence.
+    pub fn flush(&self, paths: &[&DocPath]) -> Result<(), Trouble> {
+        if paths.len() > SINGLE_FLUSHES_MAX && self.can_flush_disk() {
+            return self.flush_disk();
+        }
+        // What cannot be opened is neither read nor recorded.
+        let flush = |path: &&DocPath| match self.look(path) {
+            Local::File(stamp) => {
+                self.open_file(path, &stamp).map_or(Ok(()), |file| files::flush_found(&file))
+            }
+            _ => Ok(()),
+        };
+        map_all(paths, flush).into_iter().collect::<io::Result<()>>()?;
+        self.flush_parents(paths.iter().copied())
     }
 
     /// Makes the names of these paths durable, with those of any new folders above them.

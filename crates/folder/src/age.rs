@@ -1,0 +1,60 @@
+//! Keeping the folder and its index of one age, and telling when they are not.
+//!
+//! Either can go back alone, as when one of two disks is restored. Their differences are then not
+//! the user's changes. So both hold an age, and it changes
+//!
+//! - after a file is seen and flushed, and before the index records it. An older copy of the
+//!   folder then does not pass for one that had the file.
+//! - after an intent is noted, and before files are touched. An older copy of the index then does
+//!   not pass for one that knows of the change.
+//!
+//! While the age changes the index accepts the old and the new, so that a kill parts nothing.
+
+use cranny_format::{DocPath, encode};
+
+use crate::{Error, Result, disk::Tree, folder::Shared, index::Edit};
+
+impl Shared {
+    /// Whether a difference between this folder and the index is the user's change.
+    pub fn is_of_one_age(&self, tree: &Tree) -> Result<bool> {
+        let _turn = self.aging.lock();
+        let found = tree.dating().map_err(|trouble| self.disk_error(trouble))?;
+        Ok(self.index.ages()?.contains(&found.age))
+    }
+
+    /// Gives the folder and the index a new age. Earlier writes to the index become durable too.
+    pub fn grow_older(&self, tree: &Tree) -> Result<()> {
+        let _turn = self.aging.lock();
+        let old = tree.dating().map_err(|trouble| self.disk_error(trouble))?.age;
+        if !self.index.ages()?.contains(&old) {
+            return Err(replaced());
+        }
+        // No other run draws this one, though it may start from a copy with the same age.
+        let drawn = blake3::hash(&encode(&(old, self.run, self.runtime.wall())));
+        let new = std::array::from_fn(|at| drawn.as_bytes()[at]);
+        self.index.set_ages(&[old, new], true)?;
+        tree.date(new).map_err(|trouble| self.disk_error(trouble))?;
+        self.index.set_ages(&[new], false)
+    }
+
+    /// Allows the index to record what has been seen at these paths.
+    pub fn secure(&self, tree: &Tree, paths: &[&DocPath]) -> Result<()> {
+        tree.flush(paths).map_err(|trouble| self.disk_error(trouble))?;
+        self.grow_older(tree)
+    }
+
+    /// Records what has been seen, and ends the intent that announced it.
+    pub fn record(&self, tree: &Tree, edits: &[Edit], intent: Option<u64>) -> Result<()> {
+        let changed = edits.iter().filter(|edit| edit.is_news_of_disk());
+        let changed = Vec::from_iter(changed.map(|edit| &edit.path));
+        if !changed.is_empty() {
+            self.secure(tree, &changed)?;
+        }
+        self.index.commit(edits, intent)
+    }
+}
+
+/// Why work that was planned for the folder as it was cannot go on.
+pub fn replaced() -> Error {
+    Error::Paused("the folder was replaced by a copy; it resumes once running transfers end".into())
+}

@@ -1,0 +1,79 @@
+//! The folder's half of its age: a small file in the client's directory, which a copy takes along.
+
+use std::{
+    io::{self, ErrorKind, Read},
+    time::SystemTime,
+};
+
+use cranny_format::{decode, encode};
+use cranny_platform::{
+    directory::{Directory, Node},
+    files,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Tree, Trouble};
+
+const AGE_FILE: &str = "age";
+
+/// Stands for one state of a folder. One that has never been dated has all zeros.
+pub type Age = [u8; 16];
+
+/// What a folder says of itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Dating {
+    pub age: Age,
+    /// If the folder is a copy, when its original was last dated.
+    pub copied_from_ns: Option<i64>,
+}
+
+/// It has one size, so that it is rewritten in place: in one sector, and on a full disk too.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    age: Age,
+    written_ns: [u8; 8],
+    /// The inode and time of birth of the file that this was written to.
+    file: [[u8; 8]; 2],
+}
+
+impl Tree {
+    pub fn dating(&self) -> Result<Dating, Trouble> {
+        Ok(read(&self.client)?)
+    }
+
+    /// Gives the folder a new age, durably.
+    pub fn date(&self, age: Age) -> Result<(), Trouble> {
+        let (file, is_new) = match self.client.open_to_write(AGE_FILE) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                (self.client.create_private_file(AGE_FILE)?, true)
+            }
+            opened => (opened?, false),
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
+        let stored =
+            Stored { age, written_ns: now.to_le_bytes(), file: identify(Node::of(&file)?) };
+        files::overwrite(&file, &encode(&stored))?;
+        Ok(if is_new { self.client.flush() } else { Ok(()) }?)
+    }
+}
+
+fn read(client: &Directory) -> io::Result<Dating> {
+    let file = match client.open_file(AGE_FILE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Dating::default()),
+        opened => opened?,
+    };
+    let (found, mut bytes) = (identify(Node::of(&file)?), Vec::new());
+    file.take(512).read_to_end(&mut bytes)?;
+    // A crash may have come between making the file and writing it.
+    Ok(decode(&bytes).map_or_else(
+        |_| Dating::default(),
+        |Stored { age, written_ns, file }| Dating {
+            age,
+            copied_from_ns: (file != found).then_some(i64::from_le_bytes(written_ns)),
+        },
+    ))
+}
+
+fn identify(node: Node) -> [[u8; 8]; 2] {
+    [node.inode.to_le_bytes(), node.born_ns.to_le_bytes()]
+}
