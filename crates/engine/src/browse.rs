@@ -68,6 +68,12 @@ impl Space {
         Ok(first.is_some_and(|chunk| chunk.stored < chunk.size))
     }
 
+    /// How many bytes the chunks of a version take once compressed, or 0 if it is not kept.
+    pub fn compressed_size(&self, version: VersionRef) -> Result<u64> {
+        let row = self.version_row(version)?;
+        Ok(row.content().iter().flat_map(|it| &it.chunks).map(|it| u64::from(it.stored)).sum())
+    }
+
     /// Every kept version, grouped by document.
     pub fn revisions(&self) -> impl Iterator<Item = Result<Revision>> + use<> {
         self.generations(Table::Version.key(())).map(|row| row.map(|(_, revision)| revision))

@@ -33,7 +33,18 @@ impl Space {
     /// and [`Self::run`] or [`Self::refresh`] will publish it. If it did not, nothing has changed.
     pub async fn save(
         &self,
+        changes: Vec<Change>,
+        remember: impl FnOnce(&[Outcome]) -> Batch + Send,
+    ) -> Result<Vec<Outcome>> {
+        self.save_tied(changes, &[], remember).await
+    }
+
+    /// [`Self::save`] with `knots`: the positions of changes that are saved together or not at all.
+    /// If one fails, the outcome of the others is [`Error::Waiting`].
+    pub async fn save_tied(
+        &self,
         mut changes: Vec<Change>,
+        knots: &[Vec<usize>],
         remember: impl FnOnce(&[Outcome]) -> Batch + Send,
     ) -> Result<Vec<Outcome>> {
         if self.with(|state| state.role(self.me)) < Role::Writer && self.is_caught_up() {
@@ -69,9 +80,9 @@ impl Space {
 
         let uploaded = !stored.uploads.is_empty();
         let mut facts: Vec<_> = stored.uploads.into_iter().map(Fact::Upload).collect();
-        let (mut contents, mut outcomes) = (stored.contents.into_iter(), Vec::new());
+        let (mut contents, mut ready) = (stored.contents.into_iter(), Vec::new());
         for (change, plan) in changes.into_iter().zip(plans) {
-            outcomes.push(plan.and_then(|plan| {
+            ready.push(plan.and_then(|plan| {
                 let node = match change.target {
                     Target::File { path, attributes, .. } => {
                         let content = contents.next().expect("each planned file was stored")?;
@@ -80,9 +91,18 @@ impl Space {
                     Target::Folder(path) => Some(Node { path, body: Body::Folder }),
                     Target::Deleted => None,
                 };
-                Ok(plan.write(self.me, node, &mut facts, &mut rng))
+                Ok((plan, node))
             }));
         }
+        for knot in knots {
+            if knot.iter().any(|at| ready[*at].is_err()) {
+                for at in knot.iter().filter(|at| ready[**at].is_ok()).collect::<Vec<_>>() {
+                    ready[*at] = Err(Error::Waiting("a change that it depends on has failed"));
+                }
+            }
+        }
+        let mut write = |(plan, node): (Plan, _)| plan.write(self.me, node, &mut facts, &mut rng);
+        let outcomes: Vec<_> = ready.into_iter().map(|one| one.map(&mut write)).collect();
         if facts.is_empty() {
             self.db.write(remember(&outcomes), true)?;
             return Ok(outcomes);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Result, SkipReason, age,
+    Error, Result, SkipReason, age,
     disk::{Local, Stamp, Tree},
     examine::Examiner,
     folder::Shared,
@@ -79,7 +79,11 @@ pub struct Likeness {
 /// The record that a file with this hash deserves, if it is a copy of one of these.
 pub fn recognise(all: &[Likeness], hash: Hash, stamp: Stamp, trusted: bool) -> Option<Record> {
     let equal = all.iter().filter(|one| one.file.is_some_and(|file| file.hash == hash));
-    let Likeness { version, file, mine, .. } = *equal.max_by_key(|one| one.live)?;
+    let closeness = |one: &&Likeness| {
+        let kept = one.file.map(|file| file.attributes).unwrap_or_default();
+        (kept.mode == stamp.mode, kept.modified_ns == stamp.modified_ns, one.live)
+    };
+    let Likeness { version, file, mine, .. } = *equal.max_by_key(closeness)?;
     let file = file.map(|info| LocalCopy { info, stamp, trusted });
     Some(Record { version, twins: Vec::new(), conflict_of: None, mine, file })
 }
@@ -116,7 +120,11 @@ pub fn begin(space: &Space, tree: &Tree, grounds: Grounds, keeps_edits: bool) ->
         }
         _ => doubted.push(path),
     })?;
-    index.adopt(tree.dating().unwrap_or_default().age, grounds, &doubted)
+    // The age that it has may be that of other copies too, which the kept records do not describe.
+    let age = age::draw(tree.dating().unwrap_or_default().age);
+    let grounds = index.adopting()?.filter(|it| *it == Grounds::Copied).unwrap_or(grounds);
+    index.adopt(age, grounds, &doubted)?;
+    tree.date(age).map_err(|trouble| Error::Paused(format!("the folder cannot be used: {trouble}")))
 }
 
 impl Shared {
@@ -221,11 +229,17 @@ impl Examiner<'_> {
                         (Local::File(stamp), Some(file)) => is_like(path, file, &stamp),
                         (local, file) => file.is_none() && local == Local::Folder { empty: true },
                     };
+                    let Revision { version, file, live, .. } = *one;
+                    let like =
+                        Likeness { version, file, mine: one.author == self.shared.device, live };
                     if is_there {
-                        let Revision { version, file, live, .. } = *one;
-                        let mine = one.author == self.shared.device;
-                        let like = Likeness { version, file, mine, live };
                         found.paths.entry(path.clone()).or_default().push(like);
+                    } else if grounds != Grounds::Unseen
+                        && let Some(above) = self.tree.nearest_folder(path)
+                        && self.tree.look(&above) == (Local::Folder { empty: true })
+                    {
+                        // A job that the index knows nothing of may have made it, or emptied it.
+                        found.paths.insert(above, vec![Likeness { file: None, ..like }]);
                     }
                 }
             }

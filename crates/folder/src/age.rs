@@ -10,9 +10,16 @@
 //!
 //! While the age changes the index accepts the old and the new, so that a kill parts nothing.
 
+use std::time::SystemTime;
+
 use cranny_format::{DocPath, encode};
 
-use crate::{Error, Result, disk::Tree, folder::Shared, index::Edit};
+use crate::{
+    Error, Result,
+    disk::{Age, Tree},
+    folder::Shared,
+    index::Edit,
+};
 
 impl Shared {
     /// Whether a difference between this folder and the index is the user's change.
@@ -29,9 +36,7 @@ impl Shared {
         if !self.index.ages()?.contains(&old) {
             return Err(replaced());
         }
-        // No other run draws this one, though it may start from a copy with the same age.
-        let drawn = blake3::hash(&encode(&(old, self.run, self.runtime.wall())));
-        let new = std::array::from_fn(|at| drawn.as_bytes()[at]);
+        let new = draw(old);
         self.index.set_ages(&[old, new], true)?;
         tree.date(new).map_err(|trouble| self.disk_error(trouble))?;
         self.index.set_ages(&[new], false)
@@ -52,6 +57,13 @@ impl Shared {
         }
         self.index.commit(edits, intent)
     }
+}
+
+/// An age to follow `old`. No other run draws it, though it may start from a copy of the same age.
+pub fn draw(old: Age) -> Age {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let drawn = blake3::hash(&encode(&(old, now, std::process::id())));
+    std::array::from_fn(|at| drawn.as_bytes()[at])
 }
 
 /// Why work that was planned for the folder as it was cannot go on.

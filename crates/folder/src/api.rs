@@ -54,8 +54,12 @@ impl FolderStatus {
 
     /// Whether something stays as it is until the user acts.
     pub fn needs_attention(&self) -> bool {
-        let passes =
-            |reason| matches!(reason, WaitReason::Open | WaitReason::Merge | WaitReason::Lender);
+        let passes = |reason| {
+            matches!(
+                reason,
+                WaitReason::Open | WaitReason::Merge | WaitReason::Lender | WaitReason::Replacement
+            )
+        };
         self.skips_documents() || self.waiting.iter().any(|one| !passes(one.reason))
     }
 
@@ -146,6 +150,8 @@ pub enum WaitReason {
     OverwriteBrake,
     #[error("it is in the vault, and waits for a lender to come online")]
     Lender,
+    #[error("it is removed once what replaces it has arrived")]
+    Replacement,
 }
 
 impl WaitReason {

@@ -126,7 +126,7 @@ impl Examiner<'_> {
                 deserved = deserved
                     .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted));
             }
-            facts.remnant = match remnant::judge(&facts, &stamp) {
+            facts.remnant = match remnant::judge(&facts, &stamp, self.shared.run) {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
                 verdict => verdict == Verdict::Remnant,
             };
@@ -141,7 +141,8 @@ impl Examiner<'_> {
             facts.entry = None;
         }
         let mut step = plan(&facts);
-        if let Some(record) = deserved.filter(|_| step != Step::Adopt) {
+        let is_shown = |it: &Record| facts.entry.as_ref().is_some_and(|one| it.is_shown_by(one));
+        if let Some(record) = deserved.filter(|it| step != Step::Adopt || !is_shown(it)) {
             step = Step::Recognise(record.into());
         } else if let (Step::Save, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
             && self.may_be_outdated(path, &stamp)
@@ -154,6 +155,12 @@ impl Examiner<'_> {
         if step.displaces() && facts.stamp().is_some() && self.tree.is_being_written(path) {
             step = Step::Wait(WaitReason::Open);
         }
+        if step == Step::Fetch && self.is_kept_open_elsewhere(&facts)? {
+            step = Step::Wait(WaitReason::Open);
+        }
+        if step == Step::Save && facts.stamp().is_none() && self.is_emptied_by_job(path) {
+            step = Step::Rest;
+        }
         let others = copies.into_iter().chain(held_copies);
         let mut related: Vec<_> = others.map(|path| (path, false)).collect();
         let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
@@ -164,6 +171,22 @@ impl Examiner<'_> {
         let (path, database) = (path.clone(), database.map(|database| database.main));
         let case = Case { path, facts, step, trusted, has_rivals, database, related };
         Ok(Finding::Case(Box::new(case)))
+    }
+
+    /// Whether a conflict copy's version cannot leave its own path yet. If it showed under both
+    /// names, deleting either would delete both.
+    fn is_kept_open_elsewhere(&self, facts: &Facts) -> Result<bool> {
+        let copy = facts.entry.as_ref().and_then(|it| Some((it, it.conflict_of.as_ref()?)));
+        let Some((entry, origin)) = copy else { return Ok(false) };
+        let is_there = self.shared.index.record(origin)?.is_some_and(|it| it.is_shown_by(entry));
+        Ok(is_there && self.tree.is_being_written(origin))
+    }
+
+    /// Whether a folder was seen empty only because a job is filling or removing it.
+    fn is_emptied_by_job(&self, folder: &DocPath) -> bool {
+        // In this order, or the job could end between the two.
+        self.shared.state.lock().unsettled_folders.values().any(|all| all.contains(folder))
+            || self.tree.look(folder) != (Local::Folder { empty: true })
     }
 
     /// A device that holds one side of a conflict wants the others too.

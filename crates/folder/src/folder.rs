@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     pub wake: Notify,
     pub meter: Meter,
     pub next_intent: AtomicU64,
-    /// Tells this opening of the folder from earlier ones.
+    /// When the folder was opened, in nanoseconds. It tells this opening from earlier ones.
     pub run: u128,
     /// Held while the age is read or changed.
     pub aging: Mutex<()>,

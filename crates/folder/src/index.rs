@@ -14,7 +14,8 @@ use crate::{
     Item, Result, Selection, SkipReason,
     adoption::Grounds,
     backup::Sighted,
-    disk::{Age, Stamp},
+    brake::Brake,
+    disk::{Age, Stamp, Witness},
 };
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
@@ -30,6 +31,8 @@ const SIGHTED: u8 = 0x88;
 const AGES: u8 = 0x89;
 const SHELVED: u8 = 0x8a;
 const RULES: u8 = 0x8b;
+const BRAKES: u8 = 0x8c;
+const WITNESSES: u8 = 0x8d;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -165,20 +168,29 @@ impl Index {
     /// disk](crate::age).
     pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let mut batch = Self::batch(edits);
-        batch.extend(intent.map(|intent| (key(INTENTS, intent.to_be_bytes()), None)));
+        for table in [INTENTS, WITNESSES] {
+            batch.extend(intent.map(|intent| (key(table, intent.to_be_bytes()), None)));
+        }
         if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
     }
 
     /// Notes edits before the files are touched, so that a crash between the two is not taken for
     /// the user's work. It becomes durable with the change of age that has to follow.
-    pub fn intend(&self, intent: u64, edits: &[Edit]) -> Result<()> {
-        let batch = [(key(INTENTS, intent.to_be_bytes()), Some(encode(edits)))];
+    pub fn intend(&self, intent: u64, edits: &[Edit], witness: Option<&Witness>) -> Result<()> {
+        let batch = [
+            (key(INTENTS, intent.to_be_bytes()), Some(encode(edits))),
+            (key(WITNESSES, intent.to_be_bytes()), witness.map(encode)),
+        ];
         Ok(self.0.write(batch.into(), false)?)
     }
 
     /// The edits noted under an intent.
     pub fn intended(&self, intent: u64) -> Result<Vec<Edit>> {
         Ok(self.get(&key(INTENTS, intent.to_be_bytes()))?.unwrap_or_default())
+    }
+
+    pub fn witness(&self, intent: u64) -> Result<Option<Witness>> {
+        self.get(&key(WITNESSES, intent.to_be_bytes()))
     }
 
     /// The intents that were never ended.
@@ -237,7 +249,7 @@ impl Index {
     pub fn adopt(&self, age: Age, grounds: Grounds, dropped: &[DocPath]) -> Result<()> {
         let mut batch =
             Batch::from_iter(dropped.iter().map(|it| (key(RECORDS, it.as_str()), None)));
-        for table in [INTENTS, SIGHTED] {
+        for table in [INTENTS, WITNESSES, SIGHTED] {
             self.scan(&[table], |(key, _)| {
                 batch.insert(key, None);
                 Ok(())
@@ -265,6 +277,15 @@ impl Index {
     /// It becomes durable with the edit that drops the record.
     pub fn shelve(&self, path: &DocPath, record: &Record) -> Result<()> {
         Ok(self.0.write([(key(SHELVED, path.as_str()), Some(encode(record)))].into(), false)?)
+    }
+
+    /// The brakes on deletion and on overwriting.
+    pub fn brakes(&self) -> Result<[Brake; 2]> {
+        Ok(self.get(&[BRAKES])?.unwrap_or_default())
+    }
+
+    pub fn set_brakes(&self, brakes: &[Brake; 2]) -> Result<()> {
+        Ok(self.0.write([(vec![BRAKES], Some(encode(brakes)))].into(), true)?)
     }
 
     /// Stands for the ignore rules of the last survey.

@@ -207,40 +207,6 @@ impl Meter {
     }
 }
 
-/// Like [`group`], except that the items which are `bound` stay in one group, whatever their size.
-pub fn group_binding<T>(
-    items: Vec<T>,
-    size: impl Fn(&T) -> u64,
-    is_bound: impl Fn(&T) -> bool,
-) -> Vec<(Vec<T>, u64)> {
-    let (bound, free): (Vec<_>, _) = items.into_iter().partition(is_bound);
-    let bytes = bound.iter().map(&size).sum();
-    let mut groups = group(free, size);
-    groups.extend((!bound.is_empty()).then_some((bound, bytes)));
-    groups
-}
-
-/// Groups work for jobs, with each group's bytes. Small files stay apart from large ones.
-pub fn group<T>(items: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
-    let (small, large): (Vec<_>, _) =
-        items.into_iter().partition(|item| size(item) <= SMALL_FILE_BYTES_MAX);
-    let mut groups: Vec<(Vec<T>, u64)> = Vec::new();
-    for items in [small, large] {
-        let first = groups.len();
-        for item in items {
-            let bytes = size(&item);
-            match groups[first..].last_mut().filter(|(_, total)| total + bytes <= JOB_BYTES_MAX) {
-                Some((group, total)) => {
-                    group.push(item);
-                    *total += bytes;
-                }
-                None => groups.push((vec![item], bytes)),
-            }
-        }
-    }
-    groups
-}
-
 async fn hash(
     shared: &Shared,
     tree: Arc<Tree>,

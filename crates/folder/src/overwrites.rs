@@ -12,9 +12,10 @@ use cranny_format::DocPath;
 
 use crate::{
     Event, Folder, Result, WaitReason,
+    brake::Brake,
     disk::Stamp,
     examine::{Case, Examiner},
-    limits::BRAKE_FILES_MAX,
+    noise::{self, SAMPLE_BYTES},
     plan::Step,
     state::State,
 };
@@ -22,39 +23,27 @@ use crate::{
 /// How far back this brake counts. Encrypting a file takes longer than deleting it.
 const WINDOW: Duration = Duration::from_secs(60);
 
-/// How much of a file is judged, and the least that can be.
-const SAMPLE_BYTES: u64 = 4096;
-const SAMPLE_BYTES_MIN: usize = 16;
-
 /// Text shorter than this may not compress, so that says nothing about it.
 const COMPRESSIBLE_BYTES_MIN: u64 = 256;
-
-/// Formats that look like noise but for their first bytes: their extensions, and marks with offsets.
-const PACKED_FORMATS: [(&str, usize, &[u8]); 10] = [
-    ("docx xlsx pptx odt ods odp epub pages numbers zip", 0, b"PK"),
-    ("jpg jpeg", 0, b"\xff\xd8\xff"),
-    ("png", 0, b"\x89PNG"),
-    ("gif", 0, b"GIF8"),
-    ("pdf", 0, b"%PDF"),
-    ("mp4 m4a mov heic", 4, b"ftyp"),
-    ("wav webp avi", 0, b"RIFF"),
-    ("flac", 0, b"fLaC"),
-    ("ogg opus", 0, b"OggS"),
-    ("gz tgz", 0, b"\x1f\x8b"),
-];
 
 /// The files that were lately destroyed in place.
 #[derive(Default)]
 pub struct Overwrites {
-    /// When each passed the brake.
-    recent: HashMap<DocPath, Duration>,
-    /// The held files, as they were when held. They are those that wait for this brake.
-    held: HashMap<DocPath, Stamp>,
+    /// It holds a file until that is saved or replaced, so that a kill forgets no more than a decision.
+    pub brake: Brake,
+    /// The held files, as they were when last judged.
+    judged: HashMap<DocPath, Stamp>,
     confirmed: HashSet<(DocPath, Stamp)>,
     undone: HashSet<(DocPath, Stamp)>,
 }
 
 impl Overwrites {
+    /// Forgets a file that is sound, saved or gone.
+    pub fn release(&mut self, path: &DocPath) {
+        self.brake.held.remove(path);
+        self.judged.remove(path);
+    }
+
     /// Whether the user has given up these bytes.
     pub fn is_undone(&self, path: &DocPath, stamp: Stamp) -> bool {
         !self.undone.is_empty() && self.undone.contains(&(path.clone(), stamp))
@@ -63,26 +52,25 @@ impl Overwrites {
 
 impl State {
     /// Says whether these files have to wait. Unless `acting`, it counts none as having passed.
-    fn brake(&mut self, suspects: &[(DocPath, Stamp)], acting: bool, now: Duration) -> bool {
-        let Overwrites { recent, held, .. } = &mut self.overwrites;
-        recent.retain(|_, passed| *passed + WINDOW > now);
-        held.retain(|path, _| self.waiting.get(path) == Some(&WaitReason::OverwriteBrake));
-        let fresh = suspects.iter().filter(|(path, _)| !recent.contains_key(path)).count();
-        let (was_on, is_due) = (!held.is_empty(), fresh + recent.len() > BRAKE_FILES_MAX);
-        if was_on || is_due {
-            held.extend(suspects.iter().cloned());
+    fn brake(&mut self, suspects: &[(DocPath, Stamp)], acting: bool, wall: Duration) -> bool {
+        let Overwrites { brake, judged, .. } = &mut self.overwrites;
+        let paths = suspects.iter().map(|(path, _)| path);
+        let (was_on, stops) = (!judged.is_empty(), brake.stops(paths.clone(), WINDOW, wall));
+        if stops {
+            brake.held.extend(paths.cloned());
+            judged.extend(suspects.iter().cloned());
         } else if acting {
-            recent.extend(suspects.iter().map(|(path, _)| (path.clone(), now)));
+            brake.pass(paths, wall);
         }
-        if is_due && !was_on {
+        if stops && !was_on {
             self.emit(Event::OverwritesHeld);
         }
-        was_on || is_due
+        stops
     }
 
     fn take_held_overwrites(&mut self) -> HashSet<(DocPath, Stamp)> {
-        self.overwrites.recent.clear();
-        let held = std::mem::take(&mut self.overwrites.held).into_iter();
+        self.overwrites.brake.reset();
+        let held = std::mem::take(&mut self.overwrites.judged).into_iter();
         let is_held = |path: &_| self.waiting.get(path) == Some(&WaitReason::OverwriteBrake);
         let held: HashSet<_> = held.filter(|(path, _)| is_held(path)).collect();
         self.queue.mark(held.iter().map(|(path, _)| path.clone()));
@@ -103,9 +91,11 @@ impl Examiner<'_> {
                     positions.push(at);
                     suspects.push(suspect);
                 }
+            } else {
+                self.shared.state.lock().overwrites.release(&case.path);
             }
         }
-        let now = self.shared.runtime.now();
+        let now = self.shared.runtime.wall();
         if !suspects.is_empty() && self.shared.state.lock().brake(&suspects, self.acting, now) {
             positions
                 .into_iter()
@@ -128,10 +118,16 @@ impl Examiner<'_> {
         if copy.info.size == 0 || is_same || stamp.size == 0 {
             return Ok(copy.info.size > 0 && !is_same);
         }
-        Ok(is_noise(&self.tree.head(&new.path, &stamp, SAMPLE_BYTES))
-            && (copy.info.size < COMPRESSIBLE_BYTES_MIN
-                || has_packed_format(&old.path)
-                || self.shared.space.starts_compressed(record.version)?))
+        let head = self.tree.head(&new.path, &stamp, SAMPLE_BYTES);
+        if noise::is_noise(&head) {
+            return Ok(copy.info.size < COMPRESSIBLE_BYTES_MIN
+                || noise::has_packed_format(&old.path)
+                || self.shared.space.starts_compressed(record.version)?);
+        }
+        let samples = self.tree.samples(&new.path, &stamp, noise::places(stamp.size));
+        let old_share =
+            self.shared.space.compressed_size(record.version)? as f64 / copy.info.size as f64;
+        Ok(old_share > 0.0 && noise::has_turned(&head, &samples, stamp.size, old_share))
     }
 }
 
@@ -160,39 +156,5 @@ impl Folder {
             count
         };
         self.settle().await.map(|()| count)
-    }
-}
-
-fn has_packed_format(path: &DocPath) -> bool {
-    let extension = path.file_name().rsplit_once('.').map(|(_, it)| it.to_lowercase());
-    let mut known = PACKED_FORMATS.iter().flat_map(|(extensions, ..)| extensions.split(' '));
-    extension.is_some_and(|extension| known.any(|it| it == extension))
-}
-
-/// Whether these first bytes of a file are neither text nor a known format, and as varied as chance.
-fn is_noise(head: &[u8]) -> bool {
-    let is_text = str::from_utf8(head).map_or_else(|cut| cut.error_len().is_none(), |_| true);
-    let is_marked = |(_, at, mark): &(_, usize, &[u8])| head[*at..].starts_with(mark);
-    if head.len() < SAMPLE_BYTES_MIN || is_text || PACKED_FORMATS.iter().any(is_marked) {
-        return false;
-    }
-    let mut counts = [0usize; 256];
-    head.iter().for_each(|byte| counts[usize::from(*byte)] += 1);
-    // By chance, one pair of positions in 256 holds equal bytes. In text it is one in 15.
-    let equal_pairs: usize = counts.iter().map(|count| count * count.saturating_sub(1)).sum();
-    equal_pairs <= head.len() * (head.len() - 1) / 128 + head.len() / 4
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::tests::noise;
-
-    #[test]
-    fn noise_is_told_from_text_in_any_encoding_and_from_packed_formats() {
-        assert!([64, 500, 4096].into_iter().all(|size| is_noise(&noise(1, size))));
-        let latin = b"le t\xe9moin a parl\xe9 hier soir, pr\xe8s de la gare. ".repeat(4);
-        let jpeg = [&b"\xff\xd8\xff"[..], &noise(1, 4000)].concat();
-        assert!(![&latin[..], &jpeg, "\u{8a9e}".repeat(50).as_bytes()].into_iter().any(is_noise));
     }
 }

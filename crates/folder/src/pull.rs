@@ -1,51 +1,53 @@
 //! Making the disk show what the space shows.
-//!
-//! The order survives a power loss at any point: downloads are made durable in the staging
-//! directory, the index notes what is about to happen, names change and are made durable, and only
-//! then does the index say that it happened.
+//! This half fetches, and [`crate::placing`] changes the folder.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    collections::{HashMap, HashSet},
+    sync::Arc,
 };
 
 use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
-use cranny_format::DocPath;
+use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Error, Event, Folder, Result, SkipReason, WaitReason,
-    disk::{Displaced, FileSource, Local, Staged, Stamp, Tree, Trouble},
+    Error, Folder, Result, SkipReason, WaitReason,
+    disk::{FileSource, Staged, Stamp, Tree, Trouble},
     examine::{Case, ancestors},
     folder::Shared,
-    index::{Edit, Record},
     job::{Meter, Report},
+    knots,
     limits::SINGLE_FLUSHES_MAX,
     loans::Loan,
+    placing,
     plan::Step,
     vetting::{self, SETTINGS_BYTES_MAX},
-    workers::{map_all, offload},
+    workers::offload,
 };
 
+const PARTNER_MISSING: &str = "another file that changes places with it could not be fetched";
 const PART_MISSING: &str = "another file of the same database could not be fetched";
 
 /// A path to fetch, retouch, clear or set aside.
 pub struct Incoming {
     pub case: Box<Case>,
-    /// A file with the same bytes that is to be removed, and can be moved here instead.
+    /// A file that is removed for it: an earlier version of its document, or one with the same bytes.
     pub moved_from: Option<Box<Case>>,
+    /// Whether that very file is moved here, so that nothing is fetched.
+    pub is_reused: bool,
     /// A local file that may hold some of the bytes.
     pub similar: Option<(DocPath, Stamp, VersionRef)>,
     pub loan: Arc<Loan>,
 }
 
 impl Incoming {
-    pub fn new(
+    fn new(
         case: Box<Case>,
         moved_from: Option<Box<Case>>,
+        is_reused: bool,
         similar: Option<(DocPath, Stamp, VersionRef)>,
     ) -> Self {
         let loan = Loan::of(moved_from.as_deref().into_iter().chain([&*case]));
-        Self { case, moved_from, similar, loan }
+        Self { case, moved_from, is_reused, similar, loan }
     }
 
     /// The paths that it changes.
@@ -65,33 +67,154 @@ impl Incoming {
 
     /// The version that it brings to its path.
     fn brings(&self) -> Option<VersionRef> {
-        self.download().map(|entry| entry.version)
+        let entry = self.case.facts.entry.as_ref().filter(|_| self.case.step == Step::Fetch);
+        entry.map(|entry| entry.version)
     }
 
     /// The version that has to leave its path for that.
     fn displaces(&self) -> Option<VersionRef> {
-        self.download().and(self.case.facts.record.as_ref()).map(|record| record.version)
+        self.brings().and(self.case.facts.record.as_ref()).map(|record| record.version)
     }
 
     fn download(&self) -> Option<&Entry> {
-        let needed = self.case.step == Step::Fetch && self.moved_from.is_none();
+        let needed = self.case.step == Step::Fetch && !self.is_reused;
         self.case.facts.entry.as_ref().filter(|entry| needed && entry.file.is_some())
     }
 
+    /// Reports that it was not made. The file that it would have removed waits for it.
+    pub fn fail(&self, shared: &Shared, trouble: Trouble, report: &mut Report) {
+        report.troubles.push((self.case.path.clone(), trouble));
+        if let Some((from, record)) =
+            self.moved_from.as_ref().and_then(|it| Some((&it.path, it.facts.record.as_ref()?)))
+        {
+            let doc = self.brings().unwrap_or(record.version).doc;
+            shared.state.lock().arrivals.postpone(from.clone(), doc, false);
+            report.troubles.push((from.clone(), WaitReason::Replacement.into()));
+        }
+    }
+
     /// The case whose local copy goes away.
-    fn removal(&self) -> Option<&Case> {
+    pub fn removal(&self) -> Option<&Case> {
         let removes = matches!(self.case.step, Step::Remove | Step::Evict);
         if removes { Some(&self.case) } else { self.moved_from.as_deref() }
     }
 }
 
-/// The paths between which a version passes, as when it becomes a conflict copy. They change in one
-/// job or not at all: of a version that showed under both names, deleting either would delete both.
-pub fn handovers(all: &[Incoming]) -> HashSet<DocPath> {
-    let leaving: HashMap<_, _> =
-        all.iter().filter_map(|one| Some((one.displaces()?, &one.case.path))).collect();
-    let pairs = all.iter().filter_map(|one| Some([leaving.get(&one.brings()?)?, &one.case.path]));
-    pairs.flatten().cloned().collect()
+/// Pairs each fetch with the removal that depends on it, and finds local bytes for it.
+#[allow(clippy::vec_box)]
+pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
+    let local = |case: &Case| {
+        let record = case.facts.record.as_ref().filter(|_| !case.facts.remnant)?;
+        Some((record.file?.info.hash, (case.path.clone(), case.facts.stamp()?, record.version)))
+    };
+    let (removals, others): (Vec<_>, Vec<_>) =
+        cases.into_iter().partition(|case| case.step == Step::Remove && local(case).is_some());
+    let replaced: HashMap<_, _> = others.iter().filter_map(|case| local(case)).collect();
+    let (mut by_doc, mut by_hash) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+    for (at, (hash, (.., version))) in removals.iter().filter_map(|case| local(case)).enumerate() {
+        by_doc.entry(version.doc).or_default().push(at);
+        by_hash.entry(hash).or_default().push(at);
+    }
+    let wanted = |case: &Case| {
+        let entry = case.facts.entry.as_ref().filter(|_| case.step == Step::Fetch)?;
+        Some((entry.version.doc, entry.file?))
+    };
+    let mut spare = Vec::from_iter(removals.into_iter().map(Some));
+    let mut take = |among: Option<&mut Vec<usize>>| {
+        let among = among?;
+        std::iter::from_fn(|| among.pop()).find_map(|at| spare[at].take())
+    };
+    // A document's own file comes first, whatever others have its bytes.
+    let own = Vec::from_iter(others.iter().map(|case| take(by_doc.get_mut(&wanted(case)?.0))));
+    let mut all = Vec::new();
+    for (case, own) in others.into_iter().zip(own) {
+        let file = wanted(&case).map(|(_, file)| file);
+        let moved_from = own.or_else(|| take(by_hash.get_mut(&file?.hash)));
+        let old = moved_from.as_deref().and_then(local);
+        let is_reused = file.zip(old.as_ref()).is_some_and(|(file, (hash, (from, stamp, _)))| {
+            // It keeps its permissions for a moment, so those must allow no more than the new ones.
+            let allowed = vetting::attributes(&case.path, file.attributes).mode | 0o600;
+            file.hash == *hash && stamp.mode & !allowed == 0 && vetting::may_move(from, &case.path)
+        });
+        let same = file.and_then(|file| replaced.get(&file.hash)).cloned();
+        let similar = same.or_else(|| old.or_else(|| local(&case)).map(|(_, old)| old));
+        all.push(Incoming::new(case, moved_from, is_reused, similar));
+    }
+    all.extend(spare.into_iter().flatten().map(|case| Incoming::new(case, None, false, None)));
+    all
+}
+
+/// Sorts out what has to change in one job: a database's files, the paths between which a document
+/// passes, and a file and a folder of which one is in the other's way.
+pub fn tie(all: Vec<Incoming>) -> Vec<Vec<Incoming>> {
+    let mut leaving = HashMap::<DocId, Vec<_>>::new();
+    for (version, one) in all.iter().filter_map(|one| Some((one.displaces()?, one))) {
+        leaving.entry(version.doc).or_default().push(one.case.path.clone());
+    }
+    let is_file = |case: &&Case| {
+        case.facts.stamp().is_some() || case.facts.entry.iter().any(|it| it.file.is_some())
+    };
+    let cases =
+        all.iter().flat_map(|one| one.moved_from.as_deref().into_iter().chain([&*one.case]));
+    let files: HashSet<_> = cases.filter(is_file).map(|case| case.path.clone()).collect();
+    knots::tie(all, |one| {
+        let above = one.paths().flat_map(|path| ancestors(&path)).filter(|it| files.contains(it));
+        let passed = one.brings().and_then(|version| leaving.get(&version.doc));
+        let passed = passed.into_iter().flatten().cloned();
+        one.paths().chain(above).chain(passed).chain(one.case.database.clone()).collect()
+    })
+}
+
+/// The changes that failed, and so keep others from being made.
+#[derive(Default)]
+struct Stuck {
+    /// The versions that stay at their paths. Of one that showed under two names, as when it becomes
+    /// a conflict copy, deleting either would delete both.
+    staying: HashMap<VersionRef, Failed>,
+    /// The documents that do not arrive, and so must not be replaced where they are.
+    missing: HashMap<DocId, Failed>,
+    /// The main files of the databases that would be incomplete.
+    databases: HashSet<DocPath>,
+}
+
+/// Why a change is not made.
+#[derive(Clone)]
+enum Failed {
+    Job(Error),
+    Path(Trouble),
+}
+
+impl Stuck {
+    fn add(&mut self, shared: &Shared, change: &Incoming, failed: Failed, report: &mut Report) {
+        self.staying.extend(change.displaces().map(|version| (version, failed.clone())));
+        self.missing.extend(change.brings().map(|version| (version.doc, failed.clone())));
+        self.databases.insert(database(&change.case));
+        match failed {
+            Failed::Job(error) => report.fail(change.paths(), error),
+            Failed::Path(trouble) => change.fail(shared, trouble, report),
+        }
+    }
+
+    /// Why a change that could be made by itself has to wait.
+    fn stops(&self, change: &Incoming) -> Option<Failed> {
+        let (brings, displaces) = (change.brings(), change.displaces());
+        // A newer version of the same document replaces it for good.
+        let passed = displaces
+            .filter(|old| brings.is_some_and(|new| new.doc != old.doc) || change.case.has_rivals);
+        let cause = brings.and_then(|version| self.staying.get(&version));
+        match cause.or_else(|| self.missing.get(&passed?.doc)) {
+            Some(Failed::Path(Trouble::Skip(_))) => {
+                Some(Failed::Path(SkipReason::Failed(PARTNER_MISSING.into()).into()))
+            }
+            Some(failed) => Some(failed.clone()),
+            None => (self.databases.contains(&database(&change.case)))
+                .then(|| Failed::Path(SkipReason::Failed(PART_MISSING.into()).into())),
+        }
+    }
+}
+
+fn database(case: &Case) -> DocPath {
+    case.database.clone().unwrap_or_else(|| case.path.clone())
 }
 
 /// Fetches and places files.
@@ -127,63 +250,47 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                 items.iter().map(|(one, _)| one).chain(downloads.iter().map(|(one, _)| one));
             changes.for_each(|change| state.loans.end(&change.loan));
         }
-        let (mut incomplete, mut staying) = (HashSet::new(), HashMap::new());
-        let database = |case: &Case| case.database.clone().unwrap_or_else(|| case.path.clone());
-        for ((change, staged), result) in downloads.into_iter().zip(results) {
-            let path = change.case.path.clone();
-            if result.is_err() || change.loan.is_recalled() {
-                incomplete.insert(database(&change.case));
-            }
-            match (result, staged.trouble()) {
-                _ if change.loan.is_recalled() => {}
-                (Ok(()), _) if !may_arrive(&shared, &tree, &change.case, &*staged) => {
-                    report.troubles.push((path, SkipReason::WouldRun.into()));
+        let mut stuck = Stuck::default();
+        for ((mut change, staged), result) in downloads.into_iter().zip(results) {
+            let failed = match (result, staged.trouble()) {
+                _ if change.loan.is_recalled() => {
+                    stuck.databases.insert(database(&change.case));
+                    continue;
                 }
-                (Ok(()), _) => items.push((change, Some(staged))),
-                (Err(_), Some(trouble)) => report.troubles.push((path, trouble)),
+                (Ok(()), _) if !may_arrive(&shared, &tree, &change.case, &*staged) => {
+                    report.troubles.push((change.case.path.clone(), SkipReason::WouldRun.into()));
+                    // It is not coming, so nothing waits for it.
+                    if let Some(case) = change.moved_from.take() {
+                        items.push((Incoming { case, ..change }, None));
+                    }
+                    continue;
+                }
+                (Ok(()), _) => {
+                    items.push((change, Some(staged)));
+                    continue;
+                }
+                (Err(_), Some(trouble)) => Failed::Path(trouble),
                 // This is no outage: saves, and files that need no lender, go on.
                 (Err(error), _) if error == Obstacle::NoLender.error() => {
-                    report.troubles.push((path, WaitReason::Lender.into()));
+                    Failed::Path(WaitReason::Lender.into())
                 }
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
-                    staying.extend(change.displaces().map(|version| (version, error.clone())));
-                    report.fail([path], error.into());
+                    Failed::Job(error.into())
                 }
-                (Err(cranny_engine::Error::Missing), _) => {
-                    report.troubles.push((path, SkipReason::Missing.into()));
-                }
-                (Err(error), _) => {
-                    report.troubles.push((path, SkipReason::Failed(error.to_string()).into()));
-                }
-            }
+                (Err(cranny_engine::Error::Missing), _) => Failed::Path(SkipReason::Missing.into()),
+                (Err(error), _) => Failed::Path(SkipReason::Failed(error.to_string()).into()),
+            };
+            stuck.add(&shared, &change, failed, &mut report);
         }
         items.retain(|(change, _)| !change.loan.is_recalled());
-        while let Some((at, error)) = items
-            .iter()
-            .enumerate()
-            .find_map(|(at, (one, _))| Some((at, staying.remove(&one.brings()?)?)))
-        {
-            let (change, _) = items.remove(at);
-            staying.extend(change.displaces().map(|version| (version, error.clone())));
-            incomplete.insert(database(&change.case));
-            report.fail(change.paths(), error.into());
+        let mut count = usize::MAX;
+        while std::mem::replace(&mut count, items.len()) != count {
+            items.retain(|(change, _)| {
+                let failed = stuck.stops(change);
+                failed.map(|failed| stuck.add(&shared, change, failed, &mut report)).is_none()
+            });
         }
-        for (change, _) in
-            items.extract_if(.., |(one, _)| incomplete.contains(&database(&one.case)))
-        {
-            let trouble = Trouble::Skip(SkipReason::Failed(PART_MISSING.into()));
-            report.troubles.extend(change.paths().map(|path| (path, trouble.clone())));
-        }
-        let paths: Vec<_> = items.iter().flat_map(|(change, _)| change.paths()).collect();
-        let mut placing =
-            Placing { shared: &shared, tree: &tree, flush_singly, report, gone: vec![] };
-        if let Err(error) = placing.apply(items) {
-            let report = &mut placing.report;
-            (report.edits, report.events, report.settled) = Default::default();
-            report.fail(paths, error);
-        }
-        let Placing { mut report, gone, .. } = placing;
-        report.displaced = (!gone.is_empty()).then_some((tree, gone));
+        placing::apply(&shared, &tree, items, flush_singly, &mut report);
         remember_failures(&shared, wanted, &report);
         Ok(report)
     })
@@ -227,20 +334,6 @@ fn remember_failures(shared: &Shared, wanted: Vec<(DocPath, Option<VersionRef>)>
     }
 }
 
-/// Ends an intent that its job could not, by looking at which of its changes reached the disk.
-pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
-    let mut edits = shared.index.intended(intent)?;
-    edits.retain(|edit| {
-        let holds = |record: &Record| match (tree.look(&edit.path), record.file) {
-            (Local::File(stamp), Some(copy)) => stamp.is_same_file(&copy.stamp),
-            (local, copy) => copy.is_none() && matches!(local, Local::Folder { .. }),
-        };
-        edit.new.as_ref().map_or_else(|| !edit.old.as_ref().is_some_and(holds), holds)
-    });
-    shared.record(tree, &edits, Some(intent))?;
-    Ok(edits)
-}
-
 impl Folder {
     /// Removes what has arrived of files that are deleted, or are here by now. It may block.
     pub fn discard_outdated_downloads(&self) -> Result<()> {
@@ -264,161 +357,6 @@ impl Shared {
         self.open_tree()?.discard_partials(is_wanted).map_err(|trouble| self.disk_error(trouble))
     }
 }
-
-/// The blocking half of a job.
-struct Placing<'a> {
-    shared: &'a Shared,
-    tree: &'a Arc<Tree>,
-    flush_singly: bool,
-    report: Report,
-    gone: Vec<Displaced>,
-}
-
-impl Placing<'_> {
-    fn apply(&mut self, mut items: Vec<(Incoming, Option<Arc<Staged>>)>) -> Result<()> {
-        let (shared, tree) = (self.shared, self.tree);
-        if items.is_empty() {
-            return Ok(());
-        }
-        if !self.flush_singly && items.iter().any(|(_, staged)| staged.is_some()) {
-            tree.flush_disk().map_err(|trouble| shared.disk_error(trouble))?;
-        }
-        tree.forget_writers();
-        let intent = shared.next_intent.fetch_add(1, Relaxed);
-        shared.index.intend(intent, &self.intentions(&items))?;
-        self.report.stranded = Some(intent);
-        shared.grow_older(tree)?;
-
-        // Removals come first, since a file may take the place of a folder or of another spelling.
-        items.retain_mut(|(change, staged)| self.remove(change, staged));
-        self.prune(&items);
-        items.retain(|(change, _)| !matches!(change.case.step, Step::Remove | Step::Evict));
-        let placed =
-            map_all(&items, |(change, staged)| self.place(&change.case, staged.as_deref()));
-        for ((change, _), placed) in items.iter().zip(placed) {
-            self.note_placed(change, placed);
-        }
-
-        shared.record(tree, &self.report.edits, Some(intent))?;
-        self.report.stranded = None;
-        Ok(())
-    }
-
-    fn intentions(&self, items: &[(Incoming, Option<Arc<Staged>>)]) -> Vec<Edit> {
-        let mut edits = Vec::new();
-        for (change, staged) in items {
-            edits.extend(change.removal().map(|case| case.edit(None)));
-            if change.case.step == Step::Fetch {
-                let moved = change.moved_from.as_ref().and_then(|case| case.facts.stamp());
-                let stamp = staged.as_ref().and_then(|staged| staged.stamp()).or(moved);
-                edits.push(change.case.edit(self.record(&change.case, stamp, false)));
-            }
-        }
-        edits
-    }
-
-    /// Takes away what a change removes, and says whether the change can go on.
-    fn remove(&mut self, change: &Incoming, staged: &mut Option<Arc<Staged>>) -> bool {
-        let Some(case) = change.removal() else { return true };
-        if let Some(stamp) = case.facts.stamp() {
-            let arriving = change.case.facts.entry.as_ref().and_then(|entry| entry.file);
-            match (self.tree.displace(&case.path, &stamp), arriving) {
-                (Ok(file), Some(arriving)) if change.moved_from.is_some() => {
-                    let attributes = vetting::attributes(&change.case.path, arriving.attributes);
-                    *staged = Some(Staged::reuse(self.tree.clone(), file, attributes).into());
-                }
-                (Ok(file), _) => self.gone.push(file),
-                (Err(trouble), _) => {
-                    self.report.troubles.push((case.path.clone(), trouble));
-                    self.report.again.extend(change.paths().filter(|path| *path != case.path));
-                    return false;
-                }
-            }
-        }
-        self.report.edits.push(case.edit(None));
-        self.report.events.push(Event::Removed(case.path.clone()));
-        self.report.settled.push(case.path.clone());
-        if case.step == Step::Remove && case.facts.entry.is_some() {
-            self.report.again.push(case.path.clone());
-        }
-        true
-    }
-
-    /// Removes the folders that this job emptied and that have no document to keep them.
-    fn prune(&self, items: &[(Incoming, Option<Arc<Staged>>)]) {
-        let (mut folders, mut removed, mut needed) =
-            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for case in items.iter().filter_map(|(change, _)| change.removal()) {
-            removed.extend(case.facts.stamp().is_none().then(|| case.path.clone()));
-            folders.extend(ancestors(&case.path));
-        }
-        folders.extend(removed.iter().cloned());
-        for (change, _) in items.iter().filter(|_| !folders.is_empty()) {
-            if change.case.step == Step::Fetch {
-                needed.extend(ancestors(&change.case.path));
-            }
-        }
-        let selection = self.shared.state.lock().selection.clone();
-        let is_kept = |folder: &DocPath| {
-            let shown = || self.shared.space.entry(folder).ok().flatten();
-            self.shared.index.record(folder).is_ok_and(|record| record.is_some())
-                || selection.contains(folder) && shown().is_some_and(|entry| entry.file.is_none())
-        };
-        for folder in folders.iter().rev().filter(|folder| !needed.contains(*folder)) {
-            if removed.contains(folder) || !is_kept(folder) {
-                self.tree.remove_folder(folder);
-            }
-        }
-    }
-
-    /// Changes one path, and returns its new record and the file that was pushed out.
-    fn place(&self, case: &Case, staged: Option<&Staged>) -> Result<Placed, Trouble> {
-        let (path, old) = (&case.path, case.facts.stamp());
-        let shown = case.facts.entry.as_ref().and_then(|entry| entry.file);
-        Ok(match (&case.step, staged, old.zip(shown)) {
-            (Step::SetAside, ..) => self.tree.set_aside(path).map(|()| (None, None))?,
-            (Step::Retouch, _, Some((old, shown))) => {
-                let attributes = vetting::attributes(path, shown.attributes);
-                let stamp = self.tree.retouch(path, &old, attributes)?;
-                // A write just before the new time was set would leave no trace in the stamp.
-                (self.record(case, Some(stamp), false), None)
-            }
-            (_, Some(staged), _) => {
-                let (stamp, displaced) = staged.place(path, old.as_ref())?;
-                let written = staged.stamp().unwrap_or_default();
-                let trusted = stamp.is_unwritten_since(&written);
-                (self.record(case, Some(if trusted { stamp } else { written }), trusted), displaced)
-            }
-            _ => self.tree.make_folder(path).map(|()| (self.record(case, None, true), None))?,
-        })
-    }
-
-    fn note_placed(&mut self, change: &Incoming, placed: Result<Placed, Trouble>) {
-        let (report, path) = (&mut self.report, change.case.path.clone());
-        let (record, displaced) = match placed {
-            Ok(placed) => placed,
-            Err(trouble) => return report.troubles.push((path, trouble)),
-        };
-        self.gone.extend(displaced);
-        if let Some(record) = &record {
-            let from = change.moved_from.as_ref().map(|case| case.path.clone());
-            report.events.push(Event::Fetched(record.item(&path, from)));
-            report.settled.push(path);
-        } else {
-            // Nobody may be watching, and the file that was set aside has to be listed.
-            self.shared.state.lock().surveys.insert(path.parent());
-            report.again.push(path);
-        }
-        report.edits.push(change.case.edit(record));
-    }
-
-    fn record(&self, case: &Case, stamp: Option<Stamp>, trusted: bool) -> Option<Record> {
-        let entry = case.facts.entry.as_ref()?;
-        Some(Record::of(entry, self.shared.device, stamp.unwrap_or_default(), trusted))
-    }
-}
-
-type Placed = (Option<Record>, Option<Displaced>);
 
 impl Shared {
     /// The error for a failure that concerns the whole folder.

@@ -12,6 +12,7 @@ use crate::{
     folder::Shared,
     index::{Edit, Index, LocalCopy, Record},
     job::Report,
+    knots,
     plan::Step,
     workers::offload,
 };
@@ -33,6 +34,11 @@ impl Outgoing {
     /// The paths that it changes.
     pub fn paths(&self) -> impl Iterator<Item = DocPath> {
         self.cases().map(|case| case.path.clone())
+    }
+
+    /// The paths whose changes have to be saved with it, or not at all.
+    pub fn ties(&self) -> Vec<DocPath> {
+        self.paths().chain(self.case.database.clone()).collect()
     }
 
     /// The bytes to read.
@@ -134,7 +140,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
         remembered = Some((outcomes.to_vec(), edits));
         batch
     };
-    let saved = shared.space.save(changes.collect(), remember).await;
+    let knots = knots::tie(Vec::from_iter(0..all.len()), |at| all[*at].ties());
+    let saved = shared.space.save_tied(changes.collect(), &knots, remember).await;
 
     let mut report = Report::default();
     let (outcomes, failure) = match (remembered, saved) {
@@ -160,8 +167,10 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             }
             Err(error) => {
                 let trouble = source.and_then(|source| source.trouble());
-                let trouble =
-                    trouble.unwrap_or_else(|| SkipReason::Failed(error.to_string()).into());
+                let trouble = trouble.unwrap_or_else(|| match error {
+                    cranny_engine::Error::Waiting(_) => Trouble::Changed,
+                    error => SkipReason::Failed(error.to_string()).into(),
+                });
                 report.troubles.push((change.case.path.clone(), trouble));
                 // The old path must not be deleted until the new one has been looked at again.
                 let from = change.moved_from.as_ref().map(|case| case.path.clone());

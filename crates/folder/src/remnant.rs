@@ -1,8 +1,7 @@
 //! Telling what a power cut left of a file from a user's edit. Nothing here does I/O.
 //!
-//! Downloads are flushed, but some disks only say so, and a user's own file may be uploaded before
-//! it reaches the disk. Such a file comes back empty, short or full of zeros. No write made it so,
-//! and therefore its time is not new.
+//! Files are flushed before they are recorded, but some disks only say so. Such a file comes back
+//! empty, short or full of zeros. No write made it so, and therefore its time is not new.
 
 use crate::{disk::Stamp, plan::Facts};
 
@@ -15,8 +14,11 @@ pub enum Verdict {
     IfBlank,
 }
 
-/// Judges a local file that is not as it was stamped.
-pub fn judge(facts: &Facts, now: &Stamp) -> Verdict {
+/// Judges a local file that is not as it was stamped. The power has not failed since `started_ns`.
+pub fn judge(facts: &Facts, now: &Stamp, started_ns: u128) -> Verdict {
+    if now.born_ns != 0 && u128::try_from(now.changed_ns).is_ok_and(|at| at > started_ns) {
+        return Verdict::Edited;
+    }
     let shown = facts.entry.as_ref().and_then(|entry| entry.file);
     let known = [facts.copy().map(|copy| copy.info), shown];
     if known.iter().flatten().any(|info| Some(info.hash) == facts.hash) {
@@ -39,7 +41,9 @@ fn since(synced: &Stamp, now: &Stamp) -> Verdict {
     // A disk that keeps no time of birth may number its files afresh at each mount.
     let is_real_disk = now.born_ns != 0;
     let has_same_time = now.modified_ns == synced.modified_ns;
-    let has_old_time = has_same_time || now.modified_ns < synced.changed_ns;
+    // A program that gives a file another old time, as `cp -p` does, leaves a new time of change.
+    let was_given_time = is_real_disk && now.changed_ns > synced.changed_ns;
+    let has_old_time = has_same_time || now.modified_ns < synced.changed_ns && !was_given_time;
     // After the clock is put back, an edit has an old time too, though never the very same.
     let is_untouched = is_real_disk && has_same_time && now.changed_ns <= synced.changed_ns;
     if !has_old_time || is_real_disk && !now.is_same_file(synced) || now.size > synced.size {
@@ -67,6 +71,7 @@ mod tests {
             (stamp(0, 10, 90), Verdict::IfBlank),
             (stamp(9, 10, 90), Verdict::IfBlank),
             (Stamp { inode: 2, born_ns: 0, ..stamp(4, 10, 10) }, Verdict::IfBlank),
+            (stamp(0, 5, 90), Verdict::Edited),
             (stamp(0, 50, 50), Verdict::Edited),
             (stamp(0, 90, 90), Verdict::Edited),
             (Stamp { inode: 2, ..stamp(0, 5, 90) }, Verdict::Edited),

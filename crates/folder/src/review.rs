@@ -18,9 +18,9 @@ use crate::{
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
+    intent,
     job::Report,
     limits::{GRACE, QUICK_SURVEY},
-    pull,
     state::State,
     survey::{Differences, Survey},
     tally,
@@ -43,16 +43,17 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
         state.returns += u64::from(moved);
         (state.paused.is_some() || moved, state.loaded, state.stranded.clone(), looks_again)
     };
-    if !loaded {
-        tree.discard_leftovers().map_err(|trouble| shared.disk_error(trouble))?;
-    }
     for intent in stranded {
-        let edits = pull::recover(shared, &tree, intent)?;
+        let edits = intent::recover(shared, &tree, intent)?;
         let mut state = shared.state.lock();
         state.stranded.retain(|other| *other != intent);
         if loaded {
             state.finish(Report { edits, ..Report::default() }, shared.runtime.now());
         }
+    }
+    // Only now: what lies in the staging directory shows how far those jobs had come.
+    if !loaded {
+        tree.discard_leftovers().map_err(|trouble| shared.disk_error(trouble))?;
     }
     if resumed || !loaded || scopes.contains(&None) {
         survey_all(shared, &tree, acting)?;
@@ -149,6 +150,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         }
     }
     shared.adopt_if_uncovered(&ignores)?;
+    let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
     recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();
     if loaded {
@@ -161,6 +163,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
     state.surveyed_at = shared.runtime.now();
     state.survey_time = state.surveyed_at - started;
     mark(&mut state, vec![(None, differences)], shared.runtime.now());
+    brakes.into_iter().for_each(|brakes| state.load_brakes(brakes));
     Ok(())
 }
 

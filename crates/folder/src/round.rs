@@ -15,15 +15,15 @@ use crate::{
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
-    job::{Job, Report, Work, group_binding},
+    job::{Job, Report, Work},
+    knots,
     limits::ROUND_PATHS_MAX,
     loans::Loan,
     plan::{Step, Wish},
     pull::{self, Incoming},
     push::Outgoing,
-    shuffles::guard_links,
-    vanished::Arrival,
-    vetting,
+    shuffles::{self, guard_links},
+    vanished::{Arrival, Gone},
 };
 
 /// A round in progress.
@@ -62,7 +62,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let done = cases.and_then(|cases| match acting {
         true => round.act(cases, is_last),
         false => {
-            round.count(cases);
+            round.count(cases, is_last);
             Ok(())
         }
     });
@@ -87,6 +87,9 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
         state.jobs.add(job, &shared.meter);
     }
     state.finish(report, shared.runtime.now());
+    drop(state);
+    // Nothing passes for this, and a full disk must not keep the changes from being counted.
+    let _ = shared.store_brakes();
 }
 
 // Cases are large, and move from list to list.
@@ -100,6 +103,10 @@ impl Round<'_> {
             let mut state = self.shared.state.lock();
             let partners = cases.iter().flat_map(|case| state.shuffles.partners(case));
             let mut related: Vec<_> = partners.map(|path| (path.clone(), false)).collect();
+            let fetches = cases.iter().filter(|case| case.step == Step::Fetch);
+            let docs = fetches.filter_map(|case| Some(case.facts.entry.as_ref()?.version.doc));
+            let leaving = docs.flat_map(|doc| state.arrivals.leaving(doc));
+            related.extend(leaving.map(|path| (path.clone(), false)));
             related.extend(cases.iter_mut().flat_map(|case| std::mem::take(&mut case.related)));
             for (path, wanted) in related {
                 if wanted && state.wishes.insert(path.clone(), Wish::Get).is_none() {
@@ -137,7 +144,7 @@ impl Round<'_> {
         Ok(cases)
     }
 
-    fn count(&mut self, cases: Vec<Box<Case>>) {
+    fn count(&mut self, cases: Vec<Box<Case>>, is_last: bool) {
         let (mut behind, has_cases) = (0, !cases.is_empty());
         for case in cases {
             match &case.step {
@@ -154,8 +161,15 @@ impl Round<'_> {
                 }
             }
         }
+        let state = &mut *self.shared.state.lock();
         if has_cases {
-            *self.shared.state.lock().only_looked.get_or_insert(0) += behind;
+            *state.only_looked.get_or_insert(0) += behind;
+        }
+        if is_last {
+            let held = state.vanished.held_files();
+            state.vanished.foresee(|stamp| state.shuffles.place_of(stamp).is_some());
+            let now_held = state.vanished.held_files();
+            self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));
         }
     }
 
@@ -174,6 +188,7 @@ impl Round<'_> {
             self.report.again.extend(cases.into_iter().map(|case| case.path));
             return Ok(());
         }
+        self.expect_arrivals(&cases);
         let (cases, shuffled) = self.untangle(cases);
         let (mut saves, mut pulls) = (Vec::new(), Vec::new());
         for case in cases {
@@ -222,41 +237,69 @@ impl Round<'_> {
                 !origin.is_some_and(|origin| state.vanished.wait_for(origin, &case.path))
             });
         }
-        let databases = saves.iter().chain(&pulls).filter_map(|case| case.database.clone());
-        let databases: HashSet<_> = databases.collect();
-        let is_bound = |case: &Case| case.database.is_some() || databases.contains(&case.path);
         let mut pushes = self.find_moves_and_deletions(saves, is_last)?;
         pushes.extend(shuffled);
         let linked =
             self.shared.space.links().into_iter().filter(|it| it.stage != LinkStage::Ended);
         guard_links(&mut pushes, &linked.map(|link| link.doc).collect());
-        let shared = pushes.iter().filter(|one| one.is_newcomer).map(|one| one.case.path.clone());
-        let shared: HashSet<_> = shared.collect();
-        let goes_with_others =
-            |one: &Outgoing| is_bound(&one.case) || one.paths().any(|path| shared.contains(&path));
-        for (changes, bytes) in group_binding(pushes, Outgoing::size, goes_with_others) {
+        let mut pushes = knots::tie(pushes, Outgoing::ties);
+        for later in pushes.iter_mut().flat_map(shuffles::shorten) {
+            self.report.again.extend(later.paths());
+        }
+        for (changes, bytes) in knots::pack(pushes, Outgoing::size) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
         let (pulls, merges) =
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
-        let pulls = pair_up(pulls);
+        let mut pulls = pull::pair_up(pulls);
+        self.postpone_removals(&mut pulls, is_last);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
-        let (lent, common): (Vec<_>, _) =
-            pulls.into_iter().partition(|one| !is_bound(&one.case) && one.needs_loan(self.shared));
-        let group = |pulls: Vec<_>| {
-            let handovers = pull::handovers(&pulls);
-            let is_bound =
-                |one: &Incoming| is_bound(&one.case) || handovers.contains(&one.case.path);
-            group_binding(pulls, Incoming::size, is_bound)
-        };
+        let needs_loan = |knot: &Vec<Incoming>| knot.iter().any(|one| one.needs_loan(self.shared));
+        let (lent, common): (Vec<_>, _) = pull::tie(pulls).into_iter().partition(needs_loan);
+        let group = |knots| knots::pack(knots, Incoming::size);
         for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             let loans = changes.iter().map(|change| change.loan.clone()).collect();
             self.hand_over(Work::Pull(changes), paths, loans, bytes);
         }
+        self.shared.store_brakes()?;
         self.shared.record(self.examiner.tree, &self.report.edits, None)
+    }
+
+    fn expect_arrivals(&self, cases: &[Box<Case>]) {
+        let arrivals = &mut self.shared.state.lock().arrivals;
+        for Case { path, facts, step, .. } in cases.iter().map(|case| &**case) {
+            let is_due = *step == Step::Fetch
+                || matches!(step, Step::Wait(reason) if !reason.is_unsaved()) && facts.has_news();
+            match facts.entry.as_ref().filter(|_| is_due) {
+                Some(entry) => arrivals.expect(path, entry.version.doc, facts.copy().is_none()),
+                None => arrivals.end(path),
+            }
+        }
+    }
+
+    /// Takes out the removals that depend on an arrival which they are not paired with.
+    fn postpone_removals(&mut self, pulls: &mut Vec<Incoming>, is_last: bool) {
+        let doc = |one: &Incoming| {
+            let Case { facts, step, .. } = &*one.case;
+            let is_removal = *step == Step::Remove && facts.wish.is_none();
+            facts.record.as_ref().filter(|_| is_removal).map(|record| record.version.doc)
+        };
+        if pulls.iter().all(|one| doc(one).is_none()) {
+            return;
+        }
+        let arrivals = &mut self.shared.state.lock().arrivals;
+        let holds_back = arrivals.holds_back(is_last);
+        let waits =
+            |one: &mut Incoming| doc(one).is_some_and(|doc| holds_back(&one.case.path, doc));
+        let waiting: Vec<_> = pulls.extract_if(.., waits).collect();
+        drop(holds_back);
+        for (one, doc) in waiting.iter().filter_map(|one| Some((one, doc(one)?))) {
+            arrivals.postpone(one.case.path.clone(), doc, !is_last);
+            self.report.troubles.push((one.case.path.clone(), WaitReason::Replacement.into()));
+        }
     }
 
     /// Takes out the cases of files that moved into one another's places.
@@ -302,7 +345,14 @@ impl Round<'_> {
         let stamp = case.facts.copy().map(|copy| copy.stamp);
         let braked = stamp.is_some() && !self.is_git_housekeeping(&case.path);
         let mut state = self.shared.state.lock();
-        state.vanished.add(&case.path, stamp, braked, self.shared.runtime.now());
+        if state.overwrites.brake.held.contains(&case.path) {
+            // Renaming or deleting what was destroyed is no way past the brake.
+            state.vanished.brake.held.insert(case.path.clone());
+        }
+        let origin = case.facts.record.as_ref().and_then(|record| record.conflict_of.clone());
+        let since = Some(self.shared.runtime.now());
+        state.vanished.add(&case.path, Gone { stamp, origin, since, braked });
+        state.waiting.remove(&case.path);
         state.skipped.remove(case.path.as_str());
         state.queue_change(case);
         if case.facts.has_news() {
@@ -350,7 +400,8 @@ impl Round<'_> {
         let mut gone: Vec<_> = moves.keys().cloned().collect();
         if is_last && state.vanished.has_ripe() {
             let held = state.vanished.held_files();
-            gone.extend(state.vanished.take_deletions(self.shared.runtime.now(), ROUND_PATHS_MAX));
+            let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
+            gone.extend(state.without_successors(due));
             let now_held = state.vanished.held_files();
             self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));
         }
@@ -393,34 +444,4 @@ impl Round<'_> {
         }
         self.jobs.push(Job { tree: self.examiner.tree.clone(), work, claimed, loans, bytes });
     }
-}
-
-/// Finds local bytes for each fetch: a file that would be removed, or else one that is replaced.
-#[allow(clippy::vec_box)]
-fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
-    let local = |case: &Case| {
-        let record = case.facts.record.as_ref().filter(|_| !case.facts.remnant)?;
-        Some((record.file?.info.hash, (case.path.clone(), case.facts.stamp()?, record.version)))
-    };
-    let (removals, others): (Vec<_>, Vec<_>) =
-        cases.into_iter().partition(|case| case.step == Step::Remove && local(case).is_some());
-    let replaced: HashMap<_, _> = others.iter().filter_map(|case| local(case)).collect();
-    let mut spare: HashMap<_, Vec<_>> = HashMap::new();
-    for case in removals {
-        spare.entry(local(&case).map(|(hash, _)| hash)).or_default().push(case);
-    }
-    let mut all = Vec::new();
-    for case in others {
-        let wanted = case.facts.entry.as_ref().and_then(|entry| entry.file);
-        let wanted = wanted.filter(|_| case.step == Step::Fetch).map(|file| file.hash);
-        let moved_from = spare
-            .get_mut(&wanted)
-            .and_then(|all| all.pop_if(|from| vetting::may_move(&from.path, &case.path)));
-        let same = wanted.and_then(|hash| replaced.get(&hash)).cloned();
-        let similar = same.or_else(|| local(&case).map(|(_, old)| old));
-        all.push(Incoming::new(case, moved_from, similar));
-    }
-    let removals = spare.into_values().flatten();
-    all.extend(removals.map(|case| Incoming::new(case, None, None)));
-    all
 }

@@ -12,7 +12,12 @@ use std::{
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    disk::FileId, examine::Case, index::Record, limits::GRACE, plan::Step, push::Outgoing,
+    disk::{FileId, Stamp},
+    examine::Case,
+    index::Record,
+    limits::{GRACE, ROUND_PATHS_MAX},
+    plan::Step,
+    push::Outgoing,
 };
 
 /// What editors add to a name, or put for its extension, when they keep the old file beside the new.
@@ -57,6 +62,11 @@ impl Shuffles {
             let since = self.arrived.get(&sighting.file).map_or(now, |(_, since)| *since);
             self.arrived.insert(sighting.file, (sighting, since));
         }
+    }
+
+    /// Where a recorded file was last seen, if that was not at its path.
+    pub fn place_of(&self, recorded: &Stamp) -> Option<&DocPath> {
+        self.arrived.get(&recorded.id()).map(|(sighting, _)| &sighting.path)
     }
 
     /// Forgets a file whose record has changed.
@@ -154,6 +164,23 @@ pub fn guard_links(pushes: &mut Vec<Outgoing>, linked: &HashSet<DocId>) {
         }
     }
     pushes.append(&mut deletions);
+}
+
+/// Cuts a chain of moves that no manifest may hold, and returns the part that has to wait. It starts
+/// at the end that takes no other mover's place, so that each part leaves a free name for the next.
+pub fn shorten(chain: &mut Vec<Outgoing>) -> Vec<Outgoing> {
+    if chain.len() <= ROUND_PATHS_MAX {
+        return Vec::new();
+    }
+    let moves = chain.iter().filter_map(|it| Some((&it.case.path, &it.moved_from.as_ref()?.path)));
+    let sources: HashMap<_, _> = moves.collect();
+    let left: HashSet<_> = sources.values().copied().collect();
+    let Some(end) = sources.keys().copied().find(|to| !left.contains(to)) else {
+        return Vec::new();
+    };
+    let links = std::iter::successors(Some(end), |to| sources.get(to).copied());
+    let first: HashSet<_> = links.take(ROUND_PATHS_MAX).cloned().collect();
+    chain.extract_if(.., |one| !first.contains(&one.case.path)).collect()
 }
 
 /// The moves, as positions, of which one end had or has another file.

@@ -16,6 +16,7 @@ use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     adoption::Adoption,
     backup::Sighted,
+    brake::Brake,
     contests::Contests,
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
     disputes::Merges,
@@ -30,6 +31,7 @@ use crate::{
     plan::Wish,
     queue::{Queue, Retry, Touches},
     shuffles::Shuffles,
+    succession::Arrivals,
     tally::{self, Fingerprint},
     vanished::Vanished,
 };
@@ -64,6 +66,11 @@ pub struct State {
     pub vanished: Vanished,
     pub shuffles: Shuffles,
     pub overwrites: Overwrites,
+    /// The brakes as the index has them.
+    pub stored_brakes: [Brake; 2],
+    pub arrivals: Arrivals,
+    /// The folders in which each intent is changing names, and which it may leave empty for a moment.
+    pub unsettled_folders: HashMap<u64, BTreeSet<DocPath>>,
     pub adoption: Adoption,
     /// Whether this run has made the index fit a disk that may be a backup.
     pub is_mended: bool,
@@ -147,6 +154,9 @@ impl State {
             vanished: Vanished::default(),
             shuffles: Shuffles::default(),
             overwrites: Overwrites::default(),
+            stored_brakes: Default::default(),
+            arrivals: Arrivals::default(),
+            unsettled_folders: HashMap::new(),
             adoption: Adoption::default(),
             is_mended: false,
             sighted: Sighted::new(),
@@ -255,6 +265,8 @@ impl State {
             self.skipped.remove(path.as_str());
             self.waiting.remove(path);
             self.hashes.remove(path);
+            self.overwrites.release(path);
+            self.arrivals.end(path);
             for retry in self.retries() {
                 retry.paths.remove(path);
             }
@@ -273,7 +285,7 @@ impl State {
                         false => drop(self.queued.remove(&path)),
                     }
                     self.waiting.insert(path.clone(), reason);
-                    if reason != WaitReason::OverwriteBrake {
+                    if !matches!(reason, WaitReason::OverwriteBrake | WaitReason::Replacement) {
                         self.patient.add([path], now);
                     }
                 }
@@ -284,6 +296,8 @@ impl State {
                     self.skip(Skipped { path: path.to_string(), reason: reason.clone() });
                     if reason.is_failure() {
                         self.troubled.add([path], now);
+                    } else {
+                        self.arrivals.end(&path);
                     }
                 }
             }
@@ -300,6 +314,9 @@ impl State {
         self.stranded.extend(report.stranded);
         self.displaced
             .extend(report.displaced.map(|(tree, all)| (now + DISPLACED_KEPT, tree, all)));
+        if !report.claimed.is_empty() {
+            self.vanished.reconsider();
+        }
         self.queue.release(&report.claimed);
         self.queue.mark(report.again);
         self.queue.hurry(report.claimed.into_iter().filter(|path| self.doubted.contains(path)));
@@ -314,6 +331,9 @@ impl State {
             }
         }
         self.queue.mark(self.vanished.take_waiting());
+        if self.queue.waiting() == 0 {
+            self.queue.mark(self.arrivals.take_due());
+        }
     }
 
     /// Notes that the stores acknowledged the chain up to a sequence.

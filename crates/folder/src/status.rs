@@ -47,7 +47,7 @@ impl State {
             path: path.clone(),
             reason: reason.clone(),
         };
-        let held = self.vanished.files_held(self.only_looked.is_some());
+        let held = Vec::from_iter(self.vanished.files_held());
         let waiting = self.waiting.iter().map(|(path, reason)| (path, *reason));
         let waiting = waiting.chain(held.iter().map(|path| (*path, WaitReason::DeletionBrake)));
         let changed_files = changes().filter(|(_, is_file)| *is_file).count() as u64;

@@ -4,7 +4,7 @@
 //! the brake on mass deletion. Nothing here does I/O.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap},
     mem::take,
     time::Duration,
 };
@@ -12,6 +12,7 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
+    brake::Brake,
     disk::{FileId, Stamp},
     examine::ancestors,
     limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, GRACE, POSTPONE_MAX},
@@ -26,21 +27,26 @@ pub struct Vanished {
     fresh: Option<(Duration, Duration)>,
     ripe: BTreeSet<DocPath>,
     held: BTreeSet<DocPath>,
-    /// When recent deletions passed the brake.
-    recent: VecDeque<Duration>,
+    /// Those that have passed the brake, and wait for what replaces them to be saved.
+    postponed: BTreeSet<DocPath>,
+    /// It also holds what this run has yet to look at, and what may turn out to have moved.
+    pub brake: Brake,
     /// New paths that wait to learn what became of a vanished one.
     waiting: BTreeSet<DocPath>,
     /// Whether anything has been learned since they were last taken.
     has_news: bool,
 }
 
-struct Gone {
+/// What was at a vanished path.
+pub struct Gone {
     /// The file's last stamp, or `None` for a folder.
-    stamp: Option<Stamp>,
+    pub stamp: Option<Stamp>,
+    /// The path of which it was a conflict copy.
+    pub origin: Option<DocPath>,
     /// When it vanished, until its grace is over.
-    since: Option<Duration>,
+    pub since: Option<Duration>,
     /// Whether the brake has yet to let it go.
-    braked: bool,
+    pub braked: bool,
 }
 
 /// Something by which a moved file is recognised.
@@ -63,18 +69,44 @@ pub enum Arrival {
 }
 
 impl Vanished {
-    /// Notes that a path is gone, or still gone. `braked` says whether the brake counts it.
-    pub fn add(&mut self, path: &DocPath, stamp: Option<Stamp>, braked: bool, now: Duration) {
-        match self.paths.get(path) {
-            Some(gone) if gone.since.is_none() && !self.held.contains(path) => {
-                self.ripe.insert(path.clone());
-            }
-            Some(_) => {}
-            None => {
-                self.by_clue.extend(clues(path, stamp).map(|clue| (clue, path.clone())));
-                self.paths.insert(path.clone(), Gone { stamp, since: Some(now), braked });
+    /// Notes that a path is gone, or still gone.
+    pub fn add(&mut self, path: &DocPath, gone: Gone) {
+        if !self.paths.contains_key(path) {
+            self.by_clue.extend(clues(path, gone.stamp).map(|clue| (clue, path.clone())));
+            if let Some(now) = gone.since {
                 self.fresh = Some((self.fresh.map_or(now, |(first, _)| first), now));
             }
+            self.paths.insert(path.clone(), gone);
+        }
+        if self.brake.held.contains(path) {
+            self.hold([path.clone()]);
+        } else if self.paths[path].since.is_none() {
+            self.postponed.remove(path);
+            self.ripe.insert(path.clone());
+        }
+    }
+
+    /// What was at a path, if it has vanished.
+    pub fn get(&self, path: &DocPath) -> Option<&Gone> {
+        self.paths.get(path)
+    }
+
+    /// Whether a new path waits to learn what became of a vanished one.
+    pub fn is_awaited_by(&self, path: &DocPath) -> bool {
+        self.waiting.contains(path)
+    }
+
+    /// Sets aside a path that was taken for deletion, until [`Self::reconsider`].
+    pub fn postpone(&mut self, path: DocPath) {
+        self.postponed.insert(path);
+    }
+
+    /// Brings up again what waited for other files, some of which have moved on.
+    pub fn reconsider(&mut self) {
+        self.ripe.append(&mut self.postponed);
+        if self.held.len() == self.brake.held.len() && self.files_held().next().is_none() {
+            // Folders are held only for the sake of files.
+            self.confirm();
         }
     }
 
@@ -88,6 +120,8 @@ impl Vanished {
         }
         self.ripe.remove(path);
         self.held.remove(path);
+        self.postponed.remove(path);
+        self.brake.held.remove(path);
         self.has_news = true;
     }
 
@@ -107,11 +141,16 @@ impl Vanished {
             self.paths[*from].since.is_some()
                 || self.ripe.contains(*from)
                 || self.held.contains(*from)
+                || self.postponed.contains(*from)
         };
         let found =
             clues(path, stamp).filter_map(|clue| self.by_clue.get(&clue)).find(unspoken_for);
         match found.cloned() {
-            Some(from) if self.ripe.remove(&from) || self.held.remove(&from) => {
+            Some(from)
+                if self.ripe.remove(&from)
+                    || self.held.remove(&from)
+                    || self.postponed.remove(&from) =>
+            {
                 return Arrival::MovedFrom(from);
             }
             None if !self.is_in_the_way_of(path, stamp.is_some()) => return Arrival::Unrelated,
@@ -151,26 +190,35 @@ impl Vanished {
     /// Applies the brake, and takes up to `limit` paths to delete. Call it only when no new file
     /// remains to be looked at, since any might be one of these. A path that is not removed
     /// afterwards comes up again when it is next added.
-    pub fn take_deletions(&mut self, now: Duration, limit: usize) -> Vec<DocPath> {
-        self.recent.retain(|passed| *passed + BRAKE_WINDOW > now);
-        let braked = self.ripe.iter().filter(|path| self.paths[*path].braked).count();
-        let fresh = self.paths.values().filter(|gone| gone.braked && gone.since.is_some()).count();
-        if braked > 0
-            && (!self.held.is_empty() || braked + fresh + self.recent.len() > BRAKE_FILES_MAX)
-        {
-            // Folders are held too, or undoing would not bring the empty ones back.
-            let is_held = |gone: &Gone| gone.braked || gone.stamp.is_none();
-            self.held.extend(self.ripe.extract_if(.., |path| is_held(&self.paths[path])));
+    pub fn take_deletions(&mut self, wall: Duration, limit: usize) -> Vec<DocPath> {
+        let braked = Vec::from_iter(self.ripe.iter().filter(|path| self.paths[*path].braked));
+        let fresh = self.paths.iter().filter(|(_, gone)| gone.braked && gone.since.is_some());
+        let counted = braked.iter().copied().chain(fresh.map(|(path, _)| path));
+        if !braked.is_empty() && self.brake.stops(counted, BRAKE_WINDOW, wall) {
+            let stopped = self.ripe.iter().filter(|path| self.paths[*path].can_be_held());
+            self.hold(Vec::from_iter(stopped.cloned()));
         } else {
-            self.recent.extend(std::iter::repeat_n(now, braked));
+            self.brake.pass(braked.into_iter(), wall);
             self.release(self.ripe.clone());
         }
         std::iter::from_fn(|| self.ripe.pop_first()).take(limit).collect()
     }
 
+    /// Holds what the brake is bound to stop. It is for a look that ends no grace period, and whose
+    /// user is then told that these are held.
+    pub fn foresee(&mut self, has_moved: impl Fn(&Stamp) -> bool) {
+        let gone =
+            self.paths.iter().filter(|(_, gone)| !gone.stamp.as_ref().is_some_and(&has_moved));
+        if gone.clone().filter(|(_, gone)| gone.braked).count() > BRAKE_FILES_MAX {
+            let stopped = gone.filter(|(_, gone)| gone.can_be_held());
+            self.hold(Vec::from_iter(stopped.map(|(path, _)| path.clone())));
+        }
+    }
+
     /// Lets the held deletions go, and counts their files.
     pub fn confirm(&mut self) -> u64 {
         let (count, held) = (self.held_files(), take(&mut self.held));
+        self.brake.held.retain(|path| !held.contains(path));
         self.release(held);
         count
     }
@@ -182,21 +230,27 @@ impl Vanished {
 
     /// How many of those are files.
     pub fn held_files(&self) -> u64 {
-        self.files_held(false).len() as u64
+        self.files_held().count() as u64
     }
 
-    /// The files whose deletion is held or, with `foreseen`, would be if every grace period ended.
-    pub fn files_held(&self, foreseen: bool) -> Vec<&DocPath> {
-        let braked = self.paths.iter().filter(|(_, gone)| gone.braked).map(|(path, _)| path);
-        match foreseen && braked.clone().count() > BRAKE_FILES_MAX {
-            true => braked.collect(),
-            false => self.held.iter().filter(|path| self.paths[*path].braked).collect(),
-        }
+    /// The files whose deletion is held.
+    pub fn files_held(&self) -> impl Iterator<Item = &DocPath> {
+        self.held.iter().filter(|path| self.paths[*path].stamp.is_some())
     }
 
     /// Whether some deletions are ready to be judged.
     pub fn has_ripe(&self) -> bool {
         !self.ripe.is_empty()
+    }
+
+    fn hold(&mut self, paths: impl IntoIterator<Item = DocPath>) {
+        for path in paths {
+            self.paths.entry(path.clone()).and_modify(|gone| gone.since = None);
+            self.ripe.remove(&path);
+            self.postponed.remove(&path);
+            self.brake.held.insert(path.clone());
+            self.held.insert(path);
+        }
     }
 
     fn release(&mut self, paths: BTreeSet<DocPath>) {
@@ -213,6 +267,13 @@ impl Vanished {
         let alike = self.paths.range(path.clone()..).map(|(other, _)| other);
         let mut alike = alike.take_while(|other| other.as_str().starts_with(path.as_str()));
         ancestors(path).any(was_file) || is_file && alike.any(|other| other.is_within(path))
+    }
+}
+
+impl Gone {
+    /// Folders are held too, or undoing would not bring the empty ones back.
+    fn can_be_held(&self) -> bool {
+        self.braked || self.stamp.is_none()
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::quirks::{check_room, note_flush};
+use crate::quirks::{Act, before, check_room, note_flush};
 
 /// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
 ///
@@ -60,12 +60,14 @@ pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
 /// Makes a file's bytes and attributes durable.
 pub fn flush(file: &File) -> io::Result<()> {
     note_flush();
+    before(Act::Flush, file)?;
     file.sync_all()
 }
 
 /// Like [`flush`], for another program's file. One on a disk that has nothing to flush is no error.
 pub fn flush_found(file: &File) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+    before(Act::Flush, file)?;
     match file.sync_all() {
         Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => {
             Ok(())
@@ -76,7 +78,9 @@ pub fn flush_found(file: &File) -> io::Result<()> {
 
 /// Durably replaces the first bytes of a file. That takes no room if it has as many already.
 pub fn overwrite(file: &File, bytes: &[u8]) -> io::Result<()> {
+    before(Act::Change, file)?;
     file.write_all_at(bytes, 0)?;
+    before(Act::Flush, file)?;
     file.sync_data()
 }
 
@@ -93,5 +97,6 @@ pub fn start_flush(_file: &File, _offset: u64, _length: usize) {
 
 /// Sets a file's nine permission bits.
 pub fn set_mode(file: &File, mode: u16) -> io::Result<()> {
+    before(Act::Change, file)?;
     file.set_permissions(PermissionsExt::from_mode(u32::from(mode) & 0o777))
 }

@@ -7,10 +7,22 @@ pub(crate) use plain::*;
 #[cfg(feature = "quirks")]
 pub use simulated::*;
 
+/// Something that is about to be done to a file or a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// Its attributes, its bytes or a name in it change.
+    Change,
+    /// It is made durable.
+    Flush,
+    /// Its whole disk is made durable.
+    FlushDisk,
+}
+
 #[cfg(not(feature = "quirks"))]
 mod plain {
-    use std::{borrow::Cow, io};
+    use std::{borrow::Cow, io, os::fd::AsFd};
 
+    use super::Act;
     use crate::directory::Directory;
 
     /// The name under which the disk finds `name`.
@@ -30,15 +42,53 @@ mod plain {
 
     /// Counts a file that was flushed by itself.
     pub(crate) fn note_flush() {}
+
+    /// Fails if the process is not to get this far.
+    pub(crate) fn before(_act: Act, _subject: impl AsFd) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[cfg(feature = "quirks")]
 mod simulated {
-    use std::{borrow::Cow, cell::Cell, io};
+    use std::{
+        borrow::Cow,
+        cell::Cell,
+        fs, io,
+        os::fd::{AsFd, AsRawFd},
+        path::{Path, PathBuf},
+        sync::{Arc, RwLock, Weak},
+    };
 
     use unicode_normalization::UnicodeNormalization;
 
+    use super::Act;
     use crate::directory::Directory;
+
+    /// Sees each act in a directory before it is done, and may refuse it.
+    pub trait Observer: Send + Sync {
+        /// `path` is the file or directory that is acted on.
+        fn before(&self, act: Act, path: &Path) -> io::Result<()>;
+    }
+
+    static OBSERVERS: RwLock<Vec<(PathBuf, Weak<dyn Observer>)>> = RwLock::new(Vec::new());
+
+    /// Shows it what any thread does at or below `root`, for as long as it lives.
+    pub fn observe(root: PathBuf, observer: &Arc<impl Observer + 'static>) {
+        let mut all = OBSERVERS.write().expect("no holder panics");
+        all.retain(|(_, observer)| observer.strong_count() > 0);
+        all.push((root, Arc::downgrade(observer) as _));
+    }
+
+    pub(crate) fn before(act: Act, subject: impl AsFd) -> io::Result<()> {
+        for (root, observer) in OBSERVERS.read().expect("no holder panics").iter() {
+            let path = fs::read_link(format!("/proc/self/fd/{}", subject.as_fd().as_raw_fd()))?;
+            if let Some(observer) = observer.upgrade().filter(|_| path.starts_with(root)) {
+                observer.before(act, &path)?;
+            }
+        }
+        Ok(())
+    }
 
     thread_local! {
         /// Whether names that differ only in case or in how accents are written are one name.

@@ -43,17 +43,20 @@ impl Tree {
 
     /// Gives the folder a new age, durably.
     pub fn date(&self, age: Age) -> Result<(), Trouble> {
-        let (file, is_new) = match self.client.open_to_write(AGE_FILE) {
+        let file = match self.client.open_to_write(AGE_FILE) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                (self.client.create_private_file(AGE_FILE)?, true)
+                self.client.create_private_file(AGE_FILE)?
             }
-            opened => (opened?, false),
+            opened => opened?,
         };
+        let node = Node::of(&file)?;
+        // Its name first: a run that finds it written must be able to count on that.
+        if node.size == 0 {
+            self.client.flush()?;
+        }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
-        let stored =
-            Stored { age, written_ns: now.to_le_bytes(), file: identify(Node::of(&file)?) };
-        files::overwrite(&file, &encode(&stored))?;
-        Ok(if is_new { self.client.flush() } else { Ok(()) }?)
+        let stored = Stored { age, written_ns: now.to_le_bytes(), file: identify(node) };
+        Ok(files::overwrite(&file, &encode(&stored))?)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod dating;
 mod direct;
+mod inventory;
 mod lending;
 mod marker;
 mod partial;
@@ -17,6 +18,7 @@ mod tree;
 mod walk;
 
 pub use dating::Age;
+pub use inventory::Witness;
 pub use marker::{CLIENT_DIRECTORY, mark, owner_of};
 pub use source::FileSource;
 pub use staged::Staged;

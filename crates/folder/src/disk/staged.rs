@@ -3,13 +3,16 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use cranny_engine::{Sink, Source};
 use cranny_format::{DocId, DocPath, document::Attributes};
 use cranny_platform::{
-    directory::{Kind, Node, exchange, link_new, rename_new},
+    directory::{Kind, Node, exchange, rename_new},
     files,
 };
 use parking_lot::Mutex;
@@ -52,6 +55,7 @@ pub struct Staged {
     /// If this is recalled, the rest is not worth fetching.
     loan: Option<Arc<Loan>>,
     stamp: OnceLock<Stamp>,
+    stays: AtomicBool,
     meter: Meter,
     cause: Cause,
 }
@@ -73,6 +77,7 @@ impl Staged {
             old: None,
             loan: None,
             stamp: OnceLock::new(),
+            stays: false.into(),
             meter: Meter::default(),
             cause: Cause::default(),
         }
@@ -99,18 +104,18 @@ impl Staged {
         self
     }
 
-    /// Takes over a file that was moved out of the folder, giving it new attributes.
-    pub fn reuse(tree: Arc<Tree>, moved: Displaced, attributes: Attributes) -> Self {
-        if moved.stamp.attributes() != attributes {
-            // If this fails, the bytes are still right.
-            let _ =
-                tree.staging.open_file(&moved.name).map(|file| set_attributes(&file, attributes));
-        }
-        let stamp = tree.staging.stat(&moved.name).map_or(moved.stamp, Stamp::from);
-        let staged = Self::new(tree, attributes, None);
-        *staged.name.lock() = Some(moved.name);
-        staged.stamp.get_or_init(|| stamp);
+    /// Stands for a file that was moved out of the folder, and never deletes it.
+    pub fn reuse(tree: Arc<Tree>, moved: &Displaced) -> Self {
+        let staged = Self::new(tree, moved.stamp.attributes(), None);
+        *staged.name.lock() = Some(moved.name.clone());
+        staged.stamp.get_or_init(|| moved.stamp);
+        staged.abandon();
         staged
+    }
+
+    /// Has the file stay in the staging directory if it is not placed.
+    pub fn abandon(&self) {
+        self.stays.store(true, Relaxed);
     }
 
     /// The finished file's stamp.
@@ -143,12 +148,14 @@ impl Staged {
                 exchange(ours, theirs)?;
                 // The user may by now have replaced ours as well, so it too is checked.
                 let stamp = self.stamp().unwrap_or_default();
-                tree.discard(&Displaced { name, path: path.clone(), stamp });
+                match tree.check_unused(&name, &stamp) {
+                    Ok(()) => *slot = Some(name),
+                    Err(_) => tree.discard(&Displaced { name, path: path.clone(), stamp }),
+                }
                 return Err(trouble);
             }
         } else {
-            let put = if self.flush { rename_new } else { link_new };
-            match put(ours, theirs) {
+            match rename_new(ours, theirs) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                     match tree.find(&parent, theirs.1) {
                         Ok(node) if node.kind != Kind::Directory => return Err(Trouble::Changed),
@@ -273,7 +280,9 @@ impl Source for Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        let Some(name) = self.name.get_mut().take() else { return };
+        let Some(name) = self.name.get_mut().take().filter(|_| !self.stays.load(Relaxed)) else {
+            return;
+        };
         // What has filled the disk must not stay on it.
         match self.doc.filter(|_| !matches!(self.trouble(), Some(Trouble::Skip(_)))) {
             Some(doc) => {

@@ -21,7 +21,7 @@ use super::{Stamp, Tree, Trouble, partial, tree::expect};
 use crate::{SkipReason, WaitReason};
 
 /// How many names are tried for a file that is set aside.
-const ASIDE_NAMES_MAX: u32 = 1000;
+const ASIDE_NAMES_MAX: u32 = 1_000_000;
 
 /// Creating a file locks its directory, so a large download is spread over this many: the bays.
 const BAYS: u64 = 16;
@@ -61,31 +61,41 @@ impl Tree {
         }
     }
 
+    /// Returns a displaced file to its path.
+    pub fn put_back(&self, file: &Displaced) -> Result<(), Trouble> {
+        let parent = self.descend(file.path.parent().as_ref(), true)?;
+        self.spelling.forget();
+        Ok(rename_new((&self.staging, &file.name), (&parent, file.path.file_name()))?)
+    }
+
     /// Clears out what earlier runs left in the staging directory.
     pub fn discard_leftovers(&self) -> Result<(), Trouble> {
-        let rescued = DocPath::new("rescued").expect("a valid path");
         for entry in self.staging.entries()? {
-            let entry = entry?;
-            let name = entry.name.to_string_lossy();
-            if name.contains(&format!("{:x}.", self.run)) {
-                continue;
+            let name = entry?.name.to_string_lossy().into_owned();
+            if !name.contains(&format!("{:x}.", self.run)) {
+                self.discard_leftover(&name)?;
             }
-            let node = self.staging.stat(&name)?;
-            if node.kind == Kind::Directory {
-                self.discard_bay(&name)?;
-                continue;
-            }
-            let stamp = Stamp::from(node);
-            let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
-            let is_unused = name.ends_with(&describe_displaced(&stamp))
-                && !self.has_writer(&self.staging, &name);
-            if was_displaced && !is_unused {
-                self.set_aside_from((&self.staging, &name), &rescued)?;
-            } else if let Some(doc) = partial::doc_in(&name).filter(|_| !was_displaced) {
-                self.keep_partial(&name, doc);
-            } else {
-                self.staging.remove_file(&name)?;
-            }
+        }
+        Ok(())
+    }
+
+    /// Deletes what no job needs, but for a user's write and a download that can be resumed.
+    pub fn discard_leftover(&self, name: &str) -> Result<(), Trouble> {
+        let node = self.staging.stat(name)?;
+        if node.kind == Kind::Directory {
+            return self.discard_bay(name);
+        }
+        let stamp = Stamp::from(node);
+        let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
+        let is_unused =
+            name.ends_with(&describe_displaced(&stamp)) && !self.has_writer(&self.staging, name);
+        if was_displaced && !is_unused {
+            let rescued = DocPath::new("rescued").expect("a valid path");
+            self.set_aside_from((&self.staging, name), &rescued)?;
+        } else if let Some(doc) = partial::doc_in(name).filter(|_| !was_displaced) {
+            self.keep_partial(name, doc);
+        } else {
+            self.staging.remove_file(name)?;
         }
         Ok(())
     }

@@ -127,6 +127,21 @@ impl Tree {
         head
     }
 
+    /// So many bytes from each of these offsets, as far as the file is still as stamped.
+    pub fn samples(
+        &self,
+        path: &DocPath,
+        stamp: &Stamp,
+        places: impl Iterator<Item = (u64, u64)>,
+    ) -> Vec<Vec<u8>> {
+        let Ok(file) = self.open_file(path, stamp) else { return Vec::new() };
+        let read = |(offset, bytes)| {
+            let mut sample = vec![0; bytes as usize];
+            files::read_at(&file, offset, &mut sample).ok().map(|()| sample)
+        };
+        places.filter_map(read).collect()
+    }
+
     /// Whether a program has the file at a path open for writing.
     pub fn is_being_written(&self, path: &DocPath) -> bool {
         self.parent(path).is_ok_and(|parent| self.has_writer(&parent, path.file_name()))
@@ -194,10 +209,7 @@ impl Tree {
     }
 
     /// Makes the names of these paths durable, with those of any new folders above them.
-    pub fn flush_parents<'a>(
-        &self,
-        paths: impl Iterator<Item = &'a DocPath>,
-    ) -> Result<(), Trouble> {
+    fn flush_parents<'a>(&self, paths: impl Iterator<Item = &'a DocPath>) -> Result<(), Trouble> {
         let mut folders = BTreeSet::new();
         for path in paths {
             ancestors(path).map(Some).chain([None]).all(|folder| folders.insert(folder));

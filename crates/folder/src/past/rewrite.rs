@@ -7,7 +7,7 @@ use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Folder, Result, SkipReason, Skipped, Tampered, content, job::group, limits::ROUND_PATHS_MAX,
+    Folder, Result, SkipReason, Skipped, Tampered, content, knots::group, limits::ROUND_PATHS_MAX,
 };
 
 /// What going back did.

@@ -9,7 +9,7 @@ use super::*;
 /// A device's disk and its folder.
 struct Backup(DiskImage, TempDir);
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 

@@ -1,11 +1,16 @@
 //! Real directories and the real engine, on simulated stores and time.
 
+mod ages;
 mod backups;
 mod basics;
+mod brakes;
 mod choices;
 mod contests;
+mod drive;
+mod halves;
 mod in_use;
 mod merging;
+mod mishaps;
 mod moves;
 mod names;
 mod past;

@@ -11,9 +11,13 @@ const NAMES: [&str; 8] = ["a", "b", "c", "a/x", "a/y", "b/x", "d/e/x", "d/e"];
 
 #[test]
 fn random_work_converges_and_loses_nothing() {
+    seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
+}
+
+pub fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("FOLDER_SEEDS").map_or(12, |count| count.parse().unwrap());
     let first = std::env::var("FOLDER_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    (first..first + seeds).for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
+    first..first + seeds
 }
 
 async fn work(world: &World, seed: u64) {

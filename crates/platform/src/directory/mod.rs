@@ -25,10 +25,10 @@ use rustix::{
 pub use self::{
     names::as_text,
     node::{Kind, Node},
-    renaming::{Spot, exchange, link_new, rename_new},
+    renaming::{Spot, exchange, rename_new},
     writers::Writers,
 };
-use crate::quirks::found_as;
+use crate::quirks::{Act, before, found_as};
 
 /// An open directory.
 pub struct Directory(OwnedFd);
@@ -123,6 +123,7 @@ impl Directory {
     /// Makes a directory that only this user can enter or, if this one is marked as a group's by
     /// its set-group-id bit, also that group as far as the user usually allows.
     pub fn make_directory(&self, name: &str) -> io::Result<()> {
+        before(Act::Change, &self.0)?;
         let is_groups = Mode::from_raw_mode(fs::fstat(&self.0)?.st_mode).contains(Mode::SGID);
         let mode = if is_groups { Mode::RWXU | Mode::RWXG } else { Mode::RWXU };
         Ok(fs::mkdirat(&self.0, &*self.spelled(&found_as(self, name)), mode)?)
@@ -135,17 +136,20 @@ impl Directory {
 
     /// Removes anything but a directory.
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        before(Act::Change, &self.0)?;
         Ok(fs::unlinkat(&self.0, &*self.spelled(name), AtFlags::empty())?)
     }
 
     /// Removes a directory that is empty.
     pub fn remove_directory(&self, name: &str) -> io::Result<()> {
+        before(Act::Change, &self.0)?;
         Ok(fs::unlinkat(&self.0, &*self.spelled(name), AtFlags::REMOVEDIR)?)
     }
 
     /// Makes its creations, renames and removals durable, where the disk can: some network disks
     /// cannot flush a directory.
     pub fn flush(&self) -> io::Result<()> {
+        before(Act::Flush, &self.0)?;
         match fs::fsync(&self.0) {
             Err(Errno::INVAL) => Ok(()),
             flushed => Ok(flushed?),
@@ -185,6 +189,7 @@ impl Directory {
     /// Makes everything written to its file system durable, if [`Self::is_on_local_disk`].
     /// Elsewhere it may succeed and do nothing.
     pub fn flush_disk(&self) -> io::Result<()> {
+        before(Act::FlushDisk, &self.0)?;
         #[cfg(target_os = "linux")]
         return Ok(fs::syncfs(&self.0)?);
         #[cfg(not(target_os = "linux"))]

@@ -8,13 +8,14 @@ use rustix::{
 };
 
 use super::Directory;
-use crate::quirks::found_as;
+use crate::quirks::{Act, before, found_as};
 
 /// A name in an open directory.
 pub type Spot<'a> = (&'a Directory, &'a str);
 
 /// Renames a file, failing with `AlreadyExists` if the new name is taken.
 pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
+    before(Act::Change, &from.0.0)?;
     match rename_with(from, (to.0, &found_as(to.0, to.1)), RenameFlags::NOREPLACE) {
         Err(errno) if is_unsupported(errno) => match to.0.stat(to.1) {
             Ok(_) => Err(Errno::EXIST.into()),
@@ -24,18 +25,9 @@ pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
     }
 }
 
-/// Like [`rename_new`], for one of many files that nothing else can see.
-///
-/// Linux makes renames between directories take turns across the whole disk. Links run side by side.
-pub fn link_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
-    match link(from, (to.0, &found_as(to.0, to.1))) {
-        Ok(()) => from.0.remove_file(from.1),
-        Err(_) => rename_new(from, to),
-    }
-}
-
 /// Swaps two files: at once where the disk can, or else by way of a third name beside `ours`.
 pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> io::Result<()> {
+    before(Act::Change, &ours.0.0)?;
     match rename_with(ours, theirs, RenameFlags::EXCHANGE) {
         Err(errno) if is_unsupported(errno) => {
             let name = format!("spare{}", ours.1);

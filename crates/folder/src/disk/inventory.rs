@@ -1,0 +1,74 @@
+//! What lies in the staging directory, as evidence of how far an interrupted job had come.
+
+use std::{collections::HashMap, io};
+
+use cranny_format::DocPath;
+use cranny_platform::directory::{Directory, Kind};
+use serde::{Deserialize, Serialize};
+
+use super::{Displaced, Stamp, Tree, Trouble};
+
+/// An empty file that is made once a job's files are staged. While it is there, nobody has cleared
+/// or copied the directory, so a staged file that is not there has been placed.
+#[derive(Serialize, Deserialize)]
+pub struct Witness {
+    name: String,
+    stamp: Stamp,
+}
+
+/// The staged files' names, by their inodes and times of birth.
+pub struct Inventory(HashMap<(u64, i64), String>);
+
+impl Inventory {
+    pub fn name_of(&self, file: &Stamp) -> Option<&str> {
+        self.0.get(&(file.inode, file.born_ns)).map(String::as_str)
+    }
+
+    pub fn bears_out(&self, witness: &Witness) -> bool {
+        self.name_of(&witness.stamp) == Some(&witness.name)
+    }
+
+    /// The file that was at a path, if it lies here.
+    pub fn displaced(&self, path: &DocPath, stamp: &Stamp) -> Option<Displaced> {
+        Some(Displaced { name: self.name_of(stamp)?.to_owned(), path: path.clone(), stamp: *stamp })
+    }
+}
+
+impl Tree {
+    /// Makes a witness, and all that is staged durable with it. A full disk gives none, nor does one
+    /// that is not known to keep its inodes and to rename in one step.
+    pub fn witness(&self) -> Option<Witness> {
+        let name = self.is_on_local_disk().then(|| self.staging_name(None))?;
+        self.staging.create_private_file(&name).and_then(|_| self.staging.flush()).ok()?;
+        Some(Witness { stamp: self.staging.stat(&name).ok()?.into(), name })
+    }
+
+    pub fn dismiss(&self, witness: &Witness) {
+        // If this fails, the next run finds it among the leftovers.
+        let _ = self.staging.remove_file(&witness.name);
+    }
+
+    pub fn inventory(&self) -> Result<Inventory, Trouble> {
+        let mut inventory = Inventory(HashMap::new());
+        list(&self.staging, "", &mut inventory)?;
+        Ok(inventory)
+    }
+}
+
+fn list(directory: &Directory, prefix: &str, inventory: &mut Inventory) -> io::Result<()> {
+    for entry in directory.entries()? {
+        let name = entry?.name.to_string_lossy().into_owned();
+        match directory.stat(&name) {
+            // Other jobs are at work here.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+            Ok(node) if node.kind == Kind::Directory => {
+                list(&directory.enter(&name)?, &format!("{prefix}{name}/"), inventory)?;
+            }
+            Ok(node) => {
+                drop(inventory.0.insert((node.inode, node.born_ns), format!("{prefix}{name}")))
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! Finishing a change to the folder that a kill, a power loss or a failure cut short.
+//!
+//! The intent says what was to happen, and the disk how far that came. The user may have worked in
+//! the folder since. So a file has arrived if it is at its path, and also if it was staged and is no
+//! longer: it was then moved, replaced or deleted by the user.
+
+use std::collections::{BTreeSet, HashSet};
+
+use cranny_format::DocPath;
+
+use crate::{
+    Result,
+    disk::{Local, Stamp, Tree},
+    examine::ancestors,
+    folder::Shared,
+    index::{Edit, LocalCopy, Record},
+    vetting,
+};
+
+/// Ends an intent that its job could not, and returns the edits that it comes to.
+pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
+    let staging = tree.inventory().map_err(|trouble| shared.disk_error(trouble))?;
+    let witness = shared.index.witness(intent)?.filter(|witness| staging.bears_out(witness));
+    let (removals, arrivals): (Vec<_>, Vec<_>) =
+        shared.index.intended(intent)?.into_iter().partition(|edit| edit.new.is_none());
+    let holds = |path: &DocPath, record: &Option<Record>| {
+        record.as_ref().is_some_and(|record| match (tree.look(path), record.file) {
+            // A copy of the whole disk has other inodes.
+            (Local::File(now), Some(LocalCopy { stamp, .. })) => {
+                now.is_same_file(&stamp) || witness.is_none() && has_looks_of(&now, &stamp)
+            }
+            (local, copy) => copy.is_none() && matches!(local, Local::Folder { .. }),
+        })
+    };
+    let unmoved = removals.iter().filter(|edit| holds(&edit.path, &edit.old));
+    let unmoved: HashSet<_> = unmoved.filter_map(|edit| Some(stamp_of(&edit.old)?.id())).collect();
+    let (mut arrived, undone): (Vec<_>, Vec<_>) = arrivals.into_iter().partition(|edit| {
+        let has_left_staging = |new: Stamp| {
+            let is_retouch = stamp_of(&edit.old).is_some_and(|old| old.is_same_file(&new));
+            !is_retouch && staging.name_of(&new).is_none() && !unmoved.contains(&new.id())
+        };
+        let is_unreplaced = holds(&edit.path, &edit.old);
+        match stamp_of(&edit.new) {
+            Some(new) if staging.name_of(&new).is_some() => false,
+            Some(new) if witness.is_some() && has_left_staging(new) => !is_unreplaced,
+            _ => holds(&edit.path, &edit.new),
+        }
+    });
+    arrived.iter_mut().for_each(|edit| finish_retouching(tree, edit));
+
+    // The folders that were made for files that never came have to go before others can return.
+    let needed = Vec::from_iter(arrived.iter().map(|edit| &edit.path));
+    prune(shared, tree, undone.iter().map(|edit| &edit.path), [], &needed);
+    let awaited = undone.iter().filter_map(|edit| edit.new.as_ref());
+    let (docs, hashes): (HashSet<_>, HashSet<_>) =
+        awaited.map(|new| (new.version.doc, new.file.map(|copy| copy.info.hash))).unzip();
+    let (mut edits, mut returned) = (Vec::new(), Vec::new());
+    for edit in removals {
+        let Some(old) = &edit.old else { continue };
+        let is_needed = |copy: &LocalCopy| {
+            docs.contains(&old.version.doc) || hashes.contains(&Some(copy.info.hash))
+        };
+        let left =
+            old.file.filter(is_needed).and_then(|it| staging.displaced(&edit.path, &it.stamp));
+        if left.is_some_and(|file| tree.put_back(&file).is_ok()) {
+            returned.push(edit.path);
+        } else if !holds(&edit.path, &edit.old) {
+            edits.push(edit);
+        }
+    }
+    // Or a power loss would bring back what the intent alone explains.
+    let restored = Vec::from_iter(returned.iter().chain(undone.iter().map(|edit| &edit.path)));
+    tree.flush(&restored).map_err(|trouble| shared.disk_error(trouble))?;
+    prune(shared, tree, edits.iter().map(|edit| &edit.path), [], &needed);
+
+    edits.append(&mut arrived);
+    shared.record(tree, &edits, Some(intent))?;
+    let unused = undone.iter().filter_map(|edit| staging.name_of(&stamp_of(&edit.new)?));
+    // What stays is found again at the next start.
+    unused.for_each(|name| drop(tree.discard_leftover(name)));
+    witness.iter().for_each(|witness| tree.dismiss(witness));
+    shared.state.lock().unsettled_folders.remove(&intent);
+    Ok(edits)
+}
+
+/// Removes these `folders`, and those above the paths that were `left` if they have no document to
+/// keep them. Any that holds something stays, as does one above a path that is `arriving`.
+pub fn prune<'a>(
+    shared: &Shared,
+    tree: &Tree,
+    left: impl Iterator<Item = &'a DocPath>,
+    folders: impl IntoIterator<Item = &'a DocPath>,
+    arriving: &[&DocPath],
+) {
+    let removed: BTreeSet<_> = folders.into_iter().cloned().collect();
+    let all: BTreeSet<_> = left.flat_map(ancestors).chain(removed.iter().cloned()).collect();
+    let needed = arriving.iter().filter(|_| !all.is_empty()).flat_map(|path| ancestors(path));
+    let needed: HashSet<_> = needed.collect();
+    let selection = shared.state.lock().selection.clone();
+    let is_kept = |folder: &DocPath| {
+        let shown = || shared.space.entry(folder).ok().flatten();
+        shared.index.record(folder).is_ok_and(|it| it.is_some_and(|it| it.file.is_none()))
+            || selection.contains(folder) && shown().is_some_and(|entry| entry.file.is_none())
+    };
+    for folder in all.iter().rev().filter(|folder| !needed.contains(*folder)) {
+        if removed.contains(folder) || !is_kept(folder) {
+            tree.remove_folder(folder);
+        }
+    }
+}
+
+/// Gives a file that has arrived the time and permissions that were meant for it, unless the user
+/// has changed those since.
+fn finish_retouching(tree: &Tree, Edit { path, new, .. }: &mut Edit) {
+    let (Some(copy), Local::File(now)) =
+        (new.as_mut().and_then(|new| new.file.as_mut()), tree.look(path))
+    else {
+        return;
+    };
+    let (before, meant) = (copy.stamp, vetting::attributes(path, copy.info.attributes));
+    let is_ours = now.is_same_file(&before)
+        && now.size == before.size
+        && [before.modified_ns, meant.modified_ns].contains(&now.modified_ns)
+        && [before.mode, meant.mode | 0o400].contains(&now.mode);
+    if is_ours {
+        let retouched = (now.attributes() != meant).then(|| tree.retouch(path, &now, meant).ok());
+        copy.stamp = retouched.flatten().unwrap_or(now);
+    }
+}
+
+fn stamp_of(record: &Option<Record>) -> Option<Stamp> {
+    Some(record.as_ref()?.file?.stamp)
+}
+
+fn has_looks_of(one: &Stamp, other: &Stamp) -> bool {
+    (one.size, one.modified_ns) == (other.size, other.modified_ns)
+}

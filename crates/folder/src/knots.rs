@@ -1,0 +1,63 @@
+//! Changes that have to be made together, and packing them into jobs. Nothing here does I/O.
+
+use std::collections::HashMap;
+
+use cranny_format::DocPath;
+
+use crate::limits::{JOB_BYTES_MAX, ROUND_PATHS_MAX, SMALL_FILE_BYTES_MAX};
+
+/// Sorts items into knots: those that name a common path, directly or by way of others.
+pub fn tie<T>(items: Vec<T>, paths: impl Fn(&T) -> Vec<DocPath>) -> Vec<Vec<T>> {
+    let mut leaders = Vec::from_iter(0..items.len());
+    let mut first_to_name = HashMap::new();
+    for (at, item) in items.iter().enumerate() {
+        for path in paths(item) {
+            let other = *first_to_name.entry(path).or_insert(at);
+            let [one, other] = [at, other].map(|at| leader(&mut leaders, at));
+            leaders[one.max(other)] = one.min(other);
+        }
+    }
+    let mut knots = Vec::from_iter(items.iter().map(|_| Vec::new()));
+    for (at, item) in items.into_iter().enumerate() {
+        knots[leader(&mut leaders, at)].push(item);
+    }
+    knots.retain(|knot| !knot.is_empty());
+    knots
+}
+
+fn leader(leaders: &mut [usize], mut at: usize) -> usize {
+    while leaders[at] != at {
+        leaders[at] = leaders[leaders[at]];
+        at = leaders[at];
+    }
+    at
+}
+
+/// Packs whole knots into jobs, with each job's bytes. Small ones stay apart from large ones.
+pub fn pack<T>(knots: Vec<Vec<T>>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
+    let sized = knots.into_iter().map(|knot| (knot.iter().map(&size).sum(), knot));
+    let (small, large): (Vec<(u64, _)>, _) =
+        sized.partition(|(bytes, _)| *bytes <= SMALL_FILE_BYTES_MAX);
+    let mut jobs: Vec<(Vec<T>, u64)> = Vec::new();
+    for knots in [small, large] {
+        let first = jobs.len();
+        for (bytes, mut knot) in knots {
+            let fits = |(job, total): &&mut (Vec<T>, u64)| {
+                total + bytes <= JOB_BYTES_MAX && job.len() + knot.len() <= ROUND_PATHS_MAX
+            };
+            match jobs[first..].last_mut().filter(fits) {
+                Some((job, total)) => {
+                    job.append(&mut knot);
+                    *total += bytes;
+                }
+                None => jobs.push((knot, bytes)),
+            }
+        }
+    }
+    jobs
+}
+
+/// [`pack`] for items that depend on no other.
+pub fn group<T>(items: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
+    pack(items.into_iter().map(|item| vec![item]).collect(), size)
+}

@@ -1,0 +1,108 @@
+//! Telling a document from what ransomware or a failing disk makes of it. Nothing here does I/O.
+
+use cranny_format::DocPath;
+
+/// How much of a file's start is judged, and the least that can be.
+pub const SAMPLE_BYTES: u64 = 4096;
+const SAMPLE_BYTES_MIN: usize = 16;
+
+/// At how many places the rest of a file is judged, and by how much at each.
+const PLACES: u64 = 16;
+const PLACE_BYTES: u64 = 1024;
+
+/// Less than this may well be a key or a digest.
+const ENCODED_BYTES_MIN: usize = 256;
+
+/// Formats that look like noise but for their first bytes: their extensions, and marks with offsets.
+const PACKED_FORMATS: [(&str, usize, &[u8]); 10] = [
+    ("docx xlsx pptx odt ods odp epub pages numbers zip", 0, b"PK"),
+    ("jpg jpeg", 0, b"\xff\xd8\xff"),
+    ("png", 0, b"\x89PNG"),
+    ("gif", 0, b"GIF8"),
+    ("pdf", 0, b"%PDF"),
+    ("mp4 m4a mov heic", 4, b"ftyp"),
+    ("wav webp avi", 0, b"RIFF"),
+    ("flac", 0, b"fLaC"),
+    ("ogg opus", 0, b"OggS"),
+    ("gz tgz", 0, b"\x1f\x8b"),
+];
+
+/// Where to take samples of what follows a file's start, and how many bytes at each place.
+pub fn places(size: u64) -> impl Iterator<Item = (u64, u64)> {
+    let rest = size.saturating_sub(SAMPLE_BYTES);
+    let count = (rest / PLACE_BYTES).clamp(1, PLACES);
+    // Ransomware that skips every other block must not fall in step with these.
+    let (stride, bytes) = (rest / count, rest.min(PLACE_BYTES));
+    let offset = move |at: u64| at * stride + (stride - bytes) * (at * 7 % PLACES) / PLACES;
+    (0..count).map(move |at| (SAMPLE_BYTES + offset(at), bytes))
+}
+
+/// Whether a file that does not start with noise holds much more of it than its last version can
+/// have. That one shrank to `old_share` of its size when it was compressed.
+pub fn has_turned(head: &[u8], samples: &[Vec<u8>], size: u64, old_share: f64) -> bool {
+    let samples = samples.iter().filter(|sample| sample.len() >= SAMPLE_BYTES_MIN);
+    let in_rest =
+        samples.clone().map(|it| density(it)).sum::<f64>() / samples.count().max(1) as f64;
+    let head_share = head.len() as f64 / size as f64;
+    let share = density(head) * head_share + in_rest * (1.0 - head_share);
+    // Text that goes on as noise is no kind of document, however short the noise.
+    let breaks_off = is_text(head) && in_rest == 1.0 && old_share < 0.7;
+    breaks_off || share > 0.3 && share > old_share * 1.25
+}
+
+/// How many bytes of chance each of these bytes holds, if they are noise or its spelling in text.
+fn density(bytes: &[u8]) -> f64 {
+    let letters = Vec::from_iter(bytes.iter().copied().filter(|byte| !b"\r\n".contains(byte)));
+    let is_spelled = |in_alphabet: fn(&u8) -> bool, alphabet| {
+        letters.len() >= ENCODED_BYTES_MIN
+            && letters.iter().all(in_alphabet)
+            && is_varied(&letters, alphabet)
+    };
+    match bytes {
+        _ if is_noise(bytes) => 1.0,
+        _ if is_spelled(|it| it.is_ascii_alphanumeric() || b"+/-_=".contains(it), 64) => 0.75,
+        _ if is_spelled(u8::is_ascii_hexdigit, 16) => 0.5,
+        _ => 0.0,
+    }
+}
+
+pub fn has_packed_format(path: &DocPath) -> bool {
+    let extension = path.file_name().rsplit_once('.').map(|(_, it)| it.to_lowercase());
+    let mut known = PACKED_FORMATS.iter().flat_map(|(extensions, ..)| extensions.split(' '));
+    extension.is_some_and(|extension| known.any(|it| it == extension))
+}
+
+/// Whether these bytes are neither text nor a known format, and as varied as chance.
+pub fn is_noise(bytes: &[u8]) -> bool {
+    let is_marked = |(_, at, mark): &(_, usize, &[u8])| bytes[*at..].starts_with(mark);
+    bytes.len() >= SAMPLE_BYTES_MIN
+        && !is_text(bytes)
+        && !PACKED_FORMATS.iter().any(is_marked)
+        && is_varied(bytes, 256)
+}
+
+fn is_text(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).map_or_else(|cut| cut.error_len().is_none(), |_| true)
+}
+
+fn is_varied(bytes: &[u8], alphabet: usize) -> bool {
+    let mut counts = [0usize; 256];
+    bytes.iter().for_each(|byte| counts[usize::from(*byte)] += 1);
+    // By chance, one pair of positions in `alphabet` holds equal bytes. In prose it is one in 15.
+    let equal_pairs: usize = counts.iter().map(|count| count * count.saturating_sub(1)).sum();
+    equal_pairs <= bytes.len() * (bytes.len() - 1) * 2 / alphabet + bytes.len() / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::noise;
+
+    #[test]
+    fn noise_is_told_from_text_in_any_encoding_and_from_packed_formats() {
+        assert!([64, 500, 4096].into_iter().all(|size| is_noise(&noise(1, size))));
+        let latin = b"le t\xe9moin a parl\xe9 hier soir, pr\xe8s de la gare. ".repeat(4);
+        let jpeg = [&b"\xff\xd8\xff"[..], &noise(1, 4000)].concat();
+        assert!(![&latin[..], &jpeg, "\u{8a9e}".repeat(50).as_bytes()].into_iter().any(is_noise));
+    }
+}

@@ -1,0 +1,168 @@
+//! Having a removal wait for the arrival that it depends on, in the space and on the disk. Nothing
+//! here does I/O.
+//!
+//! A removal is quick and an arrival may take hours, or never end. A document depends on its own
+//! move, and a conflict copy on the change that it lost to. Beyond that only names tell: a
+//! repository packs its objects, and `take.wav` gives way to `take.flac` or `take.wav.gz`.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{examine::ancestors, state::State};
+
+/// How the names of the folders end in which a program keeps a repository.
+const REPOSITORY_ENDINGS: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
+
+/// What files on their way may replace, going by names.
+#[derive(Default)]
+struct Successors<'a> {
+    repositories: HashSet<&'a str>,
+    /// The new files' paths, less one or more extensions.
+    stems: HashSet<&'a str>,
+    /// The new files and the folders above them.
+    wholes: HashSet<&'a str>,
+}
+
+impl<'a> Successors<'a> {
+    /// Each path comes with whether it is new.
+    fn of(paths: impl Iterator<Item = (&'a DocPath, bool)>) -> Self {
+        let mut all = Self::default();
+        for (path, is_new) in paths {
+            all.repositories.extend(repository(path));
+            all.stems.extend(stems(path).filter(|_| is_new));
+            all.wholes.extend(wholes(path).filter(|_| is_new));
+        }
+        all
+    }
+
+    fn may_replace(&self, gone: &DocPath) -> bool {
+        repository(gone).is_some_and(|it| self.repositories.contains(it))
+            || wholes(gone).chain(stems(gone).last()).any(|it| self.stems.contains(it))
+            || stems(gone).any(|it| self.wholes.contains(it))
+    }
+}
+
+/// The fetches that are due or under way, and the removals that wait for them.
+#[derive(Default)]
+pub struct Arrivals {
+    /// Each with its document, and whether the path is new.
+    paths: BTreeMap<DocPath, (DocId, bool)>,
+    removals: BTreeMap<DocId, BTreeSet<DocPath>>,
+    /// Whether some removal may have nothing left to wait for.
+    has_news: bool,
+}
+
+impl Arrivals {
+    pub fn expect(&mut self, path: &DocPath, doc: DocId, is_new: bool) {
+        self.paths.insert(path.clone(), (doc, is_new));
+    }
+
+    /// Notes that nothing is on its way to a path.
+    pub fn end(&mut self, path: &DocPath) {
+        self.has_news |= self.paths.remove(path).is_some();
+    }
+
+    /// Gives a test of whether a document's removal from a path has to wait. Unless `is_last`, there
+    /// may be arrivals that nobody has looked at.
+    pub fn holds_back(&self, is_last: bool) -> impl Fn(&DocPath, DocId) -> bool {
+        let docs: HashSet<_> = self.paths.values().map(|(doc, _)| *doc).collect();
+        let successors = Successors::of(self.paths.iter().map(|(path, (_, new))| (path, *new)));
+        move |path, doc| {
+            let is_in_the_way = successors.wholes.contains(path.as_str())
+                || ancestors(path).any(|above| self.paths.contains_key(&above));
+            !is_in_the_way
+                && (docs.contains(&doc)
+                    || successors.may_replace(path)
+                    || !is_last && repository(path).is_some())
+        }
+    }
+
+    /// Has a removal come up again once an arrival ends, or with `is_early` in any case.
+    pub fn postpone(&mut self, path: DocPath, doc: DocId, is_early: bool) {
+        self.removals.entry(doc).or_default().insert(path);
+        self.has_news |= is_early;
+    }
+
+    /// The paths that wait for a document to arrive elsewhere.
+    pub fn leaving(&self, doc: DocId) -> impl Iterator<Item = &DocPath> {
+        self.removals.get(&doc).into_iter().flatten()
+    }
+
+    /// Takes the removals, if there is news for them.
+    pub fn take_due(&mut self) -> Vec<DocPath> {
+        let due = std::mem::take(&mut self.has_news).then(|| std::mem::take(&mut self.removals));
+        due.into_iter().flatten().flat_map(|(_, paths)| paths).collect()
+    }
+}
+
+impl State {
+    /// Postpones those of these deletions whose replacements are not saved yet, and returns the rest.
+    pub fn without_successors(&mut self, deletions: Vec<DocPath>) -> Vec<DocPath> {
+        if deletions.is_empty() {
+            return deletions;
+        }
+        // One that waits for a deletion must not be waited for in turn.
+        let is_unsaved = |path: &DocPath| {
+            self.queued.contains_key(path)
+                && self.vanished.get(path).is_none()
+                && !self.vanished.is_awaited_by(path)
+        };
+        let going = self.queued.iter().map(|(path, was_synced)| (path, !was_synced));
+        let going = going.filter(|(path, _)| is_unsaved(path) && !self.waiting.contains_key(*path));
+        let successors = Successors::of(going);
+        let (waiting, free): (Vec<_>, _) = deletions.into_iter().partition(|path| {
+            let Some(gone) = self.vanished.get(path) else { return false };
+            let moved_to = gone.stamp.and_then(|stamp| self.shuffles.place_of(&stamp));
+            successors.may_replace(path)
+                || gone.origin.as_ref().is_some_and(is_unsaved)
+                || moved_to
+                    .is_some_and(|to| is_unsaved(to) || self.skipped.contains_key(to.as_str()))
+        });
+        waiting.into_iter().for_each(|path| self.vanished.postpone(path));
+        free
+    }
+}
+
+fn repository(path: &DocPath) -> Option<&str> {
+    let mut above = wholes(path).filter(|it| it.len() < path.as_str().len());
+    above.find(|folder| REPOSITORY_ENDINGS.iter().any(|ending| folder.ends_with(ending)))
+}
+
+/// The folders above a path, from the top, and then the path.
+fn wholes(path: &DocPath) -> impl Iterator<Item = &str> {
+    let text = path.as_str();
+    text.match_indices('/').map(|(end, _)| &text[..end]).chain([text])
+}
+
+/// A path with all its extensions taken off, and then with fewer and fewer.
+fn stems(path: &DocPath) -> impl Iterator<Item = &str> {
+    let (text, name) = (path.as_str(), path.file_name());
+    let dots = name.match_indices('.').map(|(dot, _)| dot).filter(|dot| *dot > 0);
+    dots.map(move |dot| &text[..text.len() - name.len() + dot])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_tell_what_a_new_file_may_replace() {
+        for (new, gone, replaces) in [
+            ("p/.git/objects/pack/a.pack", "p/.git/objects/12/34", true),
+            ("p/.git/objects/pack/a.pack", "q/.git/objects/12/34", false),
+            ("p/.git/objects/pack/a.pack", "p/notes.txt", false),
+            ("a/take.wav.gz", "a/take.wav", true),
+            ("a/take.flac", "a/take.wav", true),
+            ("a/take.flac", "b/take.wav", false),
+            ("photos.tar.gz", "photos/1.jpg", true),
+            ("photos/1.jpg", "photos.tar.gz", true),
+            ("photos/1.jpg", "photos/2.jpg", false),
+            (".a", ".b", false),
+        ] {
+            let [new, gone] = [new, gone].map(|text| DocPath::new(text).unwrap());
+            let successors = Successors::of([(&new, true)].into_iter());
+            assert_eq!(successors.may_replace(&gone), replaces, "{new} and {gone}");
+        }
+    }
+}

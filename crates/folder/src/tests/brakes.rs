@@ -1,0 +1,92 @@
+//! What the brakes notice, and what they remember.
+
+use super::*;
+
+fn story(number: usize) -> Vec<u8> {
+    (0..900).flat_map(|line| format!("Line {line} of story {number}.\n").into_bytes()).collect()
+}
+
+async fn save_stories(a: &Desk, b: &Desk) -> Vec<String> {
+    let names = Vec::from_iter((0..30).map(|number| format!("{number}.txt")));
+    names.iter().enumerate().for_each(|(number, name)| a.write(name, story(number)));
+    sync_all(&[a, b]).await;
+    names
+}
+
+#[test]
+fn each_brake_counts_across_processes() {
+    for deletes in [true, false] {
+        with_two(async |a, b| {
+            let names = save_stories(a, b).await;
+            for burst in names.chunks(15) {
+                a.restart().await;
+                for name in burst {
+                    if deletes { a.remove(name) } else { a.write(name, "") }
+                }
+                a.sync().await;
+            }
+            assert_eq!(a.status().held_deletions + a.status().held_overwrites(), 15);
+        });
+    }
+}
+
+#[test]
+fn noise_is_held_if_it_spares_the_start_skips_blocks_or_is_spelled_in_text() {
+    let spare_start = |old: &[u8]| [&old[..4096], &noise(1, old.len() - 4096)].concat();
+    let skip_blocks = |old: &[u8]| {
+        let blocks = old.chunks(4096).enumerate();
+        blocks.flat_map(|(at, it)| if at % 2 == 0 { it.to_vec() } else { noise(1, 4096) }).collect()
+    };
+    let spell = |old: &[u8]| {
+        let letters = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+        noise(1, old.len()).iter().map(|byte| letters[usize::from(byte % 64)]).collect()
+    };
+    type Ransom = fn(&[u8]) -> Vec<u8>;
+    let ransoms: [Ransom; 3] = [spare_start, skip_blocks, spell];
+    for ransom in ransoms {
+        with_two(async |a, b| {
+            let names = save_stories(a, b).await;
+            names.iter().enumerate().for_each(|(at, name)| a.write(name, ransom(&story(at))));
+            assert_eq!(a.sync().await.held_overwrites(), 30);
+        });
+    }
+}
+
+#[test]
+fn documents_that_always_held_noise_may_be_edited_freely() {
+    with_two(async |a, b| {
+        for edition in [1, 2] {
+            for number in 0..30 {
+                let bytes = [&story(number)[..6000], &noise(edition, 30_000)].concat();
+                a.write(&format!("{number}.doc"), bytes);
+            }
+            sync_all(&[a, b]).await;
+            assert_eq!(a.tree(), b.tree());
+        }
+    });
+}
+
+#[test]
+fn renaming_a_held_file_does_not_take_it_past_the_brake() {
+    with_two(async |a, b| {
+        let (names, before) = (save_stories(a, b).await, b.tree());
+        names.iter().for_each(|name| a.write(name, noise(1, 900)));
+        a.sync().await;
+        a.rename(&names[0], "0.locked");
+        a.restart().await;
+        sync_all(&[a, b]).await;
+        assert_eq!(b.read(&names[0]).as_ref(), before.get(&names[0]));
+    });
+}
+
+#[test]
+fn a_look_at_a_renamed_folder_holds_no_deletion() {
+    with_two(async |a, b| {
+        let names = save_stories(a, b).await;
+        a.remove(&names[0]);
+        names[1..].iter().for_each(|name| a.rename(name, &format!("desk/{name}")));
+        assert_eq!(a.scan().await.unwrap().held_deletions, 0);
+        sync_all(&[a, b]).await;
+        assert_eq!(a.tree(), b.tree());
+    });
+}
