@@ -55,6 +55,22 @@ impl Space {
         Ok(history.into_iter().map(|(_, revision)| revision).collect())
     }
 
+    /// Whether some version of a document has yet to arrive. What that supersedes looks live.
+    pub fn lacks_versions(&self, doc: DocId) -> Result<bool> {
+        for row in self.version_rows(Table::Version.key(doc)) {
+            if matches!(row?.1, VersionRow { body: None, dropped: false, .. }) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// How a version ranks among those that want one name. The least has it.
+    pub fn rank(&self, version: VersionRef) -> Result<impl Ord + Copy + use<>> {
+        let generation = self.version_row(version)?.body.map_or(0, |body| body.generation);
+        Ok((Reverse(generation), version))
+    }
+
     /// One version, if it is kept.
     pub fn revision(&self, version: VersionRef) -> Result<Option<Revision>> {
         Ok(describe_kept(&*self.db, version, self.version_row(version)?)?

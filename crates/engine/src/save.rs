@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use cranny_format::{
-    DeviceId, DocId, VersionId,
+    DeviceId, DocId, Hash, VersionId,
     document::{Body, Chunk, Content, Node, Version},
+    encode,
     enrolment::Role,
     limits::FILE_BYTES_MAX,
     manifest::Fact,
@@ -61,7 +62,7 @@ impl Space {
         let mut fresh = DocId::random(&mut rng);
         let (mut plans, mut items) = (Vec::new(), Vec::new());
         for change in &mut changes {
-            change.base = self.past_repacks(&change.base)?;
+            change.base = self.past_repeats(&change.base)?;
             let mut plan = self.plan(change, &mut fresh)?;
             if let (Ok(plan), Target::File { source, path, .. }) = (&mut plan, &change.target) {
                 let reusable = self.reusable(&change.base)?;
@@ -160,6 +161,37 @@ impl Space {
         Ok(buffer.take())
     }
 
+    /// Whether a version is live, or gave way only to one that repeats it. Nobody has changed it.
+    pub fn stands(&self, version: VersionRef) -> Result<bool> {
+        for version in self.past_repeats(&[version])? {
+            let row = self.version_row(version)?;
+            if row.is_live() && row.body.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The versions that a change of `base` supersedes. One that was repacked, or that went on
+    /// unchanged as an offshoot, is stood for by what repeats it.
+    fn past_repeats(&self, base: &[VersionRef]) -> Result<Vec<VersionRef>> {
+        let mut current = Vec::new();
+        for &version in base {
+            let (row, mut starts) = (self.version_row(version)?, Vec::new());
+            if !row.is_live() {
+                let shown =
+                    |row: &VersionRow| (row.path().cloned(), row.content().map(|it| it.hash));
+                let is_start = |it: &VersionRow| it.body.iter().any(|it| it.parents.is_empty());
+                let rows = self.version_rows(Table::Version.key(version.offshoot().doc));
+                starts = rows.collect::<Result<_>>()?;
+                starts.retain(|(_, start)| is_start(start) && shown(start) == shown(&row));
+            }
+            current.extend(starts.is_empty().then_some(version));
+            current.extend(starts.into_iter().map(|(start, _)| start));
+        }
+        self.past_repacks(&current)
+    }
+
     pub(crate) fn version_row(&self, version: VersionRef) -> Result<VersionRow> {
         Ok(tables::get(&*self.db, &Table::Version.key(version))?.unwrap_or_default())
     }
@@ -188,7 +220,7 @@ impl Space {
         }
         let doc = change.base.first().map_or_else(|| next_doc(fresh), |base| base.doc);
         let mut plan = Plan::of_new(doc);
-        for base in &change.base {
+        for base in change.base.iter().filter(|base| base.id != START) {
             plan.parents.entry(base.doc).or_default().push(base.id);
             let generation = self.version_row(*base)?.body.map_or(0, |body| body.generation);
             plan.generation = plan.generation.max(generation.saturating_add(1));
@@ -208,6 +240,18 @@ impl Space {
         }
         chunks.retain(|chunk: &Chunk| !self.claims.is_damaged(chunk.upload));
         Ok(chunks)
+    }
+}
+
+/// In a base, the start of a document that may have no version yet.
+const START: VersionId = VersionId([0; 12]);
+
+impl VersionRef {
+    /// The start of the document that this version becomes if it leaves its own, which is the same on
+    /// every device. A [`Change`] whose base begins with that, and goes on with this, makes the move.
+    pub fn offshoot(self) -> Self {
+        let hash = Hash::of(&encode(&("offshoot", self)));
+        Self { doc: DocId(std::array::from_fn(|at| hash.0[at])), id: START }
     }
 }
 

@@ -109,12 +109,21 @@ pub enum ConflictKind {
     CopyOf(DocPath),
     /// It was edited here while another device deleted it, and so was kept.
     DeletedElsewhere,
+    /// It was edited here while another device edited it too, and one of them renamed it. The other
+    /// device's edit is at this path.
+    PartedFrom(DocPath),
 }
 
 impl fmt::Display for ConflictKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::CopyOf(path) => write!(f, "written at the same time as {path}; both were kept"),
+            Self::PartedFrom(path) => {
+                write!(
+                    f,
+                    "edited at the same time as {path}, which was the same file; both were kept"
+                )
+            }
             Self::DeletedElsewhere => f.write_str("edited here but deleted elsewhere; it was kept"),
         }
     }

@@ -131,10 +131,12 @@ pub fn hold_back(
     for (doc, arrived) in disputed {
         let history = shared.space.history(doc)?;
         flag_survivor(shared, &history, &arrived, report)?;
-        let verdict = if may_merge { judge(shared, doc, &history) } else { Verdict::Show };
+        shared.flag_clash(&history, report)?;
+        let verdict = if may_merge { judge(shared, doc, &history)? } else { Verdict::Show };
         let live: Vec<_> = history.iter().filter(|one| one.live).collect();
         verdicts.insert(doc, (verdict, ids(&live)));
     }
+    shared.save_clashes()?;
 
     let merges = &mut shared.state.lock().merges;
     let (mut started, now) = (Vec::new(), shared.runtime.now());
@@ -163,16 +165,13 @@ pub fn hold_back(
     Ok((free, started))
 }
 
-fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Verdict {
+fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
     let now = shared.runtime.wall().as_secs();
     let live = merge::contenders(history, shared.device, now);
+    let has_strays = live.is_some() && !shared.own_strays(history)?.is_empty();
+    let live = live.filter(|live| has_strays || !shared.shows_conflict(doc, live));
     let mut state = shared.state.lock();
-    // Once the user has seen a conflict, it is theirs to settle.
-    let early = state.merges.early_copies.get(&doc);
-    let is_shown = |path: &DocPath| {
-        state.holdings.copies_of(path).iter().any(|copy| early.is_none_or(|it| !it.contains(copy)))
-    };
-    match live.filter(|live| !live.iter().flat_map(|one| &one.path).any(is_shown)) {
+    Ok(match live {
         None => {
             state.merges.tried.remove(&doc);
             state.merges.patience.remove(&doc);
@@ -181,6 +180,17 @@ fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Verdict {
         Some(_) if merge::has_gap(history, now) => Verdict::Await,
         Some(live) if state.merges.tried.get(&doc) == Some(&ids(&live)) => Verdict::Show,
         Some(_) => Verdict::Merge,
+    })
+}
+
+impl Shared {
+    /// Whether the user has seen these versions conflict, which is then theirs to settle.
+    pub fn shows_conflict(&self, doc: DocId, live: &[&Revision]) -> bool {
+        let state = self.state.lock();
+        let early = state.merges.early_copies.get(&doc);
+        let mut copies =
+            live.iter().flat_map(|one| &one.path).flat_map(|path| state.holdings.copies_of(path));
+        copies.any(|copy| early.is_none_or(|it| !it.contains(&copy)))
     }
 }
 

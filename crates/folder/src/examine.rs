@@ -95,9 +95,14 @@ impl Examiner<'_> {
             let state = self.shared.state.lock();
             (state.wishes.get(path).copied(), state.holdings.copies_of(path))
         };
+        // The sides of a conflict are shown wherever its file is.
+        let is_ruled_out = self.ignores.covers(path.as_str(), is_folder);
+        let origin = entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
+        let origin = origin.or(record.as_ref().and_then(|record| record.conflict_of.as_ref()));
         let mut facts = Facts {
             followed: record.is_some() || !held_copies.is_empty() || self.follows(path, &entry)?,
-            ignored: self.ignores.covers(path.as_str(), is_folder),
+            ignored: is_ruled_out
+                && origin.is_none_or(|it| self.ignores.covers(it.as_str(), false)),
             writable: self.writable,
             hash: None,
             outdated: false,
@@ -135,12 +140,17 @@ impl Examiner<'_> {
         if let Some(record) = &facts.record
             && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))
         {
-            facts.outdated = !space.revision(record.version)?.is_some_and(|version| version.live);
+            facts.outdated = !space.stands(record.version)?;
         }
         if wish.is_none() && self.is_superseded_by_stranger(path, &facts)? {
             facts.entry = None;
         }
-        let mut step = plan(&facts);
+        let mut step = match plan(&facts) {
+            Step::Save if is_ruled_out => Step::Rest,
+            // A rename beats a deletion, and another rename leaves both names.
+            Step::Forget if self.shared.state.lock().shuffles.was_renamed(&facts) => Step::Vanish,
+            step => step,
+        };
         let is_shown = |it: &Record| facts.entry.as_ref().is_some_and(|one| it.is_shown_by(one));
         if let Some(record) = deserved.filter(|it| step != Step::Adopt || !is_shown(it)) {
             step = Step::Recognise(record.into());
@@ -205,7 +215,8 @@ impl Examiner<'_> {
     /// Whether a file that was fetched by itself has moved on, and another has taken its path.
     fn is_superseded_by_stranger(&self, path: &DocPath, facts: &Facts) -> Result<bool> {
         let (Some(record), Some(entry)) = (&facts.record, &facts.entry) else { return Ok(false) };
-        if entry.version.doc == record.version.doc || self.selection.contains(path) {
+        let own = [record.version.doc, record.version.offshoot().doc];
+        if own.contains(&entry.version.doc) || self.selection.contains(path) {
             return Ok(false);
         }
         let history = self.shared.space.history(record.version.doc)?;

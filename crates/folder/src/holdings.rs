@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cranny_format::{DocId, DocPath};
 
-use crate::{Conflict, ConflictKind, Selection, index::Record};
+use crate::{Conflict, ConflictKind, Selection, clashes::Clashes, index::Record};
 
 /// A summary of the records.
 #[derive(Default)]
@@ -16,6 +16,7 @@ pub struct Holdings {
     pub authored: HashSet<DocId>,
     /// Files that were edited here and deleted elsewhere.
     pub revived: BTreeSet<DocPath>,
+    pub clashes: Clashes,
     /// The recorded conflict copies of each path.
     copies: BTreeMap<DocPath, BTreeSet<DocPath>>,
 }
@@ -60,6 +61,7 @@ impl Holdings {
             copies.iter().map(|path| (path, ConflictKind::CopyOf(origin.clone())))
         });
         let revived = self.revived.iter().map(|path| (path, ConflictKind::DeletedElsewhere));
-        copies.chain(revived).map(|(path, kind)| Conflict { path: path.clone(), kind }).collect()
+        let all = copies.chain(revived).map(|(path, kind)| Conflict { path: path.clone(), kind });
+        all.chain(self.clashes.conflicts()).collect()
     }
 }

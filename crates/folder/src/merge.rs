@@ -14,7 +14,12 @@ use std::{
 use cranny_engine::{FileInfo, Revision, VersionRef};
 use cranny_format::{DeviceId, DocPath, Hash, VersionId, document::Attributes};
 
-use crate::{limits::MERGE_BYTES_MAX, past::lineage::ancestors, prose};
+use crate::{
+    limits::MERGE_BYTES_MAX,
+    past::lineage::{lineage, shape},
+    prose,
+    sides::Fork,
+};
 
 /// The most live versions that are merged. The work grows with the square.
 const LIVE_VERSIONS_MAX: usize = 32;
@@ -103,7 +108,7 @@ pub struct Unread(pub Vec<Revision>);
 pub fn contenders(history: &[Revision], device: DeviceId, now: u64) -> Option<Vec<&Revision>> {
     let mut live: Vec<_> = history.iter().filter(|one| one.live && one.file.is_some()).collect();
     live.sort_by_key(|one| one.version);
-    let differ = live.iter().any(|one| outcome(one) != outcome(live[0]));
+    let differ = live.iter().any(|one| shape(one) != shape(live[0]));
     let own = || history.iter().enumerate().filter(|(_, one)| one.author == device);
     let is_at_work = own().any(|(at, one)| {
         one.live || at < RECENT_VERSIONS && one.time.abs_diff(now) < RECENT_SECONDS
@@ -151,7 +156,7 @@ pub fn merge<'a>(
         .into_iter()
         .find(|Group { parents, .. }| {
             (!is_author || parents.iter().any(|one| one.author == device))
-                && parents.iter().any(|one| outcome(one) != outcome(parents[0]))
+                && parents.iter().any(|one| shape(one) != shape(parents[0]))
         })
         .map(Merged::from))
 }
@@ -165,17 +170,19 @@ pub fn survivor<'a>(
 ) -> Option<&'a Revision> {
     let live = history.iter().filter(|one| one.live);
     let deletions = live.clone().filter(|one| one.path.is_none() && one.author != device);
-    live.filter(|one| one.author == device && one.file.is_some()).find(|kept| {
-        deletions.clone().any(|deletion| {
-            let mut deleted = deletion.parents.iter();
-            if arrived.contains(&deletion.version.id) {
-                let line = lineage(history, &[kept]);
-                deleted.any(|parent| line.contains(parent))
-            } else {
-                deleted.any(|parent| kept.parents.contains(parent))
-            }
-        })
-    })
+    live.filter(|one| one.author == device && one.file.is_some() && !one.version.is_repack()).find(
+        |kept| {
+            deletions.clone().any(|deletion| {
+                let mut deleted = deletion.parents.iter();
+                if arrived.contains(&deletion.version.id) {
+                    let line = lineage(history, &[kept]);
+                    deleted.any(|parent| line.contains(parent))
+                } else {
+                    deleted.any(|parent| kept.parents.contains(parent))
+                }
+            })
+        },
+    )
 }
 
 /// Live versions that have merged so far.
@@ -202,35 +209,40 @@ struct Merger<'a, 't> {
 
 impl<'a> Merger<'a, '_> {
     fn add(&mut self, ours: &Group<'a>, next: &'a Revision) -> Result<Option<Group<'a>>, Unread> {
-        let bases = self.newest_shared(&ours.parents, next);
-        let Some(base) = bases.first() else { return Ok(None) };
-        let (Some((base_path, was)), Some((next_path, theirs))) = (parts(base), parts(next)) else {
+        let fork = Fork::of(self.history, &ours.parents, &[next]);
+        let (Some((next_path, theirs)), false) = (parts(next), fork.bases.is_empty()) else {
             return Ok(None);
         };
-        let Some(path) = pick(base_path, ours.path, next_path) else { return Ok(None) };
+        if ours.path != next_path && fork.is_apart() {
+            return Ok(None);
+        }
+        let path = if fork.ours.is_renamed() { ours.path } else { next_path };
         let our_hash = match &ours.content {
             Content::Of(version) => version.file.map(|file| file.hash),
             Content::Text(_) => None,
         };
         let (our_time, their_time) = (ours.attributes.modified_ns, theirs.attributes.modified_ns);
-        let was_hash = Some(was.hash).filter(|_| are_alike(&bases));
+        let edited = (fork.ours.content, fork.theirs.content);
         let (content, modified_ns) = if our_hash == Some(theirs.hash) {
             (ours.content.clone(), our_time.max(their_time))
-        } else if Some(theirs.hash) == was_hash {
+        } else if edited == (true, false) {
             (ours.content.clone(), our_time)
-        } else if our_hash.is_some() && our_hash == was_hash {
+        } else if edited == (false, true) {
             (Content::Of(next.clone().into()), their_time)
         } else if ours.path != next_path || !prose::has_prose_name(path) {
-            // A side that was both edited and renamed is a conflict copy that the user chose to keep.
             return Ok(None);
         } else {
-            let Some(text) = self.merge_lines(&bases, &ours.content, next)? else {
+            let Some(text) = self.merge_lines(&fork.bases, &ours.content, next)? else {
                 return Ok(None);
             };
             (Content::Text(text), our_time.max(their_time))
         };
         let (our_mode, their_mode) = (ours.attributes.mode, theirs.attributes.mode);
-        let mode = pick(was.attributes.mode, our_mode, their_mode).unwrap_or(our_mode & their_mode);
+        let mode = match (fork.ours.mode, fork.theirs.mode) {
+            (true, false) => our_mode,
+            (false, true) => their_mode,
+            _ => our_mode & their_mode,
+        };
         let parents = [&ours.parents[..], &[next]].concat();
         Ok(Some(Group { parents, path, attributes: Attributes { modified_ns, mode }, content }))
     }
@@ -268,7 +280,7 @@ impl<'a> Merger<'a, '_> {
         if are_alike(versions) {
             return Ok(self.text(last));
         }
-        let bases = self.newest_shared(rest, last);
+        let bases = Fork::of(self.history, rest, &[last]).bases;
         let Some(ours) = self.text_of_all(rest, crossings)? else { return Ok(None) };
         let base = self.text_of_all(&bases, crossings - 1)?.zip(self.text(last));
         let merged = base.and_then(|(base, theirs)| prose::merge(&base, &ours, &theirs));
@@ -293,21 +305,6 @@ impl<'a> Merger<'a, '_> {
     fn text(&mut self, version: &Revision) -> Option<Arc<str>> {
         self.texts.get(&TextOf::Content(version.file?.hash)).flatten()
     }
-
-    /// The versions that both sides grew from, without those that another of them supersedes. Two
-    /// that made the same of the same parents count as one, as when two authors merged at once.
-    fn newest_shared(&self, ours: &[&Revision], theirs: &Revision) -> Vec<&'a Revision> {
-        let likeness = |one: &'a Revision| (BTreeSet::from_iter(&one.parents), outcome(one));
-        let line = |from: &[&Revision]| {
-            let ids = lineage(self.history, from);
-            self.history.iter().filter(move |one| ids.contains(&one.version.id))
-        };
-        let theirs: BTreeSet<_> = line(&[theirs]).map(likeness).collect();
-        let mut shared: Vec<_> = line(ours).filter(|one| theirs.contains(&likeness(one))).collect();
-        let superseded = ancestors(self.history, shared.iter().copied());
-        shared.retain(|one| !superseded.contains(&one.version.id));
-        shared
-    }
 }
 
 fn are_alike(versions: &[&Revision]) -> bool {
@@ -315,22 +312,6 @@ fn are_alike(versions: &[&Revision]) -> bool {
     versions.iter().all(|one| hash(one) == hash(versions[0]))
 }
 
-/// These versions and all that they supersede.
-fn lineage(history: &[Revision], from: &[&Revision]) -> BTreeSet<VersionId> {
-    let mut ids = ancestors(history, from.iter().copied());
-    ids.extend(from.iter().map(|one| one.version.id));
-    ids
-}
-
-/// The side that changed, unless both did and differ.
-fn pick<T: PartialEq>(base: T, ours: T, theirs: T) -> Option<T> {
-    if ours == base { Some(theirs) } else { (theirs == base || theirs == ours).then_some(ours) }
-}
-
 fn parts(version: &Revision) -> Option<(&DocPath, FileInfo)> {
     version.path.as_ref().zip(version.file)
-}
-
-fn outcome(version: &Revision) -> Option<(&DocPath, Hash)> {
-    parts(version).map(|(path, file)| (path, file.hash))
 }

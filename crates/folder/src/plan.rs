@@ -192,7 +192,9 @@ fn plan_unedited(facts: &Facts, record: &Record, copy: &LocalCopy, stamp: &Stamp
 
 fn plan_edited(facts: &Facts, stamp: &Stamp) -> Step {
     let shown = facts.entry.as_ref().and_then(|entry| entry.file);
-    if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) {
+    // Unless the edit is saved, the version that it replaced stays live, and comes back.
+    let replaces = facts.record.is_some() && !facts.outdated && facts.writable;
+    if shown.is_some_and(|shown| Some(shown.hash) == facts.hash) && !replaces {
         Step::Adopt
     } else if stamp.size > FILE_BYTES_MAX {
         Step::Skip(SkipReason::TooLarge)

@@ -55,7 +55,7 @@ impl Outgoing {
     }
 
     fn change(&self, source: Option<Arc<FileSource>>) -> Change {
-        // A file that is moved over another continues that one's document, and ends its own.
+        // Unless it is a newcomer, a file that is moved over another continues that one's document.
         let base =
             self.cases().skip(self.is_newcomer.into()).filter_map(|Case { facts, .. }| {
                 Some(facts.record.as_ref()?.base(facts.entry.as_ref()))
@@ -125,7 +125,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
         Some(Arc::new(FileSource::new(tree.clone(), path, stamp, shared.meter.clone())))
     };
     let sources: Vec<_> = all.iter().map(source).collect();
-    let changes = all.iter().zip(&sources).map(|(change, source)| change.change(source.clone()));
+    let changes =
+        all.iter().zip(&sources).map(|(one, it)| shared.tell_apart(one, one.change(it.clone())));
+    let changes = changes.collect::<Result<_>>()?;
 
     let mut remembered: Option<(Vec<Outcome>, Vec<Edit>)> = None;
     let remember = |outcomes: &[Outcome]| {
@@ -141,7 +143,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
         batch
     };
     let knots = knots::tie(Vec::from_iter(0..all.len()), |at| all[*at].ties());
-    let saved = shared.space.save_tied(changes.collect(), &knots, remember).await;
+    let saved = shared.space.save_tied(changes, &knots, remember).await;
 
     let mut report = Report::default();
     let (outcomes, failure) = match (remembered, saved) {
@@ -162,6 +164,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
                 report.settled.extend(change.paths());
                 if !change.is_uncontested() {
                     report.again.extend(change.paths());
+                }
+                // Even one that nobody contests may share its document with a file elsewhere.
+                if !change.is_uncontested() || change.cases().any(|it| it.facts.copy().is_some()) {
                     shared.state.lock().disputed.entry(written.version.doc).or_default();
                 }
             }

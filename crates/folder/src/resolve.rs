@@ -17,16 +17,22 @@ use crate::{
 /// The most text that one merge reads.
 const READ_BYTES_MAX: usize = 64 << 20;
 
-/// Merges a document if that can be done cleanly. The paths that waited for it are looked at again
-/// either way, and then show the merged version or the conflict.
+/// Merges a document if that can be done cleanly, or parts it if it has become two files. The paths
+/// that waited for it are looked at again either way, and then show the outcome or the conflict.
 pub async fn run(shared: &Shared, tree: Arc<Tree>, doc: DocId) -> Result<Report> {
     let (history, now) = (Arc::new(shared.space.history(doc)?), shared.runtime.wall().as_secs());
     let live = merge::contenders(&history, shared.device, now);
     let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else {
         return Ok(Report::default());
     };
-    let published = match plan(shared, &tree, doc, &history, now).await {
+    let strays = shared.own_strays(&history)?;
+    let planned = match !strays.is_empty() && shared.shows_conflict(doc, &live) {
+        true => Ok(None),
+        false => plan(shared, &tree, doc, &history, now).await,
+    };
+    let published = match planned {
         Ok(Some(merged)) => publish(shared, &tree, merged).await.map(Some),
+        Ok(None) if !strays.is_empty() => shared.part(&tree, &strays).await.map(|()| None),
         other => other.map(|_| None),
     };
     let merged = match published {

@@ -131,6 +131,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         }
     })?;
     if !loaded {
+        holdings.clashes = shared.read_clashes()?;
         for (path, version) in shared.index.revived()? {
             if shared.index.record(&path)?.is_some_and(|record| record.version == version) {
                 holdings.revived.insert(path);

@@ -5,7 +5,6 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::LinkStage;
 use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
@@ -22,7 +21,7 @@ use crate::{
     plan::{Step, Wish},
     pull::{self, Incoming},
     push::Outgoing,
-    shuffles::{self, guard_links},
+    shuffles,
     vanished::{Arrival, Gone},
 };
 
@@ -239,9 +238,7 @@ impl Round<'_> {
         }
         let mut pushes = self.find_moves_and_deletions(saves, is_last)?;
         pushes.extend(shuffled);
-        let linked =
-            self.shared.space.links().into_iter().filter(|it| it.stage != LinkStage::Ended);
-        guard_links(&mut pushes, &linked.map(|link| link.doc).collect());
+        self.shared.part_replaced(self.examiner.tree, &mut pushes);
         let mut pushes = knots::tie(pushes, Outgoing::ties);
         for later in pushes.iter_mut().flat_map(shuffles::shorten) {
             self.report.again.extend(later.paths());
@@ -343,7 +340,9 @@ impl Round<'_> {
 
     fn note_vanished(&self, case: &Case) {
         let stamp = case.facts.copy().map(|copy| copy.stamp);
-        let braked = stamp.is_some() && !self.is_git_housekeeping(&case.path);
+        let is_gone_everywhere = case.facts.outdated && case.facts.entry.is_none();
+        let braked =
+            stamp.is_some() && !is_gone_everywhere && !self.is_git_housekeeping(&case.path);
         let mut state = self.shared.state.lock();
         if state.overwrites.brake.held.contains(&case.path) {
             // Renaming or deleting what was destroyed is no way past the brake.

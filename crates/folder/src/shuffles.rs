@@ -9,14 +9,14 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{DocId, DocPath};
+use cranny_format::DocPath;
 
 use crate::{
     disk::{FileId, Stamp},
     examine::Case,
     index::Record,
     limits::{GRACE, ROUND_PATHS_MAX},
-    plan::Step,
+    plan::{Facts, Step},
     push::Outgoing,
 };
 
@@ -75,6 +75,12 @@ impl Shuffles {
             self.left.remove(&copy.stamp.id());
             self.arrived.remove(&copy.stamp.id());
         }
+    }
+
+    /// Whether a recorded file that the space has moved on from was seen under another name here.
+    pub fn was_renamed(&self, facts: &Facts) -> bool {
+        let is_own_change = facts.writable && !facts.ignored && facts.wish.is_none();
+        is_own_change && facts.copy().is_some_and(|it| self.place_of(&it.stamp).is_some())
     }
 
     /// The paths that have to be judged together with this one.
@@ -137,33 +143,6 @@ impl Shuffles {
         }
         sorted
     }
-}
-
-/// Keeps the documents that have links from being continued by a file that replaced theirs and is no
-/// edit of it. Such a document is deleted instead, and the newcomer keeps or starts its own.
-pub fn guard_links(pushes: &mut Vec<Outgoing>, linked: &HashSet<DocId>) {
-    let mut deletions = Vec::new();
-    for push in pushes.iter_mut().filter(|push| !push.is_newcomer) {
-        let facts = &push.case.facts;
-        let (Some(record), Some(copy), Some(stamp)) = (&facts.record, facts.copy(), facts.stamp())
-        else {
-            continue;
-        };
-        let is_another = match push.moved_from.as_ref().and_then(|from| from.facts.record.as_ref())
-        {
-            Some(mover) => mover.version.doc != record.version.doc,
-            // An editor makes its new file after the old one was last written.
-            None => {
-                !stamp.is_same_file(&copy.stamp)
-                    && (1..copy.stamp.changed_ns).contains(&stamp.born_ns)
-            }
-        };
-        if is_another && linked.contains(&record.version.doc) {
-            push.is_newcomer = true;
-            deletions.push(Outgoing::new(push.case.taking(Step::Vanish), None));
-        }
-    }
-    pushes.append(&mut deletions);
 }
 
 /// Cuts a chain of moves that no manifest may hold, and returns the part that has to wait. It starts

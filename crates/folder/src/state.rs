@@ -404,6 +404,9 @@ impl State {
         if let Some(old) = old {
             self.holdings.remove(path, old);
             self.shuffles.forget(old);
+            if new.is_none() {
+                self.holdings.clashes.settle(path);
+            }
             if old.conflict_of.is_some() && new.is_none() {
                 self.merges.forget_copy(path);
             }

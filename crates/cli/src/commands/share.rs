@@ -29,10 +29,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     // The link should show the file as the user sees it, with edits that are not saved yet.
     cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync_file(&path)))
         .await?;
+    cx.retry(|| session.folder.set_apart(&path)).await?;
     let entry = session.space.entry(&path)?.ok_or_else(|| {
         Failure::error(format!("the space has no file {path}"))
             .hint("`cranny status` says if it is skipped or ignored.")
     })?;
+    // Its name and its document are another file's, which a link would come to show.
+    if let Some(original) = &entry.conflict_of {
+        let failure = Failure::error(format!("{path} is a conflict copy of {original}"));
+        return Err(failure.hint("Give it a name of its own, and share that.").into());
+    }
     // The stored version may hold the very words that the user has just taken out.
     if session.folder.has_unsaved_file(&path)? {
         let failure = Failure::error(format!("the space has an older {path} than this device"));

@@ -107,7 +107,7 @@ fn linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
     let shown = space.entry(path)?.map(|entry| entry.version.doc);
     let mut docs = BTreeSet::new();
     for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
-        let latest = space.history(link.doc)?.into_iter().find_map(|revision| revision.path);
+        let latest = space.path_of_link(link.id)?;
         if shown == Some(link.doc) || latest.as_ref() == Some(path) {
             docs.insert(link.doc);
         }

@@ -34,9 +34,9 @@ impl Details {
     pub fn of(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Self {
         let space = &session.space;
         let (notices, links) = (Notices::of(session), links(space));
-        let author = |conflict: &Conflict| match conflict.kind {
+        let author = |conflict: &Conflict| match &conflict.kind {
             ConflictKind::CopyOf(_) => Some(space.entry(&conflict.path).ok()??.author),
-            ConflictKind::DeletedElsewhere => None,
+            ConflictKind::DeletedElsewhere | ConflictKind::PartedFrom(_) => None,
         };
         let authors = files.conflicts.iter().map(author).collect();
         Self {
@@ -209,11 +209,7 @@ pub fn awaited_admin(space: &Space) -> Option<String> {
 
 fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {
     let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
-    live.filter_map(|link| {
-        let path = space.history(link.doc).ok()?.into_iter().find_map(|version| version.path)?;
-        Some((path, link))
-    })
-    .collect()
+    live.filter_map(|link| Some((space.path_of_link(link.id).ok()??, link))).collect()
 }
 
 /// Which devices hold back how much garbage, the most first.

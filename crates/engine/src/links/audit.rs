@@ -75,7 +75,7 @@ impl Space {
         let Some(ticket) = ticket else { return Ok(false) };
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         let link = Link { key, signer, stores: self.link_stores(&ticket) };
-        let reader = Reader::new(&*self.reach.env.connector, &link);
+        let reader = Reader::new(self.runtime(), &*self.reach.env.connector, &link);
         let is_whole = match self.reach.under_lease(reader.read(&Discard)).await {
             Ok(_) | Err(Error::Invalid(_)) => true,
             Err(Error::Missing) => false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use cranny_format::{
-    DocId, Hash, Name,
+    DocId, Hash, Name, VersionId,
     document::{Chunk, Content},
     limits::LINK_PART_BYTES,
     link::{Edition, LinkId},
@@ -13,7 +13,7 @@ use cranny_format::{
 
 use super::{Kept, open::parse_head};
 use crate::{
-    Error, LinkStage, Result, Revision, Space, Traffic, VersionRef,
+    Error, LinkStage, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
     content::{self, Wanted},
     reach::{Cover, Need},
@@ -25,41 +25,24 @@ use crate::{
 const CHUNKS_AT_ONCE: usize = 16;
 
 impl Space {
-    /// A document's present version. An edit beats a concurrent deletion.
-    pub(super) fn present_version(&self, doc: DocId) -> Result<Option<Revision>> {
-        let live = self.history(doc)?.into_iter().filter(|revision| revision.live);
-        Ok(live.min_by_key(|revision| revision.file.is_none()))
-    }
-
-    /// The version that a link should show: the present one, or else the last that it may follow.
-    pub(super) fn version_to_show(&self, id: LinkId, doc: DocId) -> Result<Option<Revision>> {
-        let shared = self.with(|state| state.links.all.get(&id)?.shared.clone());
-        let is_followed = |revision: &Revision| {
-            revision.path.iter().zip(&shared).all(|(path, (_, shared))| shared.follows_to(path))
-        };
-        Ok(match self.present_version(doc)? {
-            Some(present) if !is_followed(&present) => {
-                self.history(doc)?.into_iter().find(is_followed)
-            }
-            present => present,
-        })
-    }
-
     /// Brings an open link up to date, unless another keeper has.
     pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
         let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
-        let (Some(ticket), Some(present)) = (ticket, self.version_to_show(kept.id, kept.doc)?)
-        else {
-            return self.give_link_up(kept.id);
-        };
+        let last = kept.row.shown.map(|(version, _)| version);
+        let is_shown = self.version_to_show(kept.id, kept.doc, last)?.is_some()
+            && !self.is_gone_for_good(kept.doc)?;
+        let Some(ticket) = ticket.filter(|_| is_shown) else { return self.give_link_up(kept.id) };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
         // A head that this device has just overwritten can still be served.
         let visible = self.writer.quiet_at().max(*self.keeper.visible_at.lock());
         let may_be_stale = self.now() < visible;
         // An edition that is no later than this device's may have had its parts overwritten by it.
-        let head =
-            self.read_head(&ticket).await?.filter(|head| head.number > known && !kept.row.unswept);
-        if let Some(head) = head {
+        let later = self.read_head(&ticket).await?.filter(|head| head.number > known);
+        let last = later.as_ref().map(|head| head.version).or(last);
+        let Some(present) = self.version_to_show(kept.id, kept.doc, last)? else {
+            return self.give_link_up(kept.id);
+        };
+        if let Some(head) = later.filter(|_| !kept.row.unswept) {
             if may_be_stale {
                 self.clock().sleep_until(visible).await;
                 return Ok(());
@@ -73,13 +56,18 @@ impl Space {
                 return self.edit_link(kept.id, |row| row.shown = Some(shown));
             }
         }
-        self.put_edition(kept.doc, &ticket).await
+        self.put_edition(kept.doc, &ticket, last).await
     }
 
     /// Puts the version that a link should show: its parts, and then the head that lists them.
-    pub(super) async fn put_edition(&self, doc: DocId, ticket: &Ticket) -> Result<()> {
+    pub(super) async fn put_edition(
+        &self,
+        doc: DocId,
+        ticket: &Ticket,
+        last: Option<VersionId>,
+    ) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
-        let version = self.version_to_show(id, doc)?.ok_or(Error::Missing)?.version;
+        let version = self.version_to_show(id, doc, last)?.ok_or(Error::Missing)?.version;
         // A queued version can be lost with this disk, and other keepers would wait for it for ever.
         self.flush().await?;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
@@ -98,6 +86,11 @@ impl Space {
         }
         self.edit_link(id, |row| row.unswept = true)?;
 
+        self.clear_removed_stores(ticket).await?;
+        if content.is_none() && previous.is_some() {
+            // Before the head, since a keeper that has seen that may put the file again.
+            self.delete_parts(ticket).await?;
+        }
         let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
         let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
@@ -213,7 +206,7 @@ impl Space {
     }
 
     /// Has this device end a link, though no manifest that it has read says so.
-    fn give_link_up(&self, id: LinkId) -> Result<()> {
+    pub(super) fn give_link_up(&self, id: LinkId) -> Result<()> {
         self.edit_link(id, |row| row.stage = row.stage.max(LinkStage::Ending))
     }
 }

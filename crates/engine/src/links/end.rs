@@ -11,7 +11,7 @@ use cranny_format::{
 
 use super::Kept;
 use crate::{
-    LinkStage, Result, Safeguard, Space, Traffic,
+    Error, LinkStage, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Cover,
     state::{State, Update, links::LinkRow},
@@ -23,6 +23,8 @@ const LINKS_AT_ONCE: usize = 32;
 const REQUESTS_AT_ONCE: usize = 32;
 /// Hundreds of requests must all succeed, so on a flaky store each needs several chances.
 const ATTEMPTS: usize = 5;
+/// How long a saved manifest may take to reach every running device.
+const NEWS_TIME: Duration = Duration::from_secs(30);
 
 impl Space {
     /// Puts the user's requests to unshare in this device's log, where any keeper can take them up.
@@ -78,7 +80,7 @@ impl Space {
         removed.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    /// Ends again the links that a store has brought back from a backup.
+    /// Ends again the links that a store has brought back from a backup, and has the open ones renewed.
     pub(crate) async fn sweep_links(&self, store: StoreId) -> Result<()> {
         let mut returned = Vec::new();
         for kept in self.kept_where(|row| row.stage == LinkStage::Ended) {
@@ -92,7 +94,8 @@ impl Space {
                 returned.push(Kept { row: LinkRow { unswept: true, ..kept.row }, ..kept });
             }
         }
-        self.end_links(&returned).await
+        self.end_links(&returned).await?;
+        self.sweep_open_links(store).await
     }
 
     async fn is_still_there(&self, ticket: &Ticket) -> Result<bool> {
@@ -103,7 +106,7 @@ impl Space {
         Ok(is_there)
     }
 
-    async fn shows_a_sign(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<bool> {
+    pub(super) async fn shows_a_sign(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<bool> {
         let signs = signs(&ticket.link_key());
         let copies =
             Vec::from_iter(stores.iter().flat_map(|store| signs.map(|name| (*store, name))));
@@ -125,24 +128,58 @@ impl Space {
 
         let (key, notice) = (ticket.link_key(), ticket.notice());
         let bytes = notice.seal(&Notice, &mut self.rng());
-        self.reach.put_quorum(&Cover::READ_LEASE, &ticket.homes, notice.name, bytes).await?;
+        let cover = Cover::READ_LEASE;
+        let put = || self.reach.put_quorum(&cover, &ticket.homes, notice.name, bytes.clone());
+        let mut noticed = put().await;
+        if noticed.is_err() {
+            // The stores that answer stop serving it all the same, which also makes room.
+            let deleted = self.delete_copy(ticket, &stores).await;
+            if deleted.is_ok() {
+                noticed = put().await;
+            }
+        }
+        match noticed {
+            // Any holder can keep the store full. The other keepers then have it from the log.
+            Err(error) if error.is_full() => pause(NEWS_TIME).await,
+            noticed => drop(noticed?),
+        }
         // The head goes at once from the stores that answer, since `open` starts there. It goes again
         // below, and only that counts.
         let _ = self.reach.delete_all(&stores, key.head().name, Traffic::Control).await;
         pause(staleness + ticket.lease).await;
 
-        let signs = signs(&key);
-        let names: Vec<_> = key.places().map(|place| place.name).collect();
-        let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
-        // The signs go last, so that a store restored from any earlier backup shows one.
-        let rest: Vec<_> = names.iter().filter(|name| !signs.contains(name)).copied().collect();
-        for_each_copy(&stores, &rest, delete).await?;
-        for_each_copy(&stores, &signs, delete).await?;
+        self.delete_copy(ticket, &stores).await?;
         pause(staleness).await;
+        let names: Vec<_> = key.places().map(|place| place.name).collect();
         for_each_copy(&stores, &names, |store, name| {
             self.confirm_gone(vec![(store, name)], Traffic::Move)
         })
         .await
+    }
+
+    /// Deletes every name that a link could use.
+    pub(super) async fn delete_copy(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<()> {
+        let key = ticket.link_key();
+        let signs = signs(&key);
+        let rest = Vec::from_iter(key.places().map(|it| it.name).filter(|it| !signs.contains(it)));
+        let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
+        // The signs go last, so that a store restored from any earlier backup shows one.
+        for_each_copy(stores, &rest, delete).await?;
+        for_each_copy(stores, &signs, delete).await
+    }
+
+    /// Deletes the content of a link that has no file to show. A store that is out keeps its copy
+    /// until the link ends.
+    pub(super) async fn delete_parts(&self, ticket: &Ticket) -> Result<()> {
+        let key = ticket.link_key();
+        let stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
+        let head = key.head().name;
+        let parts = Vec::from_iter(key.places().map(|it| it.name).filter(|it| *it != head));
+        let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
+        match for_each_copy(&stores, &parts, delete).await {
+            Err(Error::Unavailable { .. }) => Ok(()),
+            deleted => deleted,
+        }
     }
 }
 

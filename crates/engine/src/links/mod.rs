@@ -7,7 +7,9 @@
 mod audit;
 mod edition;
 mod end;
+mod follow;
 mod open;
+mod stale;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +17,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId, DocPath,
+    DeviceId, DocId, DocPath, Name, StoreId,
     enrolment::Role,
     epoch::{StoreSpec, StoreState},
     keys::Secret,
@@ -29,7 +31,7 @@ use parking_lot::Mutex;
 use self::audit::Audit;
 pub use self::open::open_link;
 use crate::{
-    Error, LinkInfo, LinkStage, LinkTerms, Result, Space,
+    Error, LinkInfo, LinkStage, LinkTerms, Result, Space, Traffic,
     state::{State, links::LinkRow},
     tasks::concurrently,
     upkeep::{Duty, Next},
@@ -37,6 +39,8 @@ use crate::{
 
 /// How long, beyond 2S, each keeper leaves a link to the one before it in the queue.
 const TAKEOVER_STEP: Duration = Duration::from_secs(5);
+/// How long a store may take to show that it can have a new link.
+const ANSWER_TIME: Duration = Duration::from_secs(8);
 /// Each holds a part of its file in memory.
 const LINKS_AT_ONCE: usize = 4;
 
@@ -75,7 +79,7 @@ impl Space {
     pub async fn share_on(&self, doc: DocId, terms: LinkTerms) -> Result<Link> {
         self.catch_up_once().await?;
         self.with(|state| state.require_writer())?;
-        let path = match self.present_version(doc)?.and_then(|it| it.path.zip(it.file)) {
+        let path = match self.present_version(doc, None)?.and_then(|it| it.path.zip(it.file)) {
             None => return Err(Error::Invalid("only a file that exists can be shared".into())),
             Some((_, file)) if file.size > Edition::FILE_BYTES_MAX => {
                 return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
@@ -97,11 +101,40 @@ impl Space {
         };
         let mut tickets =
             self.kept_links().into_iter().filter(usable).filter_map(|kept| self.link_ticket(&kept));
-        let ticket = match tickets.find(|it| is_as_wide(it) && !self.link_stores(it).is_empty()) {
-            Some(ticket) => ticket,
-            None => self.record_link(doc, &path, terms).await?,
+        let mut ticket = tickets.find(|it| is_as_wide(it) && !self.link_stores(it).is_empty());
+        let mut full = BTreeSet::new();
+        let ticket = loop {
+            let ticket = match ticket.take() {
+                Some(ticket) => ticket,
+                None => self.record_link(doc, &path, terms, &full).await?,
+            };
+            let id = ticket.link_signer().id();
+            match self.put_edition(doc, &ticket, None).await {
+                // Nobody has been given a link that never had an edition.
+                Err(error)
+                    if error.is_full()
+                        && self.read_head(&ticket).await?.is_none()
+                        && self.last_shown(id).is_none() =>
+                {
+                    let (top, known) = (self.top(), full.len());
+                    let is_full = |it: &&StoreSpec| matches!(&error, Error::Unavailable { url, .. } if *url == it.url);
+                    full.extend(
+                        top.stores
+                            .iter()
+                            .filter(is_full)
+                            .map(|it| it.id)
+                            .filter(|it| ticket.homes.contains(it)),
+                    );
+                    if full.len() == known
+                        || top.stores.iter().all(|it| !suits_links(it) || full.contains(&it.id))
+                    {
+                        return Err(error);
+                    }
+                    self.give_link_up(id)?;
+                }
+                put => break put.map(|()| ticket)?,
+            }
         };
-        self.put_edition(doc, &ticket).await?;
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         Ok(Link { key, signer, stores: self.link_stores(&ticket) })
     }
@@ -142,7 +175,7 @@ impl Space {
             rows.filter_map(|row| Some((row.shared.clone()?, state.link_stage(row)))).collect()
         });
         let describe = |((sharer, shared), stage): ((_, Shared), _)| {
-            let path = || self.present_version(shared.doc).ok()??.path;
+            let path = || self.present_version(shared.doc, self.last_shown(shared.id)).ok()??.path;
             let is_left_behind = stage == LinkStage::Open
                 && !shared.follows_moves()
                 && path().is_some_and(|path| !shared.follows_to(&path));
@@ -193,17 +226,17 @@ impl Space {
         let mut owed = Vec::new();
         for kept in self.kept_links() {
             let outdated = || {
+                let last = kept.row.shown.map(|(version, _)| version);
                 let present =
-                    self.version_to_show(kept.id, kept.doc)?.map(|revision| revision.version.id);
-                Ok::<_, Error>(
-                    present.is_some() && present != kept.row.shown.map(|(version, _)| version),
-                )
+                    self.version_to_show(kept.id, kept.doc, last)?.map(|it| it.version.id);
+                Ok::<_, Error>(present.is_some() && present != last)
             };
             let owes = match kept.stage {
                 // Only a keeper that can tell the others gives a link up.
                 LinkStage::Open if has_lost_stores && self.is_homeless(&kept, is_retired) => {
                     may_report
                 }
+                LinkStage::Open if self.is_gone_for_good(kept.doc)? => may_report,
                 LinkStage::Open => {
                     outdated()? && (may_report || !self.is_homeless(&kept, |it| !suits_links(it)))
                 }
@@ -276,22 +309,29 @@ impl Space {
     }
 
     /// Saves the record of a new link. It comes before any put, so that others can end the link.
-    async fn record_link(&self, doc: DocId, path: &DocPath, terms: LinkTerms) -> Result<Ticket> {
+    async fn record_link(
+        &self,
+        doc: DocId,
+        path: &DocPath,
+        terms: LinkTerms,
+        full: &BTreeSet<StoreId>,
+    ) -> Result<Ticket> {
         self.settle().await?;
         let top = self.hold_clean_epoch().await?.epoch;
         let mut stores: Vec<_> = top.stores.iter().filter(|store| suits_links(store)).collect();
+        stores.retain(|store| !full.contains(&store.id));
         // A holder who floods the link's stores should not slow the space's own work.
         stores.sort_by_key(|store| {
             (self.reach.is_shunned(store.id), top.stratum.homes.contains(&store.id))
         });
         let count = if terms.is_redundant { HOMES_MAX } else { 1 };
-        let homes: Vec<_> = stores.iter().take(count).map(|store| store.id).collect();
-        if homes.is_empty() {
+        if stores.is_empty() {
             return Err(Error::Forbidden(
                 "a link carries a store's credential, and every store of this space lets that list or \
                  undelete; add one that does not",
             ));
         }
+        let homes = self.answering_stores(&stores, count).await?;
         let mut rng = self.rng();
         let ticket =
             Ticket { seed: Secret::random(&mut rng), homes, lease: self.reach.lease_length() };
@@ -308,6 +348,25 @@ impl Space {
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
         Ok(ticket)
+    }
+
+    /// The first of these stores that answer. A link cannot leave its stores, and every keeper would
+    /// wait for one that is out.
+    async fn answering_stores(&self, stores: &[&StoreSpec], count: usize) -> Result<Vec<StoreId>> {
+        let (mut found, mut failure) = (Vec::new(), Error::Waiting("no store answers in time"));
+        for store in stores {
+            let look = self.reach.holds(store.id, Name::random(&mut self.rng()), Traffic::Control);
+            match self.clock().timeout(ANSWER_TIME, look).await {
+                Some(Ok(_)) => found.push(store.id),
+                Some(Err(error @ Error::Unavailable { .. })) => failure = error,
+                Some(Err(error)) => return Err(error),
+                None => {}
+            }
+            if found.len() == count {
+                break;
+            }
+        }
+        if found.is_empty() { Err(failure) } else { Ok(found) }
     }
 
     fn edit_link(&self, id: LinkId, edit: impl FnOnce(&mut LinkRow)) -> Result<()> {

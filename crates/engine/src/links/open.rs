@@ -22,6 +22,8 @@ use crate::{
 const ATTEMPTS: usize = 3;
 /// The least pause between attempts.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long the other stores' heads are awaited, once enough have answered.
+const STRAGGLER_TIME: Duration = Duration::from_secs(2);
 
 /// Writes the document that a link shows to `sink`, and returns its size.
 ///
@@ -38,7 +40,7 @@ pub async fn open_link(
     if !(1..=HOMES_MAX).contains(&link.stores.len()) || staleness > WAIT_MAX {
         return Err(Error::Invalid("the link names no usable stores; ask for a new one".into()));
     }
-    let reader = Reader::new(connector, link);
+    let reader = Reader::new(runtime.clone(), connector, link);
     let visible = runtime.now() + staleness;
     runtime.sleep(wait_for_promise(staleness)).await;
     if runtime.now() < visible {
@@ -63,13 +65,18 @@ pub(super) fn parse_head(key: &LinkKey, signer: &Identity, bytes: Bytes) -> Opti
 }
 
 pub(super) struct Reader<'a> {
+    runtime: Arc<dyn Runtime>,
     link: &'a Link,
     stores: Vec<Arc<dyn Store>>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(connector: &dyn Connector, link: &'a Link) -> Self {
-        Self { link, stores: link.stores.iter().map(|store| connector.connect(store)).collect() }
+    pub fn new(runtime: Arc<dyn Runtime>, connector: &dyn Connector, link: &'a Link) -> Self {
+        Self {
+            runtime,
+            link,
+            stores: link.stores.iter().map(|store| connector.connect(store)).collect(),
+        }
     }
 
     /// Makes one attempt.
@@ -106,6 +113,12 @@ impl<'a> Reader<'a> {
                 Some((_, Err(error))) => failure = Some(error),
                 None => break,
             }
+        }
+        // Stores that have left the space may be a quorum by themselves, and get no new editions.
+        let rest = answers.take_until(self.runtime.sleep(STRAGGLER_TIME));
+        for (store, bytes) in rest.collect::<Vec<_>>().await {
+            let head = bytes.ok().flatten().and_then(|bytes| parse_head(key, signer, bytes));
+            editions.extend(head.zip(Some(store)));
         }
         let latest = editions.into_iter().max_by_key(|(edition, _)| edition.number);
         match failure.filter(|_| answered < quorum) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     horizon::horizon,
-    lineage::{ancestors, each_history, last_sound, shape},
+    lineage::{ancestors, each_history, is_withdrawal, last_sound, made_at, shape},
     rewrite::{Restored, Rewrite},
 };
 use crate::{Folder, Result, Selection, workers::offload};
@@ -175,7 +175,14 @@ fn judge(
         false => before.iter().all(|old| live().any(|one| shape(one) == shape(old))),
     };
     // Someone else's concurrent work on the same version stands in for that version.
-    let carried_on = ancestors(history, live().filter(|one| !is_suspect(one)));
+    let honest = history
+        .iter()
+        .filter(|one| !is_suspect(one) && !one.version.is_repack() && !is_withdrawal(history, one));
+    let (work, deletions): (Vec<_>, Vec<_>) = honest.partition(|one| one.path.is_some());
+    // A later deletion may be that of a conflict copy, by someone who meant to keep the file.
+    let ended = deletions.iter().copied().filter(|one| one.live && made_at(one) <= last.seen_at);
+    let mut carried_on = ancestors(history, work.into_iter().filter(|one| one.live).chain(ended));
+    carried_on.extend(deletions.iter().flat_map(|one| &one.parents));
     let lacking = before.iter().filter(|old| !carried_on.contains(&old.version.id));
     let mut base = vec![last.version];
     let mut undo: Vec<_> = lacking

@@ -54,6 +54,9 @@ pub fn last_sound<'a>(
             (true, false) => next.extend(&parent.parents),
         }
     }
+    // A merge leads both to a colleague's version and to the one that this replaced.
+    let replaced = ancestors(history, found.iter().copied());
+    found.retain(|one| !replaced.contains(&one.version.id));
     Some(found)
 }
 
@@ -71,6 +74,31 @@ pub fn ancestors<'a>(
         }
     }
     all
+}
+
+/// Whether a deletion only takes back repacks that a change had crossed.
+pub fn is_withdrawal(history: &[Revision], version: &Revision) -> bool {
+    let is_parent = |one: &&Revision| version.parents.contains(&one.version.id);
+    let is_crossed = |repack: &Revision| {
+        let mut repeated = lineage(history, &[repack]);
+        let is_edit =
+            |one: &&Revision| !one.version.is_repack() && repeated.contains(&one.version.id);
+        let older = ancestors(history, history.iter().filter(is_edit));
+        repeated.retain(|id| !older.contains(id));
+        let mut changes = history.iter().filter(|one| !one.version.is_repack() && *one != version);
+        changes.any(|one| one.parents.iter().any(|id| repeated.contains(id)))
+    };
+    let mut parents = history.iter().filter(is_parent).peekable();
+    version.path.is_none()
+        && parents.peek().is_some()
+        && parents.all(|one| one.version.is_repack() && is_crossed(one))
+}
+
+/// These versions and all that they supersede.
+pub fn lineage(history: &[Revision], from: &[&Revision]) -> BTreeSet<VersionId> {
+    let mut ids = ancestors(history, from.iter().copied());
+    ids.extend(from.iter().map(|one| one.version.id));
+    ids
 }
 
 /// What a version makes of its document, apart from its time.

@@ -4,11 +4,14 @@
 //! undone.
 
 mod exposure;
+mod history;
 mod horizon;
 pub mod lineage;
 mod restore;
+mod rewind;
 mod rewrite;
 
 pub use exposure::{Exposure, Fate, Suspects, Tampered};
-pub use restore::{Rewind, history_at};
+pub use history::history_at;
+pub use rewind::Rewind;
 pub use rewrite::{Restored, Rewrite};

@@ -1,32 +1,20 @@
 //! Listing a path's versions, and bringing back one of them or a whole moment.
 
-use std::{cmp::Reverse, collections::BTreeMap};
-
-use cranny_engine::{Revision, Space, VersionRef};
+use cranny_engine::{Revision, Space};
 use cranny_format::DocPath;
 
 use super::{
-    lineage::{each_history, live_at, made_at, shape},
+    Rewind,
+    history::{Holders, history_at},
     rewrite::{Restored, Rewrite},
 };
-use crate::{Error, Folder, Result, workers::offload};
-
-/// A return to how things were.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Rewind {
-    /// The file or folder, or `None` for the whole space.
-    pub scope: Option<DocPath>,
-    /// The moment, in seconds from 1970.
-    pub moment: u64,
-    /// Whether to delete what was added since.
-    pub remove_newer: bool,
-}
+use crate::{Error, Folder, Result, WaitReason, plan::Wish, workers::offload};
 
 impl Folder {
     /// The kept versions of the document at a path, newest first, through its renames.
     ///
     /// If nothing is there, or with `every_document`, they are those of all documents that ever had
-    /// the path. Finding those reads the whole catalogue.
+    /// the path. It reads the whole catalogue.
     pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
         let (space, path) = (self.0.space.clone(), path.clone());
         offload(&*self.0.runtime, move || history_at(&space, &path, every_document)).await
@@ -38,7 +26,10 @@ impl Folder {
     /// last was. Local changes are saved first, so history keeps them.
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
         let _driver = self.0.driver();
-        self.sync_within(Some(path)).await?;
+        let undeleted = self.clear_way(Some(path)).await?;
+        if version.is_none() && !undeleted.restored.is_empty() {
+            return Ok(undeleted);
+        }
         let (space, target) = (self.0.space.clone(), path.clone());
         let version = version.map(str::to_owned);
         let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
@@ -54,31 +45,48 @@ impl Folder {
     /// Local changes are saved first, so history keeps them.
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
         let _driver = self.0.driver();
-        self.sync_within(rewind.scope.as_ref()).await?;
+        let undeleted = self.clear_way(rewind.scope.as_ref()).await?;
         let space = self.0.space.clone();
-        let (rewrites, done) = offload(&*self.0.runtime, move || rewind.plan(&space)).await?;
+        let (rewrites, mut done) = offload(&*self.0.runtime, move || rewind.plan(&space)).await?;
+        let is_final = |path: &DocPath| rewrites.iter().all(|one| one.path != *path);
+        done.restored.extend(undeleted.restored.into_iter().filter(is_final));
         self.rewrite(rewrites, done).await
     }
-}
 
-/// What [`Folder::history`] lists. This reads only the catalogue.
-pub fn history_at(space: &Space, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
-    let present = space.entry(path)?.map(|entry| entry.version.doc);
-    let mut docs = Vec::new();
-    if present.is_none() || every_document {
-        each_history(space, |history| {
-            let doc = history[0].version.doc;
-            if Some(doc) != present && history.iter().any(|one| one.path.as_ref() == Some(path)) {
-                docs.push((Reverse(history.iter().map(made_at).max()), doc));
+    /// Makes the disk agree with the catalogue, from which a restore is planned. Local changes are
+    /// saved, and files whose deletion the brake holds are fetched again, and listed.
+    async fn clear_way(&self, scope: Option<&DocPath>) -> Result<Restored> {
+        self.sync_within(scope).await?;
+        let is_inside = |path: &DocPath| scope.is_none_or(|scope| path.is_within(scope));
+        let is_unsaved =
+            |reason| matches!(reason, WaitReason::OverwriteBrake | WaitReason::DatabaseOpen);
+        let mut waiting = self.status().waiting.into_iter();
+        if let Some(one) = waiting.find(|it| is_inside(&it.path) && is_unsaved(it.reason)) {
+            let (path, reason) = (one.path, one.reason);
+            let next = match reason {
+                WaitReason::OverwriteBrake => "; `cranny deletions --undo` brings those back",
+                _ => "",
+            };
+            return Err(Error::Invalid(format!(
+                "nothing was restored, since {path} has a change that is not saved: {reason}{next}"
+            )));
+        }
+        let held = self.0.state.lock().vanished.held().clone();
+        let held = Vec::from_iter(held.into_iter().filter(is_inside));
+        if !held.is_empty() {
+            self.wish(&held, Wish::Get);
+            self.settle().await?;
+        }
+        let mut done = Restored::default();
+        for path in held {
+            match self.0.index.record(&path)? {
+                Some(_) => done.restored.push(path),
+                None if self.0.space.entry(&path)?.is_none() => {}
+                None => done.note_failed(&path, "it could not be fetched"),
             }
-        })?;
+        }
+        Ok(done)
     }
-    docs.sort();
-    let mut all = Vec::new();
-    for doc in present.into_iter().chain(docs.into_iter().map(|(_, doc)| doc)) {
-        all.extend(space.history(doc)?);
-    }
-    if all.is_empty() { Err(Error::NotFound(path.clone())) } else { Ok(all) }
 }
 
 impl Rewrite {
@@ -90,17 +98,21 @@ impl Rewrite {
                 "the file {path} is not deleted; name a version or a time"
             )));
         }
-        let mut like = choose(history_at(space, path, false)?, version);
-        if like.is_err() && present.is_some() {
-            like = choose(history_at(space, path, true)?, version);
-        }
-        let mut like = like?;
-        // A thief can use one of its device's ids again, for a new document at the same path.
-        if version.is_some() && present.is_some() {
-            let namesakes = history_at(space, path, true)?.into_iter();
-            let namesakes = namesakes.filter(|one| one.version.id == like.version.id);
-            like = namesakes.min_by_key(|one| one.sequence).unwrap_or(like);
-        }
+        let holders = Holders::of(space, path)?;
+        let like = match version {
+            None => match holders.last_held()? {
+                Some(last) => last,
+                None => return holders.list(true).and(Err(invalid("no such version is kept"))),
+            },
+            Some(prefix) => {
+                let all = holders.list(true)?;
+                let like = choose(holders.list(false)?, prefix)
+                    .or_else(|_| choose(all.clone(), prefix))?;
+                // A thief can use one of its device's ids again, for a new document at the same path.
+                let namesakes = all.into_iter().filter(|one| one.version.id == like.version.id);
+                namesakes.min_by_key(|one| one.sequence).unwrap_or(like)
+            }
+        };
         let base = match &present {
             Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
             // If the document lives on under another name, this becomes a new one.
@@ -114,79 +126,18 @@ impl Rewrite {
     }
 }
 
-impl Rewind {
-    /// What [`Folder::rewind`] would save, and what it cannot bring back. This reads only the
-    /// catalogue.
-    pub fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
-        let is_inside = |one: &Revision| {
-            let path = one.path.as_ref();
-            path.is_some_and(|path| self.scope.as_ref().is_none_or(|scope| path.is_within(scope)))
-        };
-        let (mut rewrites, mut done, mut existed) = (Vec::new(), Restored::default(), false);
-        // Live versions that have come into the scope since, by path.
-        let mut newer: BTreeMap<DocPath, Vec<VersionRef>> = BTreeMap::new();
-        each_history(space, |history| {
-            let now = history.iter().filter(|one| one.live);
-            let Some(then) = live_at(history, self.moment) else {
-                let inside = history.iter().find(|one| is_inside(one));
-                return inside
-                    .iter()
-                    .flat_map(|one| &one.path)
-                    .for_each(|path| done.note_expired(path));
-            };
-            let wanted: Vec<_> = then.iter().filter(|one| is_inside(one)).collect();
-            existed |= !wanted.is_empty();
-            let is_as_then = |one: &Revision| then.iter().any(|old| shape(old) == shape(one));
-            let mut base: Vec<_> = now.clone().filter(|one| !is_as_then(one)).collect();
-            for like in wanted.iter().filter(|old| !now.clone().any(|one| shape(one) == shape(old)))
-            {
-                let base = base.drain(..).map(|one| one.version).collect();
-                let like = Revision::clone(like);
-                rewrites.extend(like.path.clone().map(|path| Rewrite {
-                    base,
-                    path,
-                    like: Some(like),
-                }));
-            }
-            for one in base.into_iter().filter(|one| is_inside(one)) {
-                one.path
-                    .iter()
-                    .for_each(|path| newer.entry(path.clone()).or_default().push(one.version));
-            }
-        })?;
-        if !existed && done.failed.is_empty() {
-            return Err(Error::Invalid(
-                "nothing was there at that time; check the path and the time".into(),
-            ));
-        }
-        for rewrite in &mut rewrites {
-            rewrite.base.extend(newer.remove(&rewrite.path).unwrap_or_default());
-        }
-        if self.remove_newer {
-            rewrites.extend(newer.into_iter().map(|(path, base)| Rewrite {
-                base,
-                path,
-                like: None,
-            }));
-        }
-        Ok((rewrites, done))
+/// The version whose id starts with `prefix`.
+fn choose(history: Vec<Revision>, prefix: &str) -> Result<Revision> {
+    let prefix = prefix.to_lowercase();
+    let mut found = history.into_iter().filter(|it| it.version.id.to_string().starts_with(&prefix));
+    match found.next() {
+        None => Err(invalid("no such version is kept")),
+        Some(_) if found.next().is_some() => Err(invalid("several versions start like that")),
+        Some(one) if one.path.is_none() => Err(invalid("that version is the deletion itself")),
+        Some(one) => Ok(one),
     }
 }
 
-/// The version whose id starts with `prefix`, or with none the newest that is not a deletion.
-fn choose(history: Vec<Revision>, prefix: Option<&str>) -> Result<Revision> {
-    let invalid =
-        |what: &str| Err(Error::Invalid(format!("{what}; `cranny history` lists the versions")));
-    let mut found = history.into_iter().filter(|one| match prefix {
-        Some(prefix) => one.version.id.to_string().starts_with(&prefix.to_lowercase()),
-        None => one.path.is_some(),
-    });
-    match found.next() {
-        None => invalid("no such version is kept"),
-        Some(_) if prefix.is_some() && found.next().is_some() => {
-            invalid("several versions start like that")
-        }
-        Some(one) if one.path.is_none() => invalid("that version is the deletion itself"),
-        Some(one) => Ok(one),
-    }
+fn invalid(what: &str) -> Error {
+    Error::Invalid(format!("{what}; `cranny history` lists the versions"))
 }

@@ -36,7 +36,11 @@ pub struct Rewrite {
 impl Restored {
     /// Notes a path whose earlier state is past the history period.
     pub(super) fn note_expired(&mut self, path: &DocPath) {
-        let reason = SkipReason::Failed("its earlier version is no longer kept".into());
+        self.note_failed(path, "its earlier version is no longer kept");
+    }
+
+    pub(super) fn note_failed(&mut self, path: &DocPath, why: &str) {
+        let reason = SkipReason::Failed(why.into());
         self.failed.push(Skipped { path: path.to_string(), reason });
     }
 }
@@ -75,19 +79,36 @@ impl Folder {
                     },
                 };
                 changes.push(Change { base: one.base.clone(), target });
-                attempted.push(one);
+                attempted.push((one, self.names_of(&one.base)?));
             }
             let outcomes = self.0.save_unrecorded(changes).await?;
-            for (one, outcome) in attempted.into_iter().zip(outcomes) {
-                match (outcome, &one.like) {
-                    (Ok(_), Some(_)) => done.restored.push(one.path.clone()),
-                    (Ok(_), None) => done.removed.push(one.path.clone()),
-                    (Err(error), _) => fail(one, error.into()),
+            for ((one, names), outcome) in attempted.into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(_) => {
+                        done.restored.extend(one.like.as_ref().map(|_| one.path.clone()));
+                        done.removed.extend(names);
+                    }
+                    Err(error) => fail(one, error.into()),
                 }
             }
         }
         done.restored.sort();
         done.removed.sort();
+        done.removed.dedup();
+        done.removed.retain(|path| done.restored.binary_search(path).is_err());
         self.settle().await.map(|()| done)
+    }
+
+    /// The names under which these versions show, conflict names included.
+    fn names_of(&self, versions: &[VersionRef]) -> Result<Vec<DocPath>> {
+        let mut names = Vec::new();
+        for version in versions {
+            let Some(path) = self.0.space.revision(*version)?.and_then(|one| one.path) else {
+                continue;
+            };
+            let entries = self.0.space.entries_at(&path)?.into_iter();
+            names.extend(entries.filter(|it| it.version == *version).map(|it| it.path));
+        }
+        Ok(names)
     }
 }

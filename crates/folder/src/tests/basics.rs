@@ -65,10 +65,13 @@ fn moving_a_file_over_another_uploads_nothing() {
         a.write("draft", noise(1, 50_000));
         a.write("final", noise(2, 60_000));
         sync_all(&[a, b]).await;
-        let (doc, mut meter) = (a.doc("final"), a.meter());
+        let (doc, mut meter) = (a.doc("draft"), a.meter());
+        let replaced = a.space().entry(&path("final")).unwrap().unwrap().version;
         a.rename("draft", "final");
         sync_all(&[a, b]).await;
         assert_eq!((meter().0, b.doc("final")), (0, doc));
+        let history = b.history(&path("final"), false).await.unwrap();
+        assert!(history.iter().any(|one| one.version == replaced));
         assert_eq!(b.tree(), a.tree());
     });
 }

@@ -13,11 +13,13 @@ mod merging;
 mod mishaps;
 mod moves;
 mod names;
+mod parting;
 mod past;
 mod races;
 mod random;
 mod rejoining;
 mod resuming;
+mod settling;
 mod traps;
 mod verdicts;
 

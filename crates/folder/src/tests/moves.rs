@@ -88,6 +88,26 @@ fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
 }
 
 #[test]
+fn a_link_keeps_to_its_own_file_of_a_pair_from_an_earlier_release() {
+    with_two(async |a, b| {
+        a.write("story", "\0first");
+        a.sync().await;
+        let link = a.space().share(a.doc("story")).await.unwrap().signer.id();
+        parting::pair_of_an_earlier_release(a, b).await;
+        for text in ["\0private", "\0more", "\0yet more"] {
+            b.write("notes", text);
+            b.sync().await;
+        }
+        for is_deleted in [false, true] {
+            is_deleted.then(|| a.remove("story"));
+            a.sync().await;
+            a.space().tend().await.unwrap();
+            assert_eq!(a.space().path_of_link(link).unwrap(), Some(path("story")));
+        }
+    });
+}
+
+#[test]
 fn both_ends_of_a_rename_are_surveyed_together() {
     let (mut touches, ms) = (crate::queue::Touches::default(), Duration::from_millis);
     ["from", "to", "other"].iter().for_each(|name| touches.add(path(name), ms(0)));

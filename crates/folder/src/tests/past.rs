@@ -4,7 +4,7 @@ use super::*;
 use crate::{Cleared, Error, Fate, Rewind, Suspects};
 
 /// The present second, with a gap on either side.
-async fn moment(desk: &Desk) -> u64 {
+pub(super) async fn moment(desk: &Desk) -> u64 {
     desk.world.sleep(Duration::from_secs(5)).await;
     let now = desk.space().runtime().wall().as_secs();
     desk.world.sleep(Duration::from_secs(5)).await;
@@ -67,6 +67,7 @@ fn a_folder_returns_to_a_moment() {
         let rewind = Rewind { scope: Some(path("desk")), moment, remove_newer: false };
         assert_eq!(a.rewind(rewind.clone()).await.unwrap().restored.len(), 4);
         then.extend([("other".into(), "later".into()), ("desk/newer".into(), "later".into())]);
+        then.insert("elsewhere".into(), "desk/moved".into());
         assert_eq!(a.tree(), then);
 
         let done = a.rewind(Rewind { remove_newer: true, ..rewind.clone() }).await.unwrap();
@@ -123,6 +124,62 @@ fn a_lost_device_is_assessed_and_its_changes_undone() {
         let mut again = a.undo(suspects).await.unwrap();
         assert_eq!(std::mem::take(&mut again.left_alone).len(), 1);
         assert_eq!(again, crate::Restored::default());
+    });
+}
+
+#[test]
+fn undo_keeps_what_a_colleague_did_to_a_file_that_the_thief_edited() {
+    let text = |first, last| format!("{first}\n\n2\n\n3\n\n{last}\n");
+    for change in ["edit", "rename", "delete"] {
+        with_two(async |a, lost| {
+            a.write("story.txt", text("1", "4"));
+            sync_all(&[a, lost]).await;
+            let since = moment(a).await;
+            match change {
+                "edit" => a.write("story.txt", text("mended", "4")),
+                "rename" => a.rename("story.txt", "final.txt"),
+                _ => a.remove("story.txt"),
+            }
+            a.sync().await;
+            let expected = a.tree();
+            lost.write("story.txt", text("1", "forged"));
+            sync_all(&[lost]).await;
+            let device = lost.space().device();
+            a.undo(Suspects { device, since, trust_its_clock: false }).await.unwrap();
+            assert_eq!(a.tree(), expected, "{change}");
+        });
+    }
+}
+
+#[test]
+fn a_restore_brings_back_held_deletions_only_where_it_is_asked_to() {
+    with_two(async |a, _| {
+        (0..30).for_each(|number| a.write(&format!("desk/{number}"), "text"));
+        a.sync().await;
+        let (then, moment) = (a.tree(), moment(a).await);
+        a.remove("desk");
+        assert_eq!(a.restore(&path("desk/7"), None).await.unwrap().restored, [path("desk/7")]);
+        assert_eq!(a.names(), ["desk/7"]);
+        let rewind = Rewind { scope: Some(path("desk")), moment, remove_newer: false };
+        assert_eq!(a.rewind(rewind).await.unwrap().restored.len(), 29);
+        assert_eq!(a.tree(), then);
+    });
+}
+
+#[test]
+fn a_pair_from_an_earlier_release_goes_back_one_file_at_a_time() {
+    with_two(async |a, b| {
+        parting::pair_of_an_earlier_release(a, b).await;
+        let (then, moment) = (a.tree(), moment(a).await);
+        let history = a.history(&path("story"), false).await.unwrap();
+        assert!(history.iter().all(|one| one.path == Some(path("story"))));
+        a.remove("story");
+        a.restore(&path("story"), None).await.unwrap();
+        assert_eq!(a.tree(), then);
+        ["story", "notes"].iter().for_each(|name| a.write(name, "\0later"));
+        a.sync().await;
+        a.rewind(Rewind { scope: Some(path("story")), moment, remove_newer: true }).await.unwrap();
+        assert_eq!(a.contents(), ["\0a's", "\0later"]);
     });
 }
 

@@ -1,0 +1,106 @@
+//! Keeping each file a document of its own.
+//!
+//! The sides of a conflict are versions of one document. Once they are two files, one of them goes on
+//! as an [offshoot](VersionRef::offshoot), so that no merge, restore or link takes it for the other.
+
+use std::sync::Arc;
+
+use cranny_engine::{Change, LinkStage, Revision, Target, VersionRef};
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    Folder, Result, content, disk::Tree, folder::Shared, index::Record, push::Outgoing, sides,
+};
+
+impl Shared {
+    /// Corrects the base of a local change that makes two files of one document.
+    pub fn tell_apart(&self, outgoing: &Outgoing, mut change: Change) -> Result<Change> {
+        let (Target::File { path, .. }, Some(&first)) = (&change.target, change.base.first())
+        else {
+            return Ok(change);
+        };
+        if let Some(from) = &outgoing.moved_from
+            && let Some(record) = &from.facts.record
+            && self.has_copy_of(&from.path, record)?
+        {
+            // Its version has a conflict name on this disk by now, and stays there.
+            let moved = record.base(from.facts.entry.as_ref());
+            change.base.retain(|version| !moved.contains(version));
+            return Ok(change);
+        }
+        let mut records = outgoing.cases().skip(outgoing.is_newcomer.into());
+        let record = records.find_map(|case| case.facts.record.as_ref());
+        let origin = record.and_then(|it| it.conflict_of.as_ref()).filter(|it| *it != path);
+        let Some(origin) = origin else { return Ok(change) };
+        let stays = |version: &VersionRef| !change.base.contains(version);
+        let history = self.space.history(first.doc)?;
+        let live = history.iter().filter(|one| one.live && one.file.is_some());
+        let original = self.index.record(origin)?.map(|it| it.version);
+        if live.map(|one| one.version).chain(original).any(|it| it.doc == first.doc && stays(&it)) {
+            change.base.insert(0, first.offshoot());
+        }
+        Ok(change)
+    }
+
+    fn has_copy_of(&self, path: &DocPath, record: &Record) -> Result<bool> {
+        let copies = self.state.lock().holdings.copies_of(path);
+        for copy in copies {
+            if self.index.record(&copy)?.is_some_and(|it| it.version == record.version) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The versions that this device is to give documents of their own. Only their author does, so
+    /// that one device acts. A linked document stays whole, since its link may follow either side.
+    pub fn own_strays<'a>(&self, history: &'a [Revision]) -> Result<Vec<&'a Revision>> {
+        let mut strays = sides::strays(history);
+        strays.retain(|one| one.author == self.device);
+        let Some(doc) = strays.first().map(|one| one.version.doc) else { return Ok(strays) };
+        let is_free = self.linked_path(doc).is_none() && !self.space.lacks_versions(doc)?;
+        Ok(if is_free { strays } else { Vec::new() })
+    }
+
+    /// Makes each of these file versions the start of its own document. No content moves.
+    pub async fn part(&self, tree: &Arc<Tree>, strays: &[&Revision]) -> Result<()> {
+        let mut changes = Vec::new();
+        for (one, source) in strays.iter().zip(content::sources(self, tree, strays).await?) {
+            let Some((path, file)) = one.path.clone().zip(one.file) else { continue };
+            let target = Target::File { path, attributes: file.attributes, source: source? };
+            changes.push(Change { base: vec![one.version.offshoot(), one.version], target });
+        }
+        for outcome in self.save_unrecorded(changes).await? {
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// If a document has an open link, the path that it follows as far as that is known.
+    fn linked_path(&self, doc: DocId) -> Option<Option<DocPath>> {
+        let mut links = self.space.links().into_iter();
+        let link = links.find(|link| link.doc == doc && link.stage == LinkStage::Open)?;
+        Some(self.space.path_of_link(link.id).ok().flatten())
+    }
+}
+
+impl Folder {
+    /// Sees to it that the file at a path shares its document with no file elsewhere, as those of
+    /// earlier releases may.
+    pub async fn set_apart(&self, path: &DocPath) -> Result<()> {
+        let Some(doc) = self.0.space.entry(path)?.map(|it| it.version.doc) else { return Ok(()) };
+        let history = self.0.space.history(doc)?;
+        let mut sides = sides::by_path(&history);
+        let named = sides.remove(path).unwrap_or_default();
+        if named.is_empty() || sides.is_empty() {
+            return Ok(());
+        }
+        let strays = match self.0.linked_path(doc) {
+            Some(followed) if followed.as_ref() != Some(path) => named,
+            _ => sides.into_values().flatten().collect(),
+        };
+        let _driver = self.0.driver();
+        self.0.part(&Arc::new(self.0.open_tree()?), &strays).await?;
+        self.settle().await
+    }
+}

@@ -1,0 +1,114 @@
+//! Planning a return to a moment. This reads only the catalogue.
+
+use std::collections::BTreeMap;
+
+use cranny_engine::{Revision, Space};
+use cranny_format::DocPath;
+
+use super::{
+    lineage::{ancestors, each_history, live_at, shape},
+    rewrite::{Restored, Rewrite},
+};
+use crate::{Error, Result};
+
+/// A return to how things were.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewind {
+    /// The file or folder, or `None` for the whole space.
+    pub scope: Option<DocPath>,
+    /// The moment, in seconds from 1970.
+    pub moment: u64,
+    /// Whether to delete what was added since.
+    pub remove_newer: bool,
+}
+
+/// Live versions in the scope that were not there at the moment, by path.
+type Newer = BTreeMap<DocPath, Vec<Revision>>;
+
+impl Rewind {
+    /// What [`crate::Folder::rewind`] would save, and what it cannot bring back. No file outside the
+    /// scope changes: one that has moved out stays, and what it was comes back as a new document.
+    pub fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
+        let (mut rewrites, mut done, mut existed) = (Vec::new(), Restored::default(), false);
+        let mut newer = Newer::new();
+        each_history(space, |history| match live_at(history, self.moment) {
+            Some(then) => {
+                existed |= then.iter().any(|one| self.is_inside(one));
+                rewrites.extend(self.plan_document(history, &then, &mut newer));
+            }
+            None => {
+                let inside = history.iter().find(|one| self.is_inside(one));
+                inside.iter().flat_map(|one| &one.path).for_each(|path| done.note_expired(path));
+            }
+        })?;
+        if !existed && done.failed.is_empty() {
+            return Err(Error::Invalid(
+                "nothing was there at that time; check the path and the time".into(),
+            ));
+        }
+        // Another document may hold what the path held, as after an earlier restore.
+        rewrites.retain(|Rewrite { base, path, like }| {
+            let is_like = |one: &mut Revision| like.iter().any(|like| shape(like) == shape(one));
+            let is_live_file =
+                |it| space.revision(it).is_ok_and(|it| it.is_some_and(|it| it.path.is_some()));
+            base.iter().copied().any(is_live_file)
+                || newer
+                    .get_mut(path)
+                    .is_none_or(|there| there.extract_if(.., is_like).count() == 0)
+        });
+        let versions = |all: Vec<Revision>| Vec::from_iter(all.iter().map(|one| one.version));
+        for rewrite in &mut rewrites {
+            rewrite.base.extend(newer.remove(&rewrite.path).into_iter().flat_map(versions));
+        }
+        let removed = newer.into_iter().filter(|(_, all)| self.remove_newer && !all.is_empty());
+        rewrites.extend(removed.map(|(path, all)| Rewrite {
+            base: versions(all),
+            path,
+            like: None,
+        }));
+        Ok((rewrites, done))
+    }
+
+    fn plan_document(
+        &self,
+        history: &[Revision],
+        then: &[&Revision],
+        newer: &mut Newer,
+    ) -> Vec<Rewrite> {
+        let now = || history.iter().filter(|one| one.live);
+        let is_among =
+            |one: &Revision, all: &[&Revision]| all.iter().any(|it| shape(it) == shape(one));
+        let (mut files, deletions): (Vec<_>, Vec<_>) = now().partition(|one| one.path.is_some());
+        let all_files = files.clone();
+        let mut lacking = Vec::from_iter(
+            then.iter().copied().filter(|old| self.is_inside(old) && !is_among(old, &files)),
+        );
+        files.retain(|one| self.is_inside(one) && !is_among(one, then));
+        // Each takes the place of what has its name, before any takes a file back from elsewhere.
+        lacking.sort_by_key(|old| !files.iter().any(|one| one.path == old.path));
+        let mut rewrites = Vec::new();
+        for old in lacking {
+            let Some(path) = old.path.clone() else { continue };
+            let is_heir = |one: &Revision| ancestors(history, [one]).contains(&old.version.id);
+            let is_at_one_path = all_files.iter().all(|one| one.path == all_files[0].path);
+            // If it was deleted too, or has several heirs, these may be its conflict copies.
+            let has_moved = is_at_one_path && !deletions.iter().any(|one| is_heir(one));
+            let is_it = |one: &mut &Revision| one.path == old.path || has_moved && is_heir(one);
+            let mut base = Vec::from_iter(files.extract_if(.., is_it));
+            if base.is_empty() && all_files.iter().all(|one| one.path == old.path) {
+                base.extend(deletions.iter().filter(|one| all_files.is_empty() || is_heir(one)));
+            }
+            let base = base.into_iter().map(|one| one.version).collect();
+            rewrites.push(Rewrite { base, path, like: Some(old.clone()) });
+        }
+        for one in files {
+            one.path.iter().for_each(|it| newer.entry(it.clone()).or_default().push(one.clone()));
+        }
+        rewrites
+    }
+
+    fn is_inside(&self, version: &Revision) -> bool {
+        let path = version.path.as_ref();
+        path.is_some_and(|path| self.scope.as_ref().is_none_or(|scope| path.is_within(scope)))
+    }
+}
