@@ -137,6 +137,7 @@ impl Session {
         }
         self.space.abandon_uploads()?;
         self.folder.discard_outdated_downloads()?;
+        self.space.look_for_restores().await?;
         self.space.replenish().await?;
         self.save_lost_files().await?;
         self.space.publish_view().await?;
@@ -174,9 +175,10 @@ impl Session {
     pub(crate) async fn save_lost_files(&self) -> Result<()> {
         let damaged = self.space.lost_files()?;
         if !damaged.is_empty() {
+            self.folder.note_losses()?;
             self.folder.mend(&Check { damaged, ..Check::default() }).await?;
         }
-        Ok(())
+        Ok(self.folder.note_losses()?)
     }
 
     /// Upkeep for a space that stays open. It may block for seconds.

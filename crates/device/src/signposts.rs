@@ -1,33 +1,37 @@
 //! Whether the recovery kit still finds its space, with the signposts that this device has shown.
 
-use cranny_format::{Hash, code::Signpost, encode, enrolment::Role};
+use cranny_format::{Hash, code::Signpost, encode, enrolment::Role, epoch::StoreSpec};
 
 use crate::{Result, Session, session::Note};
 
 impl Session {
     /// A signpost, if this is an admin's device and the kit may not work without a new one.
     pub fn signpost_owed(&self) -> Result<Option<Signpost>> {
+        // It is noted on any device and at any time, since a change may come before the next call.
+        let Some(shown) = self.note::<Hash>(Note::Signposted)? else {
+            let footing = self.footing(&self.space.home_stores())?;
+            return self.set_note(Note::Signposted, &footing, false).map(|()| None);
+        };
         let is_admin = self.space.status().role == Role::Admin;
         // There is none while the keys are changing.
         let Some(signpost) = is_admin.then(|| self.space.signpost().ok()).flatten() else {
             return Ok(None);
         };
-        let Some(shown) = self.note::<Hash>(Note::Signposted)? else {
-            return self.note_signpost(&signpost).map(|()| None);
-        };
-        Ok((shown != self.footing(&signpost)).then_some(signpost))
+        Ok((shown != self.footing(&signpost.homes)?).then_some(signpost))
     }
 
     /// Notes that the user has this signpost.
     pub fn note_signpost(&self, signpost: &Signpost) -> Result<()> {
-        self.set_note(Note::Signposted, &self.footing(signpost), false)
+        self.set_note(Note::Signposted, &self.footing(&signpost.homes)?, false)
     }
 
-    /// The kit must reach the home stores, and a revoked admin can delete the grants that lead on.
-    fn footing(&self, signpost: &Signpost) -> Hash {
-        let homes: Vec<_> = signpost.homes.iter().map(|it| (&it.url, &it.credential)).collect();
+    /// The kit must reach the home stores, and needs the grants that lead on. A revoked admin can delete
+    /// those, and a store can lose them.
+    fn footing(&self, homes: &[StoreSpec]) -> Result<Hash> {
+        let homes: Vec<_> = homes.iter().map(|it| (&it.url, &it.credential)).collect();
         let roster = self.space.devices();
         let lost = roster.iter().filter(|it| it.revoked && it.role == Role::Admin).count();
-        Hash::of(&zeroize::Zeroizing::new(encode(&(homes, lost))))
+        let lost = lost + self.space.kit_doubts()? as usize;
+        Ok(Hash::of(&zeroize::Zeroizing::new(encode(&(homes, lost)))))
     }
 }

@@ -420,11 +420,14 @@ pub struct Check {
     pub bad_copies: u64,
     /// Copies put back.
     pub repaired: u64,
-    /// Copies on stores that did not answer.
+    /// Copies on stores that did not answer, or that wait for a move.
     pub unchecked: u64,
     /// Vaulted blobs, which only a lender can check.
     #[serde(default)]
     pub in_vault: u64,
+    /// Log entries, keys and parts of the archive of which no store has a good copy.
+    #[serde(default)]
+    pub records_lost: u64,
     /// Versions that need a blob of which no store has a good copy.
     pub damaged: Vec<(DocPath, VersionRef)>,
 }

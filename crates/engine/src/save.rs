@@ -1,6 +1,10 @@
 //! Saving and fetching documents.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, DocId, Hash, VersionId,
@@ -238,7 +242,11 @@ impl Space {
                 row.content().filter(|_| row.is_live()).into_iter().flat_map(|c| &c.chunks),
             );
         }
-        chunks.retain(|chunk: &Chunk| !self.claims.is_damaged(chunk.upload));
+        for upload in BTreeSet::from_iter(chunks.iter().map(|chunk: &Chunk| chunk.upload)) {
+            if self.is_damaged(upload)? {
+                chunks.retain(|chunk| chunk.upload != upload);
+            }
+        }
         Ok(chunks)
     }
 }

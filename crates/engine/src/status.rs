@@ -131,6 +131,11 @@ impl Space {
         if self.awaits_lender(state) {
             warnings.push(Warning::Obstacle(Obstacle::NoLender));
         }
+        let homes = self.reach.anchor().map(|it| self.reach.existing(&it.ticket.homes));
+        let is_left = |home| !state.standing.top.stratum.stores.contains(home);
+        if !self.is_resident() && homes.iter().flatten().any(is_left) {
+            warnings.push(Warning::PickupLeftBehind);
+        }
         if self.writer.stores_went_back() {
             warnings.push(Warning::StoresWentBack);
         }

@@ -113,10 +113,9 @@ pub enum Table {
     Unaudited,
     /// Its hash: an object that this device saved, and that may lack copies.
     Shortfall,
-    /// No key: the files whose saved content the stores have lost.
-    LostFiles,
+    // Earlier releases may have left a row in table 42, which nothing reads.
     /// Upload: how far an interrupted one of this device's had come.
-    Interrupted,
+    Interrupted = 43,
     /// No key: what this device has only on another's word.
     Doubts,
     /// Manifest hash: the facts of it that its author, since demoted, may state no longer.
@@ -145,6 +144,12 @@ pub enum Table {
     LinkHearsay,
     /// Document, version: both, for one whose drop was read before what its compactor had seen.
     EarlyDrop,
+    /// Blob: one that a read has found in no store, and the documents that need it.
+    Loss = 0x60,
+    /// Name of a grant: the hashes of what this admin has put there.
+    GrantPut,
+    /// No key: how often this admin has found grants gone that may have led the kit here.
+    KitDoubts,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
 }

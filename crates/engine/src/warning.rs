@@ -43,6 +43,11 @@ pub enum Warning {
         "some saved changes have fewer copies than they should; this device makes the rest when every store answers"
     )]
     Shortfall,
+    /// This device's pickup is on a store that the space has left, and cannot move yet.
+    #[error(
+        "this device's keys are still on a removed store; keep that running, and sync here again after an admin has"
+    )]
+    PickupLeftBehind,
     /// Some manifests have long been missing.
     #[error(
         "some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there"

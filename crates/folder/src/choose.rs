@@ -131,13 +131,26 @@ impl Folder {
     /// Stops following a folder or a file, saves what changed there, and removes the local copies
     /// that the stores hold. `None` is the whole space.
     pub async fn unfollow(&self, path: Option<&DocPath>) -> Result<Evicted> {
+        self.remove_copies(path, false).await
+    }
+
+    /// [`Self::unfollow`], which reads each file from the stores first unless it `is_verified`.
+    pub(crate) async fn remove_copies(
+        &self,
+        path: Option<&DocPath>,
+        is_verified: bool,
+    ) -> Result<Evicted> {
         let _driver = self.0.driver();
         self.select(|selection| selection.set(path, false))?;
         self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await?;
         let held = self.recorded(path).await?;
         for slice in held.chunks(EVICTED_AT_ONCE_MAX) {
-            self.wish(&Vec::from_iter(slice.iter().map(|(path, _)| path.clone())), Wish::Evict);
+            let paths = match is_verified {
+                true => Vec::from_iter(slice.iter().map(|(path, _)| path.clone())),
+                false => self.replaceable(slice).await?,
+            };
+            self.wish(&paths, Wish::Evict);
             let settled = self.settle().await;
             self.0.state.lock().wishes.retain(|_, wish| *wish != Wish::Evict);
             settled?;

@@ -58,6 +58,7 @@ mod shuffles;
 mod sides;
 mod state;
 mod status;
+mod stored;
 mod succession;
 mod survey;
 mod tally;

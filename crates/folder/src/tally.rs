@@ -28,20 +28,25 @@ const TALLY_FILE: &str = "tally";
 /// The name under which it is kept when the device joins the space again.
 const FORMER_FILE: &str = "former-tally";
 
+/// The name of the list of those whose content the stores have lost since.
+const LOST_FILE: &str = "lost";
+
 /// Stands for one path with one stamp.
 pub type Fingerprint = [u8; 8];
 
 /// Roughly how many files were added, changed or deleted since they were last saved.
 ///
 /// A changed file shows both as a new fingerprint and as a missing one, so the larger of the two
-/// counts is taken. The result is zero only if nothing changed.
+/// counts is taken. The result is zero only if nothing changed, and no file is open for writing.
 pub fn count_unsaved(root: &Path) -> Result<u64> {
     let tree = Tree::open(root, None, 0)?;
     let saved = saved(root);
     let (same, other) = (AtomicUsize::new(0), AtomicUsize::new(0));
     tree.walk(None, &Ignores::load(root)?, &|path, local| {
         if let Local::File(stamp) = local {
-            let count = if saved.contains(&fingerprint(path, &stamp)) { &same } else { &other };
+            let is_same =
+                saved.contains(&fingerprint(path, &stamp)) && !tree.is_being_written(path);
+            let count = if is_same { &same } else { &other };
             count.fetch_add(1, Relaxed);
         }
     })?;
@@ -56,7 +61,16 @@ pub(crate) fn saved(root: &Path) -> HashSet<Fingerprint> {
             saved.insert(fingerprint);
         }
     }
+    read(root, LOST_FILE).iter().for_each(|lost| _ = saved.remove(lost));
     saved
+}
+
+/// Says which files no longer count as saved.
+pub(crate) fn set_lost(root: &Path, fingerprints: &[Fingerprint]) {
+    if read(root, LOST_FILE) != fingerprints {
+        let _ = fs::remove_file(location(root, LOST_FILE));
+        let _ = append(root, LOST_FILE, fingerprints);
+    }
 }
 
 /// The fingerprints that an earlier enrolment left.

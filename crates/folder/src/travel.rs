@@ -9,7 +9,6 @@ use std::{
     },
 };
 
-use cranny_engine::{Fetch, Sink};
 use cranny_format::DocPath;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -49,7 +48,7 @@ impl Folder {
         if let Some(skipped) = status.skipped.iter().find(|one| one.reason.hides_work()) {
             return Err(unsaved(&skipped.path, &skipped.reason.to_string()));
         }
-        self.0.space.secure_own_log().await?;
+        self.0.space.secure_records().await?;
         let (mut after, mut verified) = (None, 0);
         loop {
             let mut page = self.0.index.page(after.as_ref(), ROUND_PATHS_MAX)?;
@@ -69,7 +68,7 @@ impl Folder {
     pub async fn clear_for_travel(&self) -> Result<Cleared> {
         self.verify_stored().await?;
         let selection = self.selection();
-        let evicted = self.unfollow(None).await;
+        let evicted = self.remove_copies(None, true).await;
         let status = self.status();
         let unsaved = (status.files + status.queued > 0).then(|| {
             Error::Invalid(
@@ -95,17 +94,10 @@ impl Folder {
 
     /// Checks that the stores serve these versions whole.
     async fn download(&self, files: &[(DocPath, Record)]) -> Result<()> {
-        let sink = Arc::new(Discard);
-        let fetch =
-            |(_, one): &(_, Record)| Fetch { version: one.version, have: None, sink: sink.clone() };
-        let results = self.0.space.fetch(files.iter().map(fetch).collect()).await;
-        for ((path, _), result) in files.iter().zip(results) {
-            result.map_err(|error| match error.is_transient() || error.is_fatal() {
-                true => error.into(),
-                false => unsaved(path.as_str(), &error.to_string()),
-            })?;
+        match self.not_served(files).await?.first() {
+            Some((path, error)) => Err(unsaved(path.as_str(), &error.to_string())),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Checks that these files' bytes are as recorded, whatever their stamps say.
@@ -141,8 +133,9 @@ pub fn clear_unchecked(root: &Path) -> Result<Cleared> {
         }
     })?;
     map_all(&files.into_inner(), |(path, stamp)| {
-        // One that has changed since, or that cannot be removed, is listed as left.
+        // One that has changed since, is open for writing or cannot be removed, is listed as left.
         if tree.look(path) == Local::File(*stamp)
+            && !tree.is_being_written(path)
             && fs::remove_file(root.join(path.as_str())).is_ok()
         {
             removed.fetch_add(1, Relaxed);
@@ -165,15 +158,6 @@ impl SkipReason {
     /// Whether the path may hold a user's bytes that the stores lack.
     fn hides_work(&self) -> bool {
         matches!(self, Self::BadName(_) | Self::ReadOnly | Self::TooLarge | Self::Failed(_))
-    }
-}
-
-/// Takes chunks that the engine has verified, and keeps none.
-struct Discard;
-
-impl Sink for Discard {
-    fn write_at(&self, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
-        Ok(())
     }
 }
 

@@ -66,7 +66,14 @@ pub struct Signpost {
 impl Kit {
     /// Reads a kit from text, starting from the latest signpost in the text if there is one.
     pub fn read(text: &str) -> Result<Self, FormatError> {
-        let mut kit: Self = text.parse()?;
+        Self::read_both(text).map(|[likeliest, _]| likeliest)
+    }
+
+    /// The kit from the signpost that is likeliest to be the latest, and from the last in the text.
+    ///
+    /// Numbers order only one admin's signposts, and begin again when a space is upgraded.
+    pub fn read_both(text: &str) -> Result<[Self; 2], FormatError> {
+        let kit: Self = text.parse()?;
         let (letters, space) = (letters(text), kit.signpost.space);
         let signposts: Vec<_> = bodies("signpost", &letters)
             .map(|body| decode::<Signpost>(after_version(&body.ok_or(DAMAGED)?)?))
@@ -79,9 +86,11 @@ impl Kit {
             }
             _ => {}
         }
-        let own = signposts.into_iter().flatten().filter(|signpost| signpost.space == space);
-        kit.signpost = own.max_by_key(|signpost| signpost.number).unwrap_or(kit.signpost);
-        Ok(kit)
+        let own = Vec::from_iter(signposts.into_iter().flatten().filter(|it| it.space == space));
+        let last = own.last().unwrap_or(&kit.signpost);
+        let alike = own.iter().filter(|it| it.issuer == last.issuer);
+        let highest = alike.max_by_key(|it| it.number).unwrap_or(last);
+        Ok([highest, last].map(|it| Self { signpost: it.clone(), ..kit.clone() }))
     }
 }
 
@@ -195,6 +204,9 @@ mod tests {
         let (old, new) = (signpost(1), signpost(2));
         assert_eq!(read(format!("{new}\n{old}")).unwrap().signpost, new);
         assert_eq!(read(format!("{old}\n{new}")).unwrap().signpost, new);
+        let others =
+            Signpost { issuer: DeviceKeys::new(kit.secret.clone()).identity(), ..signpost(1) };
+        assert_eq!(read(format!("{new}\n{others}")).unwrap().signpost, others);
         let cut = read(format!("{old}\n{}", &new.to_string()[..40]));
         assert!(cut.unwrap_err().to_string().contains("signpost is damaged"));
     }

@@ -51,6 +51,10 @@ const HEDGES_SAVED_MAX: u32 = 4;
 /// How long a put that waits for its lease keeps others from its place in the window.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
 
+/// The pauses before each look at a put whose acknowledgement may not be the store's. It may be stale.
+const READ_BACK_PAUSES: [Duration; 4] =
+    [Duration::ZERO, Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(2)];
+
 /// How many of a power's trials run at once.
 const TRIALS_AT_ONCE: usize = 4;
 
@@ -106,7 +110,11 @@ impl Client {
     /// Carries out a request, and returns only an answer that is known to be the store's.
     async fn confirmed(&self, name: Name, verb: Verb, traffic: Traffic) -> Outcome {
         let (key, is_delete) = (name.to_string(), matches!(verb, Verb::Delete));
+        let sent = if let Verb::Put(bytes, _) = &verb { Some(bytes.clone()) } else { None };
         let mut answer = self.ask(&key, verb, traffic).await?;
+        if let Some(sent) = sent.filter(|_| answer.doubt.is_some()) {
+            return Box::pin(self.read_put_back(&key, sent, traffic)).await.map(|()| None);
+        }
         if is_delete && answer.doubt.is_some() {
             // Some servers say "not found" to a delete that merely failed.
             answer = match Box::pin(self.ask(&key, Verb::Get { limit: 0 }, traffic)).await {
@@ -119,6 +127,24 @@ impl Client {
             Box::pin(self.dispel(doubt, traffic)).await?;
         }
         Ok(answer.object)
+    }
+
+    /// Succeeds if the store serves what was put. A gateway that keeps an upload back may say 200.
+    async fn read_put_back(
+        &self,
+        key: &str,
+        sent: Bytes,
+        traffic: Traffic,
+    ) -> Result<(), StoreError> {
+        for pause in READ_BACK_PAUSES {
+            sleep(pause).await;
+            match self.ask(key, Verb::Get { limit: sent.len() }, traffic).await {
+                Ok(answer) if answer.object.as_ref() == Some(&sent) => return Ok(()),
+                Err(error) if error != too_large() => return Err(error),
+                _ => {}
+            }
+        }
+        Err(unreachable("something answered a put in its place, and it does not serve the object"))
     }
 
     /// Succeeds if the doubtful answer that has just come means what it says.

@@ -20,6 +20,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let checked = cx.retry(|| session.space.check(args.repair));
     let found = cx.showing(|| "Reading every copy".to_owned(), checked).await?;
+    session.folder.note_losses()?;
     let mut damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path).collect();
     if args.repair && !damaged.is_empty() {
         for path in cx.retry(|| session.folder.mend(&found)).await? {
@@ -34,6 +35,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "repaired": found.repaired,
             "unchecked": found.unchecked,
             "in_vault": found.in_vault,
+            "records_lost": found.records_lost,
             "damaged": damaged,
         }),
         format!(
@@ -47,6 +49,16 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let objects = words::count(found.in_vault, "object");
         cx.explain(format!("Not checked: {objects} in the vault. Run this on a lender for those."));
     }
+    let roster = session.space.devices();
+    for admin in session.space.other_issuers() {
+        let name = words::device_in(&roster, admin);
+        cx.explain(format!(
+            "Not checked: the keys that {name} gave to others. Run this there for those."
+        ));
+    }
+    if args.repair {
+        super::signpost::show_if_owed(&session, cx).await?;
+    }
     damaged.iter().for_each(|path| cx.explain(format!("Damaged: {}", words::safe(path))));
     let failure = if !damaged.is_empty() {
         Failure::error(format!(
@@ -54,12 +66,24 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             words::count(damaged.len(), "document")
         ))
         .hint("Run `cranny check --repair` on a device that holds those files.")
+    } else if found.records_lost > 0 {
+        let records = words::count(found.records_lost, "record");
+        Failure::error(format!(
+            "no store has a good copy of {records}, without which other devices and the kit miss changes"
+        ))
+        .hint(match args.repair {
+            true => "Run `cranny check --repair` on an admin's device that is up to date.",
+            false => "Run this again with --repair.",
+        })
     } else if found.bad_copies > found.repaired && !args.repair {
         Failure::error("some copies are bad, though every document is whole")
             .hint("Run this again with --repair.")
-    } else if found.bad_copies > found.repaired || found.unchecked > 0 {
-        Failure::unfinished("some copies are on stores that did not answer")
-            .hint("`cranny status` names the stores. Run this again when they are back.")
+    } else if found.unchecked > 0 {
+        Failure::unfinished("some copies are on stores that did not answer, or wait to be moved")
+            .hint("`cranny status` names the stores or the move. Run this again afterwards.")
+    } else if found.bad_copies > found.repaired {
+        Failure::unfinished("some copies could not be put back")
+            .hint("`cranny status` names a store that refuses them. If it names none, run this on an admin's device.")
     } else {
         return Ok(());
     };

@@ -10,7 +10,8 @@ use crate::{context::Context, failure::Failure, words};
 
 /// Remove the local copy of a file or folder, and stop following it
 ///
-/// The space keeps it, and `cranny get` brings it back. A file with unsaved changes stays.
+/// The space keeps it, and `cranny get` brings it back. Each file is read back from the stores first.
+/// One with unsaved changes, or that the stores have lost, stays.
 #[derive(clap::Args)]
 #[command(visible_alias = "unfollow")]
 pub struct Args {
@@ -21,7 +22,8 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate(&args.path).await?;
     cx.catch_up(&session).await?;
-    let evicted = cx.retry(|| session.folder.unfollow(path.as_ref())).await?;
+    let evicting = cx.retry(|| session.folder.unfollow(path.as_ref()));
+    let evicted = cx.showing(|| "Checking that every file is stored".to_owned(), evicting).await?;
     cx.say(
         json!({"removed": evicted.removed, "kept": evicted.kept}),
         format!("Removed {} from this device.", words::count(evicted.removed, "file")),

@@ -45,6 +45,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let ready = prepare(slot, &args, cx).await;
         ready.map_err(|error| still_here(error.into(), &slots))?;
     }
+    // A space that this device is not in cannot save what its folder holds.
+    let is_outside = |slot: &&Slot| slot.is_joining() || slot.anchor().is_none();
+    for slot in
+        slots.iter().filter(is_outside).filter(|it| args.delete_unsynced && it.folder().is_dir())
+    {
+        check_saved(slot, &args).map_err(|error| still_here(error.into(), &slots))?;
+    }
     let list: String =
         slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
     let doubt = match args.offline {
@@ -86,14 +93,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
     if args.offline {
-        let unsaved = cranny_folder::count_unsaved(slot.folder())?;
-        if unsaved > 0 && !(args.force && args.delete_unsynced) {
-            let changes = words::count(unsaved, "change");
-            let failure = Failure::unfinished(format!("{folder} has {changes} that no store has"));
-            return Err(failure
-                .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
-                .into());
-        }
+        check_saved(slot, args)?;
         return check_requests(slot, args.force, cx);
     }
     let session = cx.open(slot).await.map_err(suggest_offline)?;
@@ -110,6 +110,18 @@ async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
         }
     }
     Ok(session.space.secure_own_log().await?)
+}
+
+/// Fails if a folder has work that was never saved, unless the user gives that up. It needs no store.
+fn check_saved(slot: &Slot, args: &Args) -> Result<()> {
+    let unsaved = cranny_folder::count_unsaved(slot.folder())?;
+    if unsaved == 0 || args.force && args.delete_unsynced {
+        return Ok(());
+    }
+    let (folder, changes) = (words::path(slot.folder()), words::count(unsaved, "change"));
+    Err(Failure::unfinished(format!("{folder} has {changes} that no store has"))
+        .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
+        .into())
 }
 
 fn suggest_offline(failure: Failure) -> Failure {

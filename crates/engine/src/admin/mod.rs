@@ -4,6 +4,7 @@ mod ballots;
 mod last_look;
 mod mail;
 mod publish;
+mod regrant;
 mod sponsors;
 mod votes;
 
@@ -21,6 +22,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 
 use self::mail::Outboxes;
+pub(crate) use self::regrant::GrantSite;
 use crate::{
     Result, Space,
     reach::Need,
@@ -85,7 +87,7 @@ impl State {
     }
 
     /// Whether the chain's newest epoch is this admin's own, and has no commit.
-    fn owes_commit(&self) -> bool {
+    pub(crate) fn owes_commit(&self) -> bool {
         let epoch = self.authority.own.epoch.as_ref();
         !self.is_committed()
             && !self.authority.is_forked

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, Signed, StoreId,
+    DeviceId, Name, Signed, StoreId,
     chain::Commit,
     envelope::{Place, unwrap, wrap},
     epoch::{Epoch, Grant, Offer},
@@ -33,7 +33,7 @@ const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys mean
 
 impl State {
     /// The latest epoch that this admin has committed and that is still open, with its chain.
-    fn last_own_epoch(&self) -> Option<(Arc<Epoch>, u32)> {
+    pub(super) fn last_own_epoch(&self) -> Option<(Arc<Epoch>, u32)> {
         let epoch = self.open_records().filter(|it| it.issuer == self.me).last()?;
         let number = self.authority.roster().rotations().get(&self.me)?;
         Some((epoch.clone(), *number)).filter(|_| !self.owes_commit())
@@ -242,14 +242,30 @@ impl Space {
 
     async fn put_grant(
         &self,
-        mut grant: Grant,
+        grant: Grant,
         places: &BTreeSet<Vec<StoreId>>,
         everywhere: bool,
     ) -> Result<Vec<Rest>> {
         let to = grant.to;
+        let Some((name, bytes)) = self.wrap_grant(grant).await? else { return Ok(Vec::new()) };
+        let cover = self.cover_grants(to).await?.repeatable();
+        let mut rests = Vec::new();
+        for homes in places {
+            let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
+            rests.push(self.reach.put_until(&cover, homes, name, bytes.clone(), needed).await?);
+        }
+        Ok(rests)
+    }
+
+    /// A grant's name and stored form, unless its recipient is to get none.
+    pub(super) async fn wrap_grant(
+        &self,
+        mut grant: Grant,
+    ) -> Result<Option<(Name, bytes::Bytes)>> {
+        let to = grant.to;
         // Its grants are withdrawn once only, and the next rotation leaves it out.
         if self.with(|state| state.cut_reaches(to, |cut| cut.quorum)) {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let (identity, warden) = self.with(|state| {
             (
@@ -258,7 +274,7 @@ impl Space {
             )
         });
         let (Some(identity), Some(key)) = (identity, self.wrap_key_of(to)?) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         grant.offer.warden = warden;
         let (space, runtime, mut rng) = (self.clone(), self.runtime(), self.rng());
@@ -270,14 +286,8 @@ impl Space {
             ))
         });
         // A device whose key does not work has only itself to blame, and must not stop the rest.
-        let Some((name, bytes)) = wrapped.await else { return Ok(Vec::new()) };
-        let cover = self.cover_grants(to).await?.repeatable();
-        let mut rests = Vec::new();
-        for homes in places {
-            let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
-            rests.push(self.reach.put_until(&cover, homes, name, bytes.clone(), needed).await?);
-        }
-        Ok(rests)
+        let Some((name, bytes)) = wrapped.await else { return Ok(None) };
+        self.note_grant(name, &bytes).map(|()| Some((name, bytes)))
     }
 
     /// Covers what gives a device keys for as long as it is in, since nobody would delete what came later.

@@ -37,7 +37,7 @@ impl Space {
         repair: bool,
     ) -> Result<(Check, Option<BlobId>)> {
         let mut check = Check::default();
-        let mut passed_over = false;
+        let (mut passed_over, mut is_leaving) = (false, false);
         for epoch in self.with(|state| state.holders(&row)) {
             let layout = Arc::new(Layout::new(&self.stratum(epoch), blob));
             if only.is_some_and(|store| !layout.stores.contains(&store)) {
@@ -48,6 +48,12 @@ impl Space {
             let Holdings { plain, bad, unchecked } = self.holdings(&layout, &row, blob).await?;
             check.unchecked += unchecked as u64;
             let Some(plain) = plain else { continue };
+            self.note_found(blob)?;
+            if !bad.is_empty() && epoch != self.top().id() && self.with(State::owes_move) {
+                // A move may be deleting these pieces, and makes all of them anew in any case.
+                is_leaving = true;
+                continue;
+            }
             check.bad_copies = bad.len() as u64;
             if repair && !bad.is_empty() {
                 let (shared, mut rng) = (layout.clone(), self.rng());
@@ -59,10 +65,8 @@ impl Space {
             }
             return Ok((check, None));
         }
-        let lost = check.unchecked == 0
-            && !passed_over
-            && !self.with(State::owes_move)
-            && !self.may_be_vaulted(&row, blob).await;
+        check.unchecked += u64::from(is_leaving);
+        let lost = check.unchecked == 0 && !passed_over && !self.may_be_vaulted(&row, blob).await;
         check.bad_copies += u64::from(lost);
         Ok((check, lost.then_some(blob)))
     }

@@ -1,4 +1,4 @@
-//! The uploads that this run answers for, and those that it relies on or has given up.
+//! The uploads that this run answers for, and those that it relies on.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +19,6 @@ pub(crate) struct Claims {
     pub(super) large: Mutex<BTreeMap<UploadId, Arc<LargeFile>>>,
     /// How many saves in progress rely on chunks that are already stored.
     reusers: Mutex<usize>,
-    damaged: Mutex<BTreeSet<UploadId>>,
 }
 
 /// Holds back this device's view while a save is in progress.
@@ -42,15 +41,6 @@ impl Claims {
 
     pub fn is_reusing(&self) -> bool {
         *self.reusers.lock() > 0
-    }
-
-    /// Keeps the chunks of these uploads from being reused.
-    pub fn note_damaged(&self, uploads: impl IntoIterator<Item = UploadId>) {
-        self.damaged.lock().extend(uploads);
-    }
-
-    pub fn is_damaged(&self, upload: UploadId) -> bool {
-        self.damaged.lock().contains(&upload)
     }
 }
 

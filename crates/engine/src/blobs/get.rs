@@ -59,10 +59,7 @@ impl Space {
             return Ok(plain);
         }
         let found = self.trace_blob(row, blob, Traffic::Content).await?;
-        found.map(|(_, plain)| plain).ok_or_else(|| {
-            self.claims.note_damaged([blob.upload]);
-            Error::Missing
-        })
+        found.map(|(_, plain)| plain).ok_or(Error::Missing)
     }
 
     /// Looks once in each epoch that could hold a blob. It can pass one that is on the move.

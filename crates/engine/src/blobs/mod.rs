@@ -1,10 +1,12 @@
 //! Placing blobs on stores, and finding them again in whichever epoch holds them.
 
+mod absence;
 mod check;
 mod claims;
 mod clearance;
 mod get;
 mod local;
+mod losses;
 mod put;
 mod resume;
 mod throttle;
@@ -22,7 +24,14 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::{claims::Claims, clearance::Clearance, local::Recipes, transfer::Transfer};
+pub(crate) use self::{
+    absence::{LOOKS, Site},
+    claims::Claims,
+    clearance::Clearance,
+    local::Recipes,
+    losses::blobs_of,
+    transfer::Transfer,
+};
 use crate::{
     LocalFiles, Space,
     content::Budget,

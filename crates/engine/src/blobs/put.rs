@@ -158,7 +158,7 @@ impl Space {
         if lease.epoch.id() == epoch {
             let sealed = self.seal_blob(&lease, blob, plain).await;
             if self.spread_blob(&lease, sealed, Traffic::Move).await? {
-                return Ok(());
+                return self.note_found(blob);
             }
         }
         Err(Error::Waiting("the keys changed during a repair"))

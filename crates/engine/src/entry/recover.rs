@@ -6,7 +6,7 @@
 use cranny_format::{
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
-    epoch::EpochId,
+    epoch::{EpochId, StoreSpec},
     former,
     keys::{DeviceKeys, MemberKey, Secret},
 };
@@ -43,6 +43,11 @@ impl Space {
                 homes: state.home_specs(),
             })
         })
+    }
+
+    /// The stores on which the kit would look now.
+    pub fn home_stores(&self) -> Vec<StoreSpec> {
+        self.with(State::home_specs)
     }
 
     /// The newest epoch that a kit leads to. This only reads, and fetches no title or document.

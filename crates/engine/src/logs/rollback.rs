@@ -223,10 +223,34 @@ impl Space {
         }
     }
 
+    /// Puts these entries of a log in the newest epoch anew, as far as this device has them.
+    pub(crate) async fn remake_entries(&self, log: Log, positions: &[u64]) -> Result<()> {
+        self.recheck_epoch().await?;
+        if self.with(State::is_abandoned) {
+            return Ok(());
+        }
+        let entries = self.saved_entries_of(log.0, log.1)?;
+        self.put_entries_again(positions.iter().filter_map(|at| entries.get(at)).collect()).await
+    }
+
+    /// How much of an older epoch's log a new reader needs. An entry that a change of keys overtook is
+    /// carried into the next epoch, and deleted.
+    pub(crate) fn needed_length(&self, (epoch, device): Log) -> Result<u64> {
+        if !self.with(|state| state.is_read_by_all(epoch) && !state.chains.is_stranded()) {
+            return Ok(0);
+        }
+        for (position, entry) in self.saved_entries_of(epoch, device)?.iter().rev() {
+            let is_saved = |state: &State| entry.manifest.sequence <= state.chains.saved;
+            if (device != self.me || self.with(is_saved)) && !self.is_carried(entry)? {
+                return Ok(position + 1);
+            }
+        }
+        Ok(0)
+    }
+
     /// Whether a later epoch's log holds this entry's manifest too.
-    fn is_carried(&self, entry: &Verified) -> Result<bool> {
-        let key =
-            Table::Manifest.key((self.me, entry.manifest.sequence, entry.entry.manifest.hash()));
+    fn is_carried(&self, Verified { entry, manifest }: &Verified) -> Result<bool> {
+        let key = Table::Manifest.key((manifest.author, manifest.sequence, entry.manifest.hash()));
         Ok(tables::get::<ManifestRow>(&*self.db, &key)?.is_none_or(|row| row.carrier.is_some()))
     }
 

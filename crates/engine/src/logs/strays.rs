@@ -1,27 +1,29 @@
 //! Rescuing uploads that a move passed by, because the closing that started it lacked their record.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     StoreId,
     checkpoint::Closing,
     document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
-    layout::Layout,
 };
 
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     state::{
         State,
         uploads::{self, UploadRow},
     },
-    tables::{self, Table},
-    tasks::try_concurrently,
+    tables::Table,
+    tasks::concurrently,
     upkeep::{litter::OldCopies, replenish::Shortfall},
 };
 
-const LOOKS_AT_ONCE: usize = 64;
+const BLOBS_AT_ONCE: usize = 8;
 
 impl Space {
     /// Rescues the uploads that only a concurrent closing held, and those that were moved into a
@@ -65,59 +67,83 @@ impl Space {
         for row in uploads::stored(&self.db) {
             let row = Arc::new(row?);
             if self.with(|state| state.may_hold(&row, old.id)) {
-                blobs.extend(
-                    row.blobs().filter(|it| row.is_wanted(it.index)).map(|it| (row.clone(), it)),
-                );
-            }
-        }
-        let looks = blobs.into_iter().map(|(row, blob)| async move {
-            let (name, stores) = self.blob_sites(old, blob);
-            let is_unmoved = stores.contains(&store)
-                && self.reach.holds(store, name, Traffic::Move).await?
-                && !self.is_moved(&row, blob, leaving).await;
-            Ok(is_unmoved.then_some(row.id))
-        });
-        let unmoved: BTreeSet<_> =
-            try_concurrently(LOOKS_AT_ONCE, looks).await?.into_iter().flatten().collect();
-        if !unmoved.is_empty() {
-            self.reach.rare("a sweep found an upload that was never moved");
-            // A blob that a compactor has just freed is not in the new epoch either.
-            self.refresh().await?;
-        }
-        for id in unmoved {
-            self.rescue_and_discard(id).await?;
-        }
-        Ok(())
-    }
-
-    /// Whether an epoch that stays is seen to hold enough pieces of a blob. They are asked from the
-    /// lowest up, which a move that is under way cannot outrun.
-    async fn is_moved(&self, row: &UploadRow, blob: BlobId, leaving: &[EpochId]) -> bool {
-        for epoch in self.with(|state| state.holders(row)).iter().filter(|it| !leaving.contains(it))
-        {
-            let layout = Layout::new(&self.stratum(*epoch), blob);
-            let mut pieces = 0;
-            for store in self.reach.existing(&layout.stores) {
-                pieces += usize::from(
-                    self.reach.holds(store, layout.name(), Traffic::Move).await == Ok(true),
-                );
-                if pieces == layout.scheme.needed {
-                    return true;
+                for blob in row.blobs().filter(|it| row.is_kept(it.index)) {
+                    let (name, stores) = self.blob_sites(old, blob);
+                    let item = ((row.clone(), blob), vec![(store, name)]);
+                    blobs.extend(stores.contains(&store).then_some(item));
                 }
             }
         }
-        false
+        let back = self.present(blobs, &[store]).await?;
+        let looks = back.into_iter().map(|(row, blob)| async move {
+            let stays = match row.vaulted() {
+                Some(_) => self.is_safe_in_vault(blob).await,
+                None => self.stays_common(&row, blob, leaving).await,
+            };
+            (stays != Ok(true)).then_some(blob)
+        });
+        let unmoved =
+            Vec::from_iter(concurrently(BLOBS_AT_ONCE, looks).await.into_iter().flatten());
+        if unmoved.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a sweep found an upload that was never moved");
+        // A blob that a compactor has just freed is not in the new epoch either.
+        self.refresh().await?;
+        let look = |blobs| self.rescue_from(old, blobs);
+        let lost = self.insist(look(unmoved).await?, &old.stores, look).await?;
+        self.note_lost(lost)
     }
 
-    /// Copies an upload out of the closed epochs, and arranges to delete it there.
-    async fn rescue_and_discard(&self, id: UploadId) -> Result<()> {
+    /// Copies these blobs out of an epoch that is being swept, and returns those that it cannot read.
+    async fn rescue_from(&self, old: &Stratum, blobs: Vec<BlobId>) -> Result<Vec<BlobId>> {
+        let mut missing = Vec::new();
+        let mut uploads = BTreeMap::<UploadId, Vec<BlobId>>::new();
+        blobs.into_iter().for_each(|blob| uploads.entry(blob.upload).or_default().push(blob));
+        for (id, mut blobs) in uploads {
+            let row = self.upload_row(id)?;
+            blobs.retain(|blob| row.is_kept(blob.index));
+            if row.vaulted().is_none() {
+                let unfound = self.rescue_and_discard(id).await?;
+                missing.extend(blobs.into_iter().filter(|blob| unfound.contains(blob)));
+                continue;
+            }
+            // It becomes common again, until a lender vaults it anew.
+            for blob in blobs {
+                match self.read_first(vec![old.id], &row, blob, Traffic::Move).await? {
+                    Some((_, plain)) => {
+                        self.make_way_out_of_vault(&row)?;
+                        self.copy_blob(blob, plain, Some(old.id)).await?;
+                    }
+                    None => missing.push(blob),
+                }
+            }
+        }
+        Ok(missing)
+    }
+
+    /// Only a copy in a later epoch undoes a vaulting, so an admin begins one if need be.
+    pub(crate) fn make_way_out_of_vault(&self, row: &UploadRow) -> Result<()> {
+        let top = self.top().id();
+        if row.vaulted().is_none_or(|(since, _)| since < top) {
+            return Ok(());
+        }
+        if self.with(State::is_acting_admin) {
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+        }
+        Err(Error::Waiting("a restored store holds vaulted files, which wait for new keys"))
+    }
+
+    /// Copies an upload out of the closed epochs, and arranges to delete it there. Returns the blobs
+    /// that it did not find.
+    async fn rescue_and_discard(&self, id: UploadId) -> Result<BTreeSet<BlobId>> {
         let mut old_copies = OldCopies::new();
-        self.rescue_upload(id, &mut old_copies).await?;
+        let unfound = self.rescue_blobs(id, &mut old_copies).await?;
         self.update(|state, update| {
             state.discard_once_saved(update, old_copies);
             state.archive.strays.remove(&id);
             update.tx.remove(Table::Stray.key(id));
-            Ok(())
+            Ok(unfound)
         })
     }
 
@@ -153,11 +179,19 @@ impl Space {
         id: UploadId,
         old_copies: &mut OldCopies,
     ) -> Result<bool> {
-        let Some(row) = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(id))? else {
-            return Ok(true);
-        };
+        let is_finished = self.upload_row(id)?.complete.is_some();
+        Ok(self.rescue_blobs(id, old_copies).await?.is_empty() || !is_finished)
+    }
+
+    /// The same, and returns the blobs that it has no copy of, finished or not.
+    async fn rescue_blobs(
+        &self,
+        id: UploadId,
+        old_copies: &mut OldCopies,
+    ) -> Result<BTreeSet<BlobId>> {
+        let row = self.upload_row(id)?;
         if row.is_excessive(&*self.db)? {
-            return Ok(true);
+            return Ok(BTreeSet::new());
         }
         let closed_holders = |found| -> Vec<_> {
             self.with(|state| {
@@ -179,7 +213,7 @@ impl Space {
                 found = self.trace_blob(&row, blob, Traffic::Move).await?;
             }
             let Some((from, plain)) = found else {
-                lost.extend(row.complete.is_some().then_some(blob));
+                lost.insert(blob);
                 continue;
             };
             // A copy in an open epoch may be what an interrupted forwarder left: short of
@@ -190,8 +224,10 @@ impl Space {
                 old_copies.extend(closed.into_iter().map(sites));
             }
         }
-        self.restore_blobs(&mut lost).await?;
-        self.note_shortfalls(lost.iter().copied().map(Shortfall::Blob))?;
-        Ok(lost.is_empty())
+        if row.complete.is_some() {
+            self.restore_blobs(&mut lost).await?;
+            self.note_shortfalls(lost.iter().copied().map(Shortfall::Blob))?;
+        }
+        Ok(lost)
     }
 }

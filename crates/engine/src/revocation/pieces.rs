@@ -15,14 +15,14 @@ use cranny_format::{
     layout::{Layout, Scheme},
     manifest::{Fact, JOB_PIECES, Job, Vector},
 };
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
-    blobs::Recipes,
+    blobs::{LOOKS, Recipes, Site},
     content::{Window, offload},
     state::{
         State,
@@ -30,6 +30,7 @@ use crate::{
         uploads::{self, UploadRow},
     },
     tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
     trace,
 };
 
@@ -42,6 +43,7 @@ const COPIES: u64 = 3;
 const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 
 /// One object to clear.
+#[derive(Clone)]
 enum Task {
     Blob(Arc<UploadRow>, BlobId),
     Control(Name, Arc<Stratum>),
@@ -57,7 +59,15 @@ impl Task {
     }
 }
 
-type Deleted = Vec<(StoreId, Name)>;
+type Deleted = Vec<Site>;
+
+/// What one try at some tasks came to.
+#[derive(Default)]
+struct Tried {
+    deleted: Deleted,
+    /// The blobs that were not found, and so were left alone.
+    missing: Vec<Task>,
+}
 
 /// What the tasks of one round share.
 struct Round {
@@ -66,6 +76,7 @@ struct Round {
     recipes: Recipes,
     window: Window,
     leeway: Leeway,
+    slots: Semaphore,
     /// The pieces of which some blob was made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
 }
@@ -95,18 +106,11 @@ impl Space {
         let (window, rebuilt) = (self.freight.budget.for_move(), Mutex::default());
         let leeway = Leeway::new(job.helpers.len(), &self.reach);
         let (space, job) = (self.clone(), job.clone());
-        let round = &Arc::new(Round { space, job, recipes, window, leeway, rebuilt });
+        let (slots, count) = (Semaphore::new(OBJECTS_AT_ONCE), queue.len());
+        let round = &Arc::new(Round { space, job, recipes, window, leeway, slots, rebuilt });
 
-        let (slots, count) = (&Semaphore::new(OBJECTS_AT_ONCE), queue.len());
-        let cleared = stream::iter(queue).map(|(piece, tasks)| async move {
-            let work = stream::iter(tasks).map(|task| async move {
-                let _slot = slots.acquire().await;
-                let _room = round.leeway.admit(&self.reach, COPIES, COPIES * task.size()).await;
-                self.reach.apart(round.clone().clear(piece, task)).await
-            });
-            let results: Vec<_> = work.buffer_unordered(OBJECTS_AT_ONCE).boxed().collect().await;
-            (piece, results.into_iter().collect::<Result<Vec<Deleted>>>())
-        });
+        let cleared = stream::iter(queue)
+            .map(|(piece, tasks)| async move { (piece, round.try_all(piece, tasks).await) });
         let at_once = (2 * OBJECTS_AT_ONCE / per_piece.max(1)).max(2);
         let mut swept = Vec::new();
         let confirmed = cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| {
@@ -248,33 +252,113 @@ impl Round {
         self.space.with(|state| progress(state, &self.job).is_some_and(has))
     }
 
-    async fn clear(self: Arc<Self>, piece: u16, task: Task) -> Result<Deleted> {
-        let space = &self.space;
-        let sites = match task {
-            Task::Control(name, stratum) => vec![(name, space.reach.existing(&stratum.homes))],
-            Task::Blob(row, blob) => {
-                let (mut from, mut tried) = (self.job.from.clone(), self.job.from.clone());
-                space.with(|state| {
-                    from.retain(|epoch| state.may_hold(&row, *epoch));
-                    tried.retain(|epoch| state.may_have_tried(&row, *epoch));
-                });
-                if row.is_wanted(blob.index) && !from.is_empty() {
-                    self.move_blob(piece, &row, blob, &from).await?;
-                }
-                if self.is_finished(piece) {
-                    return Ok(Deleted::new());
-                }
-                tried.into_iter().map(|epoch| self.old_sites(epoch, blob)).collect()
+    /// Clears each object once. One that fails does not stop the others.
+    async fn try_all(self: &Arc<Self>, piece: u16, tasks: Vec<Task>) -> Result<Tried> {
+        let reach = &self.space.reach;
+        let work = tasks.into_iter().map(|task| async move {
+            let _slot = self.slots.acquire().await;
+            let _room = self.leeway.admit(reach, COPIES, COPIES * task.size()).await;
+            Ok((reach.apart(self.clone().clear(piece, task.clone())).await?, task))
+        });
+        let (mut tried, results) = (Tried::default(), concurrently(OBJECTS_AT_ONCE, work));
+        for result in results.boxed().await {
+            match (result as Result<_>)? {
+                (Some(deleted), _) => tried.deleted.extend(deleted),
+                (None, task) => tried.missing.push(task),
             }
-        };
-        let mut deleted = Deleted::new();
-        for (name, stores) in sites {
-            let deletions =
-                stores.iter().map(|store| space.reach.erase(*store, name, Traffic::Move));
+        }
+        Ok(tried)
+    }
+
+    /// Deletes an object, unless it is a kept blob of which no copy was seen to stay (I6).
+    async fn clear(self: Arc<Self>, piece: u16, task: Task) -> Result<Option<Deleted>> {
+        if let Task::Blob(row, blob) = &task {
+            let (space, mut from) = (&self.space, self.job.from.clone());
+            space.with(|state| from.retain(|epoch| state.may_hold(row, *epoch)));
+            let stays = !row.is_wanted(blob.index)
+                || from.is_empty()
+                || self.move_blob(piece, row, *blob, &from).await?
+                || row.complete.is_some() && space.stays_common(row, *blob, &self.job.from).await?;
+            if self.is_finished(piece) {
+                return Ok(Some(Deleted::new()));
+            } else if !stays {
+                return Ok(None);
+            }
+        }
+        self.erase(&task).await.map(Some)
+    }
+
+    async fn erase(&self, task: &Task) -> Result<Deleted> {
+        let (reach, mut deleted) = (&self.space.reach, Deleted::new());
+        for sites in self.sites(task) {
+            let deletions = sites.iter().map(|(at, name)| reach.erase(*at, *name, Traffic::Move));
             futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
-            deleted.extend(stores.into_iter().map(|store| (store, name)));
+            deleted.extend(sites);
         }
         Ok(deleted)
+    }
+
+    /// Where an object may lie, by epoch.
+    fn sites(&self, task: &Task) -> Vec<Vec<Site>> {
+        let space = &self.space;
+        let places = match task {
+            Task::Control(name, stratum) => vec![(*name, space.reach.existing(&stratum.homes))],
+            Task::Blob(row, blob) => {
+                let mut tried = self.job.from.clone();
+                space.with(|state| tried.retain(|epoch| state.may_have_tried(row, *epoch)));
+                tried.into_iter().map(|epoch| self.old_sites(epoch, *blob)).collect()
+            }
+        };
+        let spread = |(name, stores): (Name, Vec<_>)| stores.iter().map(|it| (*it, name)).collect();
+        places.into_iter().map(spread).collect()
+    }
+
+    /// Looks again for the blobs that were not found, and deletes them once they are moved or lost.
+    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Deleted> {
+        if missing.is_empty() {
+            return Ok(Deleted::new());
+        }
+        let (space, deleted) = (&self.space, &Mutex::new(Deleted::new()));
+        let is_finished = |it: &Task| matches!(it, Task::Blob(row, _) if row.complete.is_some());
+        let (mut missing, reserved): (Vec<_>, Vec<_>) = missing.into_iter().partition(is_finished);
+        missing.extend(self.clear_unused(reserved).await?);
+        let look = |tasks| async move {
+            let tried = self.try_all(piece, tasks).await?;
+            deleted.lock().extend(tried.deleted);
+            Ok(tried.missing)
+        };
+        let lost = space.insist(missing, &space.stores_of(self.job.from.clone()), look).await?;
+        space.note_lost(lost.iter().filter_map(|task| match task {
+            Task::Blob(row, blob) => row.complete.as_ref().map(|_| *blob),
+            Task::Control(..) => None,
+        }))?;
+        let erasures = lost.iter().map(|task| async move {
+            let _room = self.leeway.admit(&space.reach, COPIES, 0).await;
+            space.reach.rare("a move found a blob lost");
+            self.erase(task).await
+        });
+        let erased = try_concurrently(OBJECTS_AT_ONCE, erasures).boxed().await?;
+        Ok([std::mem::take(&mut *deleted.lock()), erased.concat()].concat())
+    }
+
+    /// Deletes the reserved names under which no store has served anything for S, which needs no
+    /// reading back. Returns the others.
+    async fn clear_unused(&self, reserved: Vec<Task>) -> Result<Vec<Task>> {
+        let space = &self.space;
+        if !reserved.is_empty() {
+            space.wait_out_staleness(&self.job).await;
+        }
+        let looks = reserved.into_iter().map(|task| async move {
+            let _slot = self.slots.acquire().await;
+            let _room = self.leeway.admit(&space.reach, COPIES, 0).await;
+            for _ in 1..LOOKS {
+                if space.shows_any(&self.sites(&task).concat()).await? {
+                    return Ok(Some(task));
+                }
+            }
+            self.erase(&task).await.map(|_| None)
+        });
+        Ok(try_concurrently(OBJECTS_AT_ONCE, looks).boxed().await?.into_iter().flatten().collect())
     }
 
     fn old_sites(&self, epoch: EpochId, blob: BlobId) -> (Name, Vec<StoreId>) {
@@ -285,14 +369,14 @@ impl Round {
         (layout.name(), self.space.reach.existing(&layout.stores))
     }
 
-    /// Copies a blob to the newest epoch. If no old epoch has it, it was moved already or never put.
+    /// Copies a blob to the newest epoch, and says whether it could be read for that.
     async fn move_blob(
         &self,
         piece: u16,
         row: &UploadRow,
         blob: BlobId,
         from: &[EpochId],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let space = &self.space;
         let (size, stores) =
             (row.blob_size(blob.index).unwrap_or(0), space.top().stratum.stores.len());
@@ -304,7 +388,7 @@ impl Round {
         let _room = self.window.admit_blob(blob).await;
         if self.is_finished(piece) {
             space.refund_move(up + down);
-            return Ok(());
+            return Ok(true);
         }
         let local = match row.complete {
             Some(_) => space.rebuild(&self.recipes, row, blob).await,
@@ -322,7 +406,7 @@ impl Round {
                     Ok(Some((_, plain))) => plain,
                     nothing => {
                         space.refund_move(up + size);
-                        return nothing.map(drop);
+                        return nothing.map(|_| false);
                     }
                 }
             }
@@ -333,7 +417,7 @@ impl Round {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
-        Ok(())
+        space.note_found(blob).map(|()| true)
     }
 
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
@@ -358,16 +442,21 @@ impl Round {
         }
     }
 
-    /// Reads a piece's deletions back.
-    async fn confirm(&self, piece: u16, deleted: Result<Vec<Deleted>>) -> Result<()> {
+    /// Reads a piece's deletions back, and meanwhile settles the blobs that were not found.
+    async fn confirm(self: &Arc<Self>, piece: u16, tried: Result<Tried>) -> Result<()> {
         let (space, job) = (&self.space, &self.job);
-        let confirmed = async {
-            let deleted = deleted?.concat();
+        let read_back = |deleted: Deleted| async move {
             if !deleted.is_empty() {
                 space.wait_out_staleness(job).await;
                 space.confirm_moved(deleted, &self.leeway).await?;
             }
-            Ok(())
+            Ok::<_, Error>(())
+        };
+        let confirmed = async {
+            let Tried { deleted, missing } = tried?;
+            let rest = async { read_back(self.settle(piece, missing).boxed().await?).await };
+            let (first, rest) = tokio::join!(biased; read_back(deleted), rest);
+            first.and(rest)
         };
         let result = confirmed.await;
         if result.is_err() && self.rebuilt.lock().contains(&piece) {

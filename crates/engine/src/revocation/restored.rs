@@ -154,6 +154,7 @@ impl Space {
         let key = (stratum.id, store);
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
+        self.secure_commit().await?;
         self.doubt_vaults_on(store).await?;
         self.rescue_unmoved(stratum, store, leaving).await?;
         let mut names = self.names_on(stratum, store)?;

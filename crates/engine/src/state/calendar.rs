@@ -9,6 +9,7 @@ use std::time::Duration;
 use cranny_format::Hash;
 use serde::{Deserialize, Serialize};
 
+use super::local::Local;
 use crate::{
     Db, Result, Runtime,
     tables::{self, Table, Tx},
@@ -62,6 +63,9 @@ pub(crate) struct Calendar {
     is_last_of_this_run: bool,
     #[serde(skip)]
     is_unrecorded: bool,
+    /// A date from before the first reading, in a database that is older than its calendar.
+    #[serde(skip)]
+    began: Option<u64>,
 }
 
 impl Reading {
@@ -74,7 +78,11 @@ impl Reading {
 
 impl Calendar {
     pub fn load(db: &dyn Db) -> Result<Self> {
-        Ok(tables::get(db, &Table::Calendar.key(()))?.unwrap_or_default())
+        if let Some(calendar) = tables::get(db, &Table::Calendar.key(()))? {
+            return Ok(calendar);
+        }
+        let local = tables::get::<Local>(db, &Table::Local.key(()))?;
+        Ok(Self { began: local.map(|it| it.viewed_at.max(it.compacted_at)), ..Self::default() })
     }
 
     /// Notes the date on another device's manifest.
@@ -132,6 +140,9 @@ impl Calendar {
     pub fn observe(&mut self, now: Reading) {
         let is_same_run = std::mem::replace(&mut self.is_last_of_this_run, true);
         let Some(last) = self.last else {
+            // Nothing bears out that the first reading is by the clock that dated what is there.
+            let unseen = self.began.map(|from| Gap { from, to: now.wall, cause: Cause::Off });
+            self.gaps.extend(unseen.filter(|gap| gap.from + JUMP_SECONDS_MIN <= gap.to));
             (self.last, self.is_unrecorded) = (Some(now), true);
             return;
         };
@@ -199,6 +210,16 @@ mod tests {
             calendar.cutoff(reading(1, 40 * DAY, TODAY + 40 * DAY), MONTH),
             TODAY + 10 * DAY
         );
+    }
+
+    #[test]
+    fn a_first_reading_proves_no_time_since_the_records_before_it() {
+        let mut calendar = Calendar { began: Some(TODAY), ..Calendar::default() };
+        let now = reading(1, 90 * DAY, TODAY + 60 * DAY);
+        assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
+        calendar.observe(now);
+        calendar.witnessed = TODAY + 60 * DAY;
+        assert_eq!(calendar.cutoff(now, MONTH), TODAY + 30 * DAY);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The duties that a device performs unasked, and the loop that runs them.
 
 mod census;
+mod check;
 mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
@@ -11,6 +12,7 @@ mod views;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use cranny_format::epoch::StoreState;
 use parking_lot::Mutex;
 
 use crate::{Error, Obstacle, Result, Space, Urgency, state::State, tasks::Signal, trace};
@@ -243,7 +245,8 @@ impl Space {
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
     /// leaves open.
     pub(super) async fn close_older_epochs(&self) -> Result<()> {
-        let is_due = |state: &State| !state.undrained().is_empty() && !state.owes_move();
+        let is_due =
+            |state: &State| (state.may_close() || state.owes_commit()) && !state.owes_move();
         self.work_while(|| Ok(!self.is_resident() && self.with(is_due))).await
     }
 
@@ -291,6 +294,7 @@ impl Space {
             // A rotation that moves nothing can stay open: it only costs readers a second log.
             let urgent = state.owes_move()
                 || state.awaits_demotion()
+                || state.has_former_homes()
                 || state.local.trim
                 || state.has_long_logs()
                 || is_first && state.standing.open.len() > OPEN_EPOCHS_MAX;
@@ -368,6 +372,26 @@ impl Space {
         if before.is_some() != trouble.is_some() {
             self.reach.announce_change();
         }
+    }
+}
+
+impl State {
+    /// Whether this admin could close the older epochs, by a rotation of its own if they are another's.
+    fn may_close(&self) -> bool {
+        let is_stuck = self.authority.is_forked || self.is_abandoned() || !self.standing.is_clean();
+        let may_take_over = self.is_acting_admin() && self.standing.open.len() > 1 && !is_stuck;
+        may_take_over || !self.undrained().is_empty()
+    }
+
+    /// Whether pickups may have to leave a store before it is switched off. They move only while no
+    /// older epoch is open.
+    fn has_former_homes(&self) -> bool {
+        let top = &self.standing.top.stratum;
+        let is_left = |home| {
+            let spec = self.standing.stores.get(home);
+            !top.stores.contains(home) && spec.is_some_and(|it| it.state != StoreState::Destroyed)
+        };
+        self.epochs.strata.values().flat_map(|it| &it.homes).any(is_left)
     }
 }
 

@@ -1,88 +1,90 @@
-//! Checking copies, and refilling stores that lost them.
+//! Watching the stores, refilling those that lost their disks, and copying control objects between them.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cranny_format::{
-    DeviceId, DocPath, Name, Signed, StoreId,
+    DeviceId, Name, Signed, StoreId,
     chain::Commit,
-    document::{BlobId, Chunk},
     epoch::{Epoch, EpochId, Stratum},
     former,
     limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
 };
 use cranny_protocol::proven::Proven;
-use futures::{StreamExt, stream};
 
-use super::Next;
+use super::{Next, check::Scope};
 use crate::{
-    Check, Error, Result, Space, Traffic, VersionRef,
+    Check, Error, Result, Space, Traffic,
+    blobs::LOOKS,
     revocation::Search,
-    state::{State, chains::Verified, uploads},
-    tables::{self, Table},
+    state::{State, chains::Verified},
     tasks::{concurrently, try_concurrently},
 };
 
 /// How often an admin looks at every store's markers, and how soon at one that has been out.
 const WATCH_PAUSE: Duration = Duration::from_secs(3600);
 const RETURN_PAUSE: Duration = Duration::from_secs(10);
-/// How long a repair gives a closing, beyond the waits in it.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(30);
-const BLOBS_AT_ONCE: usize = 8;
-const REQUESTS_AT_ONCE: usize = 64;
-
-type KeptBlob = (Arc<uploads::UploadRow>, BlobId);
+const STORES_AT_ONCE: usize = 4;
 
 impl Space {
-    /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
-    pub async fn check(&self, repair: bool) -> Result<Check> {
-        self.refresh().await?;
-        if repair {
-            if !self.is_resident()
-                && self.with(|it| it.is_acting_admin() && !it.standing.is_settled())
-            {
-                // Nothing is put back into an older epoch until it is closed. A store that is out
-                // prevents that, and shows in the check.
-                let patience = CLOSING_PATIENCE + 3 * self.with(State::drain_time);
-                let close = async {
-                    self.close_older_epochs().await?;
-                    self.work_while(|| self.owes_work()).await
-                };
-                self.clock().timeout(patience, close).await;
-            }
-            let stores =
-                self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>());
-            self.sweep_reachable(&stores, Search::Thorough).await?;
-            if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
-                self.mend_archive().await?;
-            }
-        }
-        let mut check = loop {
-            let epoch = self.top().id();
-            let check = self.check_on(None, repair).await?;
-            // An epoch that has been followed meanwhile loses its objects on purpose.
-            if check.bad_copies == check.repaired || self.recheck_epoch().await?.epoch.id() == epoch
-            {
-                break check;
-            }
-            self.refresh().await?;
+    /// Sweeps the stores that answer of what a backup has brought back, as a running device does hourly.
+    pub async fn look_for_restores(&self) -> Result<()> {
+        let is_due = |state: &State| {
+            let has_deleted = !state.standing.emptied.is_empty() || !state.local.cuts.is_empty();
+            has_deleted && (state.is_acting_admin() || !state.local.intents.is_empty())
         };
-        let (vaulted, lost) = self.check_vaults(repair).await?;
-        check.add(vaulted);
-        check.damaged.extend(self.note_damage(&lost)?);
-        if repair
-            && check.unchecked == 0
-            && self.with(|it| it.is_acting_admin() && it.standing.is_settled())
-        {
-            let homes = self.reach.existing(&self.top().stratum.homes);
-            let mends = homes.iter().map(async |home| {
-                self.mend_stop_signs(*home).await?;
-                self.mend_shares(*home).await
-            });
-            check.repaired +=
-                try_concurrently(homes.len().max(1), mends).await?.iter().sum::<u64>();
+        if self.is_resident() || !self.with(is_due) {
+            return Ok(());
         }
-        Ok(check)
+        let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+        let sweeps = all.into_iter().map(|store| async move {
+            match self.answers(store).await {
+                true => self.sweep_reachable(&[store], Search::Markers).await,
+                false => Ok(()),
+            }
+        });
+        try_concurrently(STORES_AT_ONCE, sweeps).await.map(drop)
+    }
+
+    /// Gives each home store the stop signs and pickup shares that it lacks, and counts the shares.
+    pub(super) async fn mend_homes(&self) -> Result<u64> {
+        let mend = async |home| {
+            self.mend_stop_signs(home).await?;
+            self.mend_shares(home).await
+        };
+        let homes = self.reach.existing(&self.top().stratum.homes);
+        let mends = homes.into_iter().map(|home| async move {
+            for _ in 1..LOOKS {
+                if let Ok(shares) = mend(home).await {
+                    return Ok(shares);
+                }
+            }
+            mend(home).await
+        });
+        Ok(try_concurrently(STORES_AT_ONCE, mends).await?.into_iter().sum())
+    }
+
+    /// Puts the newest epoch's commit anew, unless that epoch has been emptied.
+    pub(super) async fn remake_commit(&self) -> Result<()> {
+        let top = self.recheck_epoch().await?.epoch.id();
+        let own = self.with(|state| state.authority.own.clone());
+        if self.with(State::is_abandoned) || own.epoch.as_ref().is_none_or(|it| it.id() != top) {
+            return Ok(());
+        }
+        self.reach.rare("a lost commit was put again");
+        self.put_commit(&own, false).await
+    }
+
+    /// Sees to it that the newest epoch has its commit. Once a sweep has deleted the markers of the
+    /// epochs before it, nothing else tells it from one that has been emptied.
+    pub(crate) async fn secure_commit(&self) -> Result<()> {
+        let (check, is_lost) = self.check_control(self.top(), None, false).await?;
+        let homes = self.reach.existing(&self.top().stratum.homes).len() as u64;
+        match is_lost || check.bad_copies > 0 && check.bad_copies + check.unchecked >= homes {
+            true => self.remake_commit().await,
+            false => Ok(()),
+        }
     }
 
     /// Looks at the markers, hourly and whenever a store comes back.
@@ -115,7 +117,7 @@ impl Space {
                     };
                     looked.await.err().map(|_| store)
                 });
-            let failed = concurrently(4, looks).await;
+            let failed = concurrently(STORES_AT_ONCE, looks).await;
             let in_use = self.top().stratum.stores.clone();
             self.reach
                 .returned
@@ -155,7 +157,8 @@ impl Space {
             self.complete_grants(true).await?;
             self.mend_stop_signs(store).await?;
         }
-        let check = self.check_on(Some(store), true).await?;
+        let check =
+            self.check_on(Scope { store: Some(store), content: true, repair: true }).await?;
         let lease = self.hold_epoch().await?;
         if check.unchecked > 0 || lease.epoch.id() != top.id() || self.with(State::owes_move) {
             return Err(Error::Waiting("the store is not whole yet"));
@@ -167,124 +170,13 @@ impl Space {
         self.sweep_if_late(&lease, name, vec![store]).await
     }
 
-    /// Checks the objects that belong on one store, or on any.
-    async fn check_on(&self, store: Option<StoreId>, repair: bool) -> Result<Check> {
-        let mut check = Check::default();
-        let top = self.top();
-        let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
-        let blobs = self.kept_blobs(|_| true)?;
-        // Some of these may have been put a moment ago, and would look lost.
-        self.clock().sleep(self.staleness()).await;
-        if store.is_none_or(|store| top.stratum.homes.contains(&store)) {
-            let entries = logs
-                .into_iter()
-                .flat_map(|(device, length)| (0..length).map(move |at| Some((device, at))));
-            let entries: Vec<_> = entries.chain([None]).collect();
-            let checks =
-                stream::iter(entries).map(|entry| self.check_control(top.clone(), entry, repair));
-            let mut checks = checks.buffer_unordered(REQUESTS_AT_ONCE).boxed();
-            while let Some(one) = checks.next().await {
-                check.add(one?);
-            }
-        }
-        let mut lost = self.check_blobs(blobs, store, repair, &mut check).await?;
-        if !lost.is_empty() {
-            // Other devices may have freed or moved them meanwhile, which only their logs tell.
-            self.refresh().await?;
-            let doubted = self.kept_blobs(|blob| lost.contains(blob))?;
-            lost = self.check_blobs(doubted, store, repair, &mut check).await?;
-            check.objects += lost.len() as u64;
-            check.bad_copies += lost.len() as u64;
-        }
-        if repair {
-            check.repaired += self.restore_blobs(&mut lost).await?;
-        }
-        let mut damaged = self.note_damage(&lost)?;
-        if store.is_none() {
-            damaged.extend(self.wrongly_freed()?);
-        }
-        Ok(Check { damaged, ..check })
-    }
-
-    /// The live versions with a blob that an admin has freed, as only a stolen one would.
-    fn wrongly_freed(&self) -> Result<Vec<(DocPath, VersionRef)>> {
-        let mut freed = BTreeSet::new();
-        for row in tables::values::<uploads::UploadRow>(&self.db, Table::Upload.key(())) {
-            let row = row?;
-            freed.extend(row.blobs().filter(|blob| row.freed.contains_key(&blob.index)));
-        }
-        let mut damaged = Vec::new();
-        for row in self.version_rows(Table::Version.key(())).take_while(|_| !freed.is_empty()) {
-            let (version, row) = row?;
-            let content = row.content().filter(|_| row.is_live());
-            let blobs = content.into_iter().flat_map(|it| &it.chunks).flat_map(Chunk::blobs);
-            let gone = Vec::from_iter(blobs.filter(|blob| freed.contains(blob)));
-            self.claims.note_damaged(gone.iter().map(|blob| blob.upload));
-            damaged.extend(
-                row.path().filter(|_| !gone.is_empty()).map(|path| (path.clone(), version)),
-            );
-        }
-        Ok(damaged)
-    }
-
-    fn kept_blobs(&self, is_asked_for: impl Fn(&BlobId) -> bool) -> Result<Vec<KeptBlob>> {
-        let mut blobs = Vec::new();
-        for row in uploads::stored(&self.db) {
-            let row = Arc::new(row?);
-            let kept =
-                row.blobs().filter(|blob| row.complete.is_some() && row.is_wanted(blob.index));
-            blobs.extend(kept.filter(&is_asked_for).map(|blob| (row.clone(), blob)));
-        }
-        Ok(blobs)
-    }
-
-    /// Returns the blobs that are nowhere to be found, and adds the others to `check`.
-    async fn check_blobs(
-        &self,
-        blobs: Vec<KeptBlob>,
-        store: Option<StoreId>,
-        repair: bool,
-        check: &mut Check,
-    ) -> Result<BTreeSet<BlobId>> {
-        let checks =
-            stream::iter(blobs).map(|(row, blob)| self.check_blob(row, blob, store, repair));
-        let (mut checks, mut lost) =
-            (checks.buffer_unordered(BLOBS_AT_ONCE).boxed(), BTreeSet::new());
-        while let Some(one) = checks.next().await {
-            match one? {
-                (_, Some(missing)) => drop(lost.insert(missing)),
-                (one, None) => check.add(one),
-            }
-        }
-        Ok(lost)
-    }
-
-    /// Keeps the uploads of lost blobs from being reused, and returns the versions that need those.
-    pub(super) fn note_damage(
-        &self,
-        lost: &BTreeSet<BlobId>,
-    ) -> Result<Vec<(DocPath, VersionRef)>> {
-        self.claims.note_damaged(lost.iter().map(|blob| blob.upload));
-        let mut damaged = Vec::new();
-        for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
-            let (version, row) = row?;
-            let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
-            if chunks.flat_map(Chunk::blobs).any(|blob| lost.contains(&blob))
-                && !self.let_lapse(version)?
-            {
-                damaged.extend(row.path().map(|path| (path.clone(), version)));
-            }
-        }
-        Ok(damaged)
-    }
-
-    /// Checks a log entry, or the commit, on every home store.
+    /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.
     pub(super) async fn check_control(
         &self,
         epoch: Arc<Epoch>,
         entry: Option<(DeviceId, u64)>,
         repair: bool,
-    ) -> Result<Check> {
+    ) -> Result<(Check, bool)> {
         let key = &epoch.stratum.key;
         let place = entry.map_or(key.commit(), |(device, position)| key.log(device, position));
         let signer =
@@ -295,7 +187,7 @@ impl Space {
             it.epoch == *epoch
                 && Proven::new(self.space, known.complete(it.history), Some(&known)).is_ok()
         };
-        let is_good = |bytes: &bytes::Bytes| match entry {
+        let is_good = |bytes: &Bytes| match entry {
             Some(_) => place
                 .open::<LogEntry>(bytes.clone())
                 .is_ok_and(|e| Verified::new(e, self.space, &signer).is_some()),
@@ -307,13 +199,17 @@ impl Space {
             },
         };
         let (mut check, good) = self.check_copies(&epoch, place.name, is_good, repair).await?;
+        let mut is_lost = good.is_none();
         let commit = good.filter(|_| entry.is_none()).and_then(|it| place.open::<Commit>(it).ok());
         if commit.is_some_and(|it| known.complete(it.history.clone()) != it.history) {
             let place = key.full_commit();
-            let is_good = |bytes: &bytes::Bytes| place.open(bytes.clone()).is_ok_and(is_sound);
-            check.add(self.check_copies(&epoch, place.name, is_good, repair).await?.0);
+            let is_good = |bytes: &Bytes| place.open(bytes.clone()).is_ok_and(is_sound);
+            let (full, good) = self.check_copies(&epoch, place.name, is_good, repair).await?;
+            check.add(full);
+            is_lost = good.is_none();
         }
-        Ok(check)
+        is_lost &= check.unchecked == 0 && check.bad_copies > 0;
+        Ok((check, is_lost))
     }
 
     /// Checks an object on every home store, and returns a good copy too.
@@ -321,12 +217,26 @@ impl Space {
         &self,
         epoch: &Epoch,
         name: Name,
-        is_good: impl Fn(&bytes::Bytes) -> bool,
+        is_good: impl Fn(&Bytes) -> bool,
         repair: bool,
-    ) -> Result<(Check, Option<bytes::Bytes>)> {
+    ) -> Result<(Check, Option<Bytes>)> {
+        let (mut check, good, bad) = self.read_copies(&epoch.stratum.homes, name, is_good).await;
+        if let Some(good) = good.clone().filter(|_| repair) {
+            check.repaired = self.put_back(epoch.id(), name, good, bad).await?;
+        }
+        Ok((check, good))
+    }
+
+    /// Reads an object from each of `homes`. Returns a good copy, and the stores that have none.
+    pub(crate) async fn read_copies(
+        &self,
+        homes: &[StoreId],
+        name: Name,
+        is_good: impl Fn(&Bytes) -> bool,
+    ) -> (Check, Option<Bytes>, Vec<StoreId>) {
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
-        for store in self.reach.existing(&epoch.stratum.homes) {
+        for store in self.reach.existing(homes) {
             match self.reach.get(store, name, RECORD_BYTES_MAX, Traffic::Move).await {
                 Ok(copy) => match copy.filter(&is_good) {
                     Some(copy) => good = Some(copy),
@@ -336,10 +246,7 @@ impl Space {
             }
         }
         check.bad_copies = bad.len() as u64;
-        if let Some(good) = good.clone().filter(|_| repair) {
-            check.repaired = self.put_back(epoch.id(), name, good, bad).await?;
-        }
-        Ok((check, good))
+        (check, good, bad)
     }
 
     /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back
@@ -348,7 +255,7 @@ impl Space {
         &self,
         epoch: EpochId,
         name: Name,
-        bytes: bytes::Bytes,
+        bytes: Bytes,
         stores: Vec<StoreId>,
     ) -> Result<u64> {
         let mut repaired = 0;
@@ -369,15 +276,5 @@ impl Space {
             self.sweep_if_late(&lease, name, vec![store]).await?;
         }
         Ok(repaired)
-    }
-}
-
-impl Check {
-    pub(crate) fn add(&mut self, other: Self) {
-        self.objects += other.objects;
-        self.bad_copies += other.bad_copies;
-        self.repaired += other.repaired;
-        self.unchecked += other.unchecked;
-        self.in_vault += other.in_vault;
     }
 }

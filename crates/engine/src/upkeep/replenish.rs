@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    DeviceId, DocPath, Hash, StoreId,
+    DeviceId, Hash, StoreId,
     document::BlobId,
     encode,
     epoch::EpochId,
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Next;
 use crate::{
-    Batch, Check, Result, Space, Traffic, VersionRef,
+    Batch, Check, Result, Space, Traffic,
     state::{State, chains::Verified, uploads::UploadRow},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
@@ -111,18 +111,6 @@ impl Space {
         tables::any(&*self.db, &Table::Shortfall.key(())) == Ok(true)
     }
 
-    /// The files whose saved content no store holds any more, and that could not be made again.
-    /// Saving them anew mends that.
-    pub fn lost_files(&self) -> Result<Vec<(DocPath, VersionRef)>> {
-        let noted: Vec<(DocPath, VersionRef)> =
-            tables::get(&*self.db, &Table::LostFiles.key(()))?.unwrap_or_default();
-        let mut lost = Vec::new();
-        for (path, version) in noted {
-            lost.extend(self.version_row(version)?.is_live().then_some((path, version)));
-        }
-        Ok(lost)
-    }
-
     /// Makes every missing copy whose store answers now. The rest wait for another call.
     pub async fn replenish(&self) -> Result<()> {
         self.replenish_once().await.map(drop)
@@ -162,38 +150,38 @@ impl Space {
             }
         }
         self.restore_blobs(&mut lost).await?;
-        let mut files = Vec::new();
-        for (path, version) in self.note_damage(&lost)? {
-            files.extend(self.version_row(version)?.is_live().then_some((path, version)));
+        let mut is_needed = false;
+        for (_, version) in self.note_damage(&lost)? {
+            is_needed |= self.version_row(version)?.is_live();
         }
-        if !files.is_empty() {
-            lost.into_iter().for_each(|blob| drop(batch.remove(&Shortfall::Blob(blob).key().0)));
-        }
-        let before = self.lost_files()?;
-        // A loss that could not be looked into this time stays on show.
-        if !waits || !files.is_empty() {
-            batch.insert(Table::LostFiles.key(()).0, (!files.is_empty()).then(|| encode(&files)));
+        for blob in lost {
+            match is_needed {
+                true => batch.remove(&Shortfall::Blob(blob).key().0),
+                false => batch.insert(Shortfall::Blob(blob).key().0, None),
+            };
         }
         if !batch.is_empty() {
             self.db.write(batch, true)?;
         }
-        if !self.has_shortfalls() || self.lost_files()? != before {
+        if !self.has_shortfalls() {
             self.reach.announce_change();
         }
         Ok(waits)
     }
 
-    async fn stores_that_are_out(&self) -> Result<BTreeSet<StoreId>> {
+    pub(super) async fn stores_that_are_out(&self) -> Result<BTreeSet<StoreId>> {
         self.reach.hold_lease().await?;
-        let top = self.top();
-        let (marker, stores) =
-            (top.stratum.key.marker().name, self.reach.existing(&top.stratum.stores));
-        let looks = stores.iter().map(|store| async move {
-            let look = self.reach.holds(*store, marker, Traffic::Control);
-            let answer = self.clock().timeout(self.reach.lease_length(), look).await;
-            answer.is_none_or(|answer| answer.is_err()).then_some(*store)
-        });
+        let stores = self.reach.existing(&self.top().stratum.stores);
+        let looks =
+            stores.iter().map(|it| async move { (!self.answers(*it).await).then_some(*it) });
         Ok(concurrently(stores.len().max(1), looks).await.into_iter().flatten().collect())
+    }
+
+    /// Whether a store that is not destroyed answers promptly.
+    pub(super) async fn answers(&self, store: StoreId) -> bool {
+        let look = self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control);
+        !self.reach.existing(&[store]).is_empty()
+            && matches!(self.clock().timeout(self.reach.lease_length(), look).await, Some(Ok(_)))
     }
 
     /// The copies that were made already must have come to show by `visible`.
@@ -220,7 +208,7 @@ impl Space {
             if author == self.me && self.read_beneath((epoch, author), position).await.is_err() {
                 return Ok(Outcome::Later);
             }
-            Ok(judge(self.check_control(top.clone(), Some((author, position)), true).await?))
+            Ok(judge(self.check_control(top.clone(), Some((author, position)), true).await?.0))
         };
         let blob = match shortfall {
             Shortfall::Blob(blob) => blob,

@@ -118,11 +118,17 @@ impl Space {
     }
 
     /// Fetches a blob, whether it is common or vaulted by now.
-    pub(crate) async fn get_anywhere(
-        &self,
-        mut row: Arc<UploadRow>,
-        blob: BlobId,
-    ) -> Result<Bytes> {
+    pub(crate) async fn get_anywhere(&self, row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {
+        let found = self.search_everywhere(row, blob).await;
+        match &found {
+            Ok(_) => self.note_found(blob)?,
+            Err(Error::Missing) => self.note_lost([blob])?,
+            Err(_) => {}
+        }
+        found
+    }
+
+    async fn search_everywhere(&self, mut row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {
         let mut misses = 0;
         for _ in 0..LOOKS_MAX {
             let common = match self.get_common(&row, blob).await {
@@ -150,7 +156,6 @@ impl Space {
             }
             // One look can pass a blob as it moves between places that were known before.
             if misses > usize::from(!row.vaulting.shelves.is_empty()) {
-                self.claims.note_damaged([blob.upload]);
                 return Err(Error::Missing);
             }
         }

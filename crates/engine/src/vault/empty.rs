@@ -94,22 +94,30 @@ impl Space {
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
         let kept = all.iter().filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
-        let copies = self
-            .for_each_blob(&Vec::from_iter(kept.cloned()), |space, item| {
+        let kept = Vec::from_iter(kept.cloned());
+        let look = |items: Vec<Item>| async move {
+            let left = self.for_each_blob(&items, |space, item| {
                 let vault = vault.clone();
-                async move {
-                    let shelves = space.with(|state| state.shelves(vault.id, &item.0, item.1));
-                    let found = space.read_shelves(&vault, &shelves, &item, Traffic::Move).await?;
-                    let Some(plain) = found else { return Ok(Some(item)) };
-                    space.copy_blob(item.1, plain, None).await?;
-                    space.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(&item) });
-                    Ok(None)
-                }
-            })
-            .await?;
-        // A lost lender's thief can delete any of it. Otherwise these are common already.
-        self.restore_blobs(&mut copies.into_iter().flatten().map(|it| it.1).collect())
-            .await
-            .map(drop)
+                async move { Ok((!space.copy_out(&vault, &item).await?).then_some(item.1)) }
+            });
+            // A lost lender's thief can delete any of it.
+            let mut left = left.await?.into_iter().flatten().collect();
+            self.restore_blobs(&mut left).await?;
+            self.items(left)
+        };
+        let stores = self.shelf_stores(vault, &kept);
+        let lost = self.insist(look(kept).await?, &stores, look).await?;
+        self.note_lost(lost.into_iter().map(|(_, blob)| blob))
+    }
+
+    /// Gives a vaulted blob a common copy, and says whether it has one now.
+    async fn copy_out(&self, vault: &Kept, item: &Item) -> Result<bool> {
+        let shelves = self.with(|state| state.shelves(vault.id, &item.0, item.1));
+        let Some(plain) = self.read_shelves(vault, &shelves, item, Traffic::Move).await? else {
+            return self.stays_common(&*self.upload_row(item.1.upload)?, item.1, &[]).await;
+        };
+        self.copy_blob(item.1, plain, None).await?;
+        self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(item) });
+        Ok(true)
     }
 }

@@ -11,6 +11,7 @@ use cranny_format::{
 use super::{
     custody::{Kept, Part},
     places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full},
+    recall::Vacancies,
     shelve::Passes,
 };
 use crate::{
@@ -140,37 +141,31 @@ impl Space {
         if stores.is_empty() {
             return Ok(());
         }
-        let here =
-            |epoch, blob| self.vault_sites(vault, epoch, blob).filter(|it| stores.contains(&it.0));
         let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
-        let mut sites = BTreeSet::new();
+        let (mut recalled, mut answers) = (Vacancies::new(), BTreeSet::new());
         for state in [LoanState::Withdrawn, LoanState::Returned] {
             for loan in self.loans(vault.id, state, ())? {
                 let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
-                sites.extend(
-                    loan.places.into_iter().filter(is_known).flat_map(|it| here(it, loan.blob)),
-                );
+                let places = loan.places.into_iter().filter(is_known);
+                recalled.entry(loan.blob).or_default().extend(places);
                 if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
-                    sites.extend(existing.iter().map(|store| (*store, loan.answer)));
+                    answers.extend(existing.iter().map(|store| (*store, loan.answer)));
                 }
             }
         }
-        self.destroy(vault, sites).await?;
+        let places = self.sweep_places(vault, recalled, &existing);
+        tokio::try_join!(biased; self.destroy(vault, answers), places)?;
         let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
         let (emptied_to, mut after) = (self.held(vault.id, |held| held.emptied_to), None);
         while (is_emptied || after < emptied_to)
             && let rows @ [.., last] = &self.next_rows(vault, after)?[..]
         {
             let rows = rows.iter().filter(|row| is_emptied || Some(row.id) <= emptied_to);
-            let sites = rows.flat_map(|row| {
+            let places = rows.flat_map(|row| {
                 let places = |blob| self.with(|state| state.shelves(vault.id, row, blob));
-                let blobs = row.blobs().map(|blob| (blob, places(blob)));
-                Vec::from_iter(
-                    blobs
-                        .flat_map(|(blob, all)| all.into_iter().flat_map(move |it| here(it, blob))),
-                )
+                row.blobs().map(move |blob| (blob, BTreeSet::from_iter(places(blob))))
             });
-            self.destroy(vault, sites.collect()).await?;
+            self.sweep_places(vault, places.collect(), &existing).await?;
             after = Some(last.id);
         }
         let homes = self.top().stratum.homes.clone();
@@ -327,6 +322,7 @@ impl Space {
             let found = self.holdings(&layout, &row, blob).await?;
             check.unchecked += found.unchecked as u64;
             let Some(plain) = found.plain else { continue };
+            self.note_found(blob)?;
             check.bad_copies = found.bad.len() as u64;
             if at_rest.is_some() && !found.bad.is_empty() {
                 let lease = self.hold_epoch().await?;

@@ -9,6 +9,7 @@
 //! | `recall` | moving what revoked devices borrowed |
 //! | `empty` | making everything common again |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
+//! | `rescue` | keeping the only copy from the sweep of a restored store |
 //! | `places`, `custody` | a blob's objects on the stores; what a lender's disk holds |
 //! | `report` | what the user is told |
 //!
@@ -24,6 +25,7 @@ mod mend;
 mod places;
 mod recall;
 mod report;
+mod rescue;
 mod shelve;
 
 use std::time::Duration;

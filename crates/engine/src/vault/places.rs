@@ -92,7 +92,7 @@ impl State {
 }
 
 impl Space {
-    pub(super) fn upload_row(&self, id: UploadId) -> Result<Arc<UploadRow>> {
+    pub(crate) fn upload_row(&self, id: UploadId) -> Result<Arc<UploadRow>> {
         let row = tables::get(&*self.db, &Table::Upload.key(id))?;
         Ok(Arc::new(row.unwrap_or_else(|| UploadRow::new(id))))
     }
@@ -217,7 +217,7 @@ impl Space {
                 put.map_or_else(|error| failure = error, |()| lacking -= 1);
             }
         }
-        Ok(())
+        self.note_found(blob)
     }
 
     /// Puts the pieces of these ranks, and fails unless the epoch was still the newest by the end.

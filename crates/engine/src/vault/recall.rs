@@ -54,7 +54,7 @@ struct Due {
 }
 
 /// The places to give up, by blob.
-type Vacancies = BTreeMap<BlobId, BTreeSet<EpochId>>;
+pub(super) type Vacancies = BTreeMap<BlobId, BTreeSet<EpochId>>;
 
 impl State {
     /// Whether this lender has a recall or an emptying to finish.
@@ -342,22 +342,28 @@ impl Space {
         items.retain(|(row, blob)| row.is_kept(blob.index) && !vacancies[blob].is_empty());
         if !items.is_empty() {
             let epoch = self.announce_shelving(vault, &items).await?;
-            let moves = self.for_each_blob(&items, |space, item| {
-                let (vault, from) = (vault.clone(), vacancies[&item.1].iter().rev().copied());
-                let from = Vec::from_iter(from);
-                async move { space.move_within(&vault, &from, epoch, item).await }
-            });
-            // A thief can delete what it has borrowed.
-            let lost = Vec::from_iter(moves.await?.into_iter().flatten());
-            let recipes = self.recipes_of(&lost).await?;
-            for item @ (row, blob) in &lost {
-                let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
-                if let Some(plain) = self.rebuild(&recipes, row, *blob).await {
-                    self.shelve_blob(vault, epoch, *blob, plain).await?;
-                } else if self.read_shelves(vault, &shelves, item, Traffic::Move).await == Ok(None)
-                {
-                    self.desk.lender.note_lost(*blob);
+            let from = |blob: &BlobId| Vec::from_iter(vacancies[blob].iter().rev().copied());
+            let look = |items: Vec<Item>| async move {
+                let moves = self.for_each_blob(&items, |space, item| {
+                    let (vault, from) = (vault.clone(), from(&item.1));
+                    async move { space.move_within(&vault, &from, epoch, item).await }
+                });
+                // A thief can delete what it has borrowed.
+                let missing = Vec::from_iter(moves.await?.into_iter().flatten());
+                let (recipes, mut left) = (self.recipes_of(&missing).await?, Vec::new());
+                for item in missing {
+                    if let Some(plain) = self.rebuild(&recipes, &item.0, item.1).await {
+                        self.shelve_blob(vault, epoch, item.1, plain).await?;
+                    } else if !self.stays_vaulted(vault, &from(&item.1), &item).await? {
+                        left.push(item);
+                    }
                 }
+                Ok(left)
+            };
+            let stores = self.shelf_stores(vault, &items);
+            for (row, blob) in self.insist(look(items).await?, &stores, look).await? {
+                self.desk.lender.note_lost(blob);
+                self.note_lost(row.vaulted().map(|_| blob))?;
             }
         }
         let places =

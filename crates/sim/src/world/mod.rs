@@ -23,7 +23,7 @@ pub use machine::{Fault, Machine, MachineId, Process};
 pub use network::{Exchange, Request, Verb};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-pub use rules::{Action, Rule};
+pub use rules::{Action, Lie, Rule};
 pub use store::{Backup, Damage, SimStore, StoreProfile};
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use xray::Hindsight;

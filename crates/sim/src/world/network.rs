@@ -189,7 +189,10 @@ impl Flight {
             }
             _ => {}
         }
-        let reply = self.serve(action == Some(Action::Stale));
+        let mut reply = self.serve(action == Some(Action::Stale));
+        if let Some(Action::Lie(lie)) = action {
+            reply = reply.map(|found| lie.told_of(found?));
+        }
         if action == Some(Action::HoldReply) {
             self.hold(TIMEOUT).await;
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cranny_engine::StoreErrorKind;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -25,6 +26,32 @@ pub enum Action {
     Stale,
     /// The request is only noted.
     Watch,
+    /// A get of an object that is there is answered wrongly.
+    Lie(Lie),
+}
+
+/// What something between a device and a store may answer in place of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// That there is none.
+    Absent,
+    /// A page of its own.
+    Page,
+    /// The first half.
+    Short,
+}
+
+impl Lie {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Absent, Self::Page, Self::Short];
+
+    pub(super) fn told_of(self, object: Bytes) -> Option<Bytes> {
+        match self {
+            Self::Absent => None,
+            Self::Page => Some(Bytes::from_static(b"Please sign in")),
+            Self::Short => Some(object.slice(..object.len() / 2)),
+        }
+    }
 }
 
 type Filter = Box<dyn FnMut(&Request) -> bool + Send>;

@@ -148,12 +148,21 @@ impl Verb {
     }
 }
 
-/// The object in a get's 200 reply, unless the reply is a web page. No object starts as one does.
+/// The object in a get's 200 reply, unless that is a web page or a gateway's JSON or XML. No object
+/// starts as those do.
 pub(super) fn object(reply: Reply) -> Result<Answer, Failure> {
-    if http::is_page(&reply.headers) && reply.body.trim_ascii_start().starts_with(b"<") {
+    let text = reply.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&reply.body);
+    let starts_as_one = matches!(text.trim_ascii_start().first(), Some(b'<' | b'{'));
+    if starts_as_one && (http::is_page(&reply.headers) || is_notice(&reply)) {
         return Err(imposter(&reply));
     }
     Ok(Answer::found(reply.body))
+}
+
+/// Whether a reply is of a type in which programs explain themselves.
+pub(super) fn is_notice(reply: &Reply) -> bool {
+    let kind = reply.headers.get(header::CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+    kind.is_some_and(|kind| kind.contains("json") || kind.contains("xml"))
 }
 
 /// Whether the store granted an unusual request. Only a plain refusal shows that it would not: being

@@ -11,7 +11,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_engine::{StoreError, Traffic};
 use http_body_util::Full;
-use hyper::{Method, client::conn::http2, header::SERVER};
+use hyper::{
+    Method,
+    client::conn::http2,
+    header::{LAST_MODIFIED, SERVER},
+};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{process::Command, sync::Mutex, time::timeout};
 
@@ -121,13 +125,11 @@ impl Rclone {
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => Ok(Answer::found(reply.body)),
             (_, 200) => Ok(Answer::DONE),
+            // It dates an object that it has found, and then says this if the download fails.
+            (Verb::Get { .. }, 404) if reply.headers.contains_key(LAST_MODIFIED) => Err(failed()),
             // rclone says this to a delete whose lookup failed, and to all while its folder is gone.
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
-            (_, 500) => Err(Failure {
-                retry: Retry::IfHarmless,
-                pause: Some(PAUSE_AFTER_FAILURE),
-                ..Failure::last(unreachable("rclone says that it failed, or wants fewer requests"))
-            }),
+            (_, 500) => Err(failed()),
             _ => Err(web::failure(&reply)),
         }
     }
@@ -171,6 +173,14 @@ fn rclone() -> Command {
     command.env("AWS_EC2_METADATA_DISABLED", "true").kill_on_drop(true);
     command.stdin(Stdio::null()).stderr(Stdio::null());
     command
+}
+
+fn failed() -> Failure {
+    Failure {
+        retry: Retry::IfHarmless,
+        pause: Some(PAUSE_AFTER_FAILURE),
+        ..Failure::last(unreachable("rclone says that it failed, or wants fewer requests"))
+    }
 }
 
 fn unstarted(error: io::Error) -> StoreError {

@@ -1,0 +1,212 @@
+//! Checking the grants by which the kit and sleeping devices find the newest keys, and putting them back.
+//!
+//! Only its issuer and its recipient can name a grant, and only the recipient can open it. So an issuer
+//! knows its own by their hashes, and learns the fate of other admins' from those that it was given.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cranny_format::{
+    DeviceId, Hash, Name, Signed, StoreId, chain::Change, encode, envelope::unwrap, epoch::Grant,
+    keys::Identity,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Batch, Check, Result, Space, Traffic,
+    state::State,
+    tables::{self, Table},
+};
+
+/// A grant that this device has issued or was given, and the present home stores that should have it.
+#[derive(Clone)]
+pub(crate) struct GrantSite {
+    issuer: Identity,
+    to: Identity,
+    number: u32,
+    homes: Vec<StoreId>,
+}
+
+/// The row of [`Table::KitDoubts`].
+#[derive(Default, Serialize, Deserialize)]
+struct KitDoubts {
+    count: u32,
+    /// The grants that no store has, each of which is counted once.
+    gone: BTreeSet<Name>,
+}
+
+impl GrantSite {
+    /// Whether its recipient is still meant to have it.
+    pub fn stands(&self, state: &State) -> bool {
+        !state.standing.revoked.contains(&self.to.id()) && !state.authority.is_forked
+    }
+}
+
+impl State {
+    /// The grants of the rotations since the last reset, to those who were in before each and still are.
+    fn grant_sites(&self) -> Vec<GrantSite> {
+        let (chain, roster) = (&self.authority.own.chain, self.authority.roster());
+        let (top, founding) = (&self.standing.top, chain.chain().founding());
+        let published = self.last_own_epoch().map_or(0, |(_, number)| number);
+        let published = published.max(self.authority.notes.granted);
+        let mut counts = roster.rotations().clone();
+        let mut members = BTreeSet::from_iter(self.active().filter(|id| roster.is_in(*id)));
+        let first = Change::Rotate(founding.rotation.clone());
+        let founder = founding.rotation.admit.first().map(|it| (it.device, &first));
+        let changes = chain.chain().records().rev().map(|it| (it.signer, &it.change));
+        let mut sites = Vec::new();
+        for (signer, change) in changes.chain(founder) {
+            let admitted = match change {
+                Change::Admit(admitted) => &admitted[..],
+                _ => change.rotation().map_or(&[][..], |it| &it.admit),
+            };
+            admitted.iter().for_each(|it| _ = members.remove(&it.device));
+            let Some(rotation) = change.rotation() else { continue };
+            let count = counts.entry(signer).or_default();
+            let number = std::mem::replace(count, count.saturating_sub(1));
+            let strata = &self.epochs.strata;
+            if let Some((stratum, issuer)) = strata.get(&rotation.epoch).zip(self.identity(signer))
+            {
+                let parents = stratum.parents.iter().filter_map(|id| strata.get(id));
+                let used = BTreeSet::from_iter(parents.chain([stratum]).flat_map(|it| &it.homes));
+                let mut homes = top.stratum.homes.clone();
+                homes.retain(|home| used.contains(home));
+                let is_mine = signer == self.me && number <= published && self.is_acting_admin();
+                let to =
+                    members.iter().filter(|id| is_mine || signer != self.me && **id == self.me);
+                let to = to.filter_map(|id| self.identity(*id));
+                let to = to.chain(is_mine.then_some(top.settings.kit.0)).filter(|_| number > 0);
+                sites.extend(to.map(|to| GrantSite { issuer, to, number, homes: homes.clone() }));
+            }
+            // The numbers before it may have been used on either side of the fork.
+            if matches!(change, Change::Reset(..)) {
+                break;
+            }
+        }
+        sites.retain(|site| site.stands(self));
+        sites
+    }
+}
+
+impl Space {
+    /// The other admins whose grants only they can check.
+    pub fn other_issuers(&self) -> Vec<DeviceId> {
+        self.with(|state| {
+            let has_issued = |id: &DeviceId| state.authority.roster().rotations().contains_key(id);
+            state.acting_admins().filter(|id| *id != self.me && has_issued(id)).collect()
+        })
+    }
+
+    /// How often a repair has found that grants may be gone which lead the kit here, and which this
+    /// device cannot make. The kit needs a signpost after each time.
+    pub fn kit_doubts(&self) -> Result<u32> {
+        Ok(self.doubts_of_kit()?.count)
+    }
+
+    pub(crate) fn grant_sites(&self) -> Result<Vec<GrantSite>> {
+        let mut sites = Vec::new();
+        for site in self.with(State::grant_sites) {
+            sites.extend(self.wrap_key_of(site.to.id())?.map(|_| site));
+        }
+        Ok(sites)
+    }
+
+    /// Checks a grant on its home stores, and says whether it is lost. With `repair`, one of this
+    /// admin's own that no store has is made anew.
+    pub(crate) async fn check_grant(
+        &self,
+        site: &GrantSite,
+        repair: bool,
+    ) -> Result<(Check, bool)> {
+        let (is_mine, to) = (site.issuer.id() == self.me, site.to.id());
+        let peer = if is_mine { &site.to } else { &site.issuer };
+        let name = self.reach.pair(&self.keys, peer).grant(site.issuer.id(), to, site.number);
+        let put = self.hashes_put(name)?;
+        let is_good = |bytes: &Bytes| match to == self.me {
+            true => unwrap::<Signed<Grant>>(&self.keys, name, bytes)
+                .is_ok_and(|it| it.open(self.space, &site.issuer).is_ok()),
+            false => put.is_empty() || put.contains(&Hash::of(bytes)),
+        };
+        let (mut check, mut good, mut bad) = self.read_copies(&site.homes, name, is_good).await;
+        let is_gone = good.is_none() && check.unchecked == 0 && !bad.is_empty();
+        if repair && !bad.is_empty() && (!is_mine || self.is_upgraded()) {
+            self.doubt_kit(is_gone.then_some(name))?;
+        }
+        if !is_mine && good.is_none() {
+            // This device is past it, and its issuer may never have finished that rotation.
+            return Ok((Check { bad_copies: 0, ..check }, false));
+        }
+        // An earlier release noted no hashes, so what it put is replaced to be sure of it.
+        let is_unknown = to != self.me && put.is_empty() && check.unchecked == 0;
+        if repair && is_mine && (is_gone || is_unknown) {
+            good = self.grant_anew(site).await?;
+            bad = self.reach.existing(&site.homes);
+        }
+        if let Some(bytes) = good.filter(|_| repair && !bad.is_empty()) {
+            let (cover, mut failed) = (self.cover_grants(to).await?, 0);
+            for store in bad {
+                let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Move);
+                failed += u64::from(put.await.is_err());
+            }
+            check.bad_copies = check.bad_copies.max(failed);
+            check.repaired = check.bad_copies - failed;
+        }
+        let is_lost = is_gone && check.repaired == 0;
+        Ok((check, is_lost))
+    }
+
+    /// Notes what is about to be put as a grant. A crash can only cost a repair that was not needed.
+    pub(super) fn note_grant(&self, name: Name, bytes: &[u8]) -> Result<()> {
+        let mut hashes = self.hashes_put(name)?;
+        hashes.insert(Hash::of(bytes));
+        let row = (Table::GrantPut.key(name).0, Some(encode(&hashes)));
+        Ok(self.db.write(Batch::from([row]), false)?)
+    }
+
+    fn hashes_put(&self, name: Name) -> Result<BTreeSet<Hash>> {
+        Ok(tables::get(&*self.db, &Table::GrantPut.key(name))?.unwrap_or_default())
+    }
+
+    /// A grant to take a lost one's place. Like one for a number that was left unfinished, it offers
+    /// this admin's latest epoch, or the newest once that is closed.
+    async fn grant_anew(&self, site: &GrantSite) -> Result<Option<Bytes>> {
+        let offer = self.with(|state| {
+            let own = state.last_own_epoch().map(|(epoch, _)| epoch);
+            state.offer(own.as_ref().unwrap_or(&state.standing.top))
+        });
+        let grant = Grant { to: site.to.id(), number: site.number, offer };
+        Ok(self.wrap_grant(grant).await?.map(|(_, bytes)| bytes))
+    }
+
+    /// Whether a kit may go by grants of format 1, which nobody can make again.
+    fn is_upgraded(&self) -> bool {
+        self.with(|state| state.authority.own.chain.history().is_upgraded())
+    }
+
+    fn doubts_of_kit(&self) -> Result<KitDoubts> {
+        Ok(tables::get(&*self.db, &Table::KitDoubts.key(()))?.unwrap_or_default())
+    }
+
+    /// Has an admin ask for a signpost. That names the newest epoch's grant, and sleepers look for any
+    /// admin's next, so it also begins an epoch of its own.
+    fn doubt_kit(&self, gone: Option<Name>) -> Result<()> {
+        let mut doubts = self.doubts_of_kit()?;
+        if !self.with(State::is_acting_admin) || gone.is_some_and(|name| !doubts.gone.insert(name))
+        {
+            return Ok(());
+        }
+        self.update(|state, update| {
+            let mut doubts: KitDoubts =
+                update.tx.get(&Table::KitDoubts.key(()))?.unwrap_or_default();
+            doubts.gone.extend(gone);
+            doubts.count += 1;
+            update.tx.put(Table::KitDoubts.key(()), &doubts);
+            let top = state.standing.top.clone();
+            let has_issuer = state.acting_admins().any(|id| id == top.issuer);
+            if top.issuer != self.me && (gone.is_some() || !has_issuer) {
+                state.edit_local(update, |local| local.rotate_from = Some(top.id()));
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! The blobs that a read has found in no store. They are remembered on disk until a later read or a
+//! repair finds them, so that nothing is built on them and no local copy is given up for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DocId, DocPath,
+    document::{BlobId, Chunk, UploadId},
+    encode,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Batch, Result, Space, VersionRef,
+    state::catalogue::VersionRow,
+    tables::{self, Table},
+    upkeep::replenish::Shortfall,
+};
+
+/// A row of [`Table::Loss`].
+#[derive(Serialize, Deserialize)]
+struct Loss {
+    blob: BlobId,
+    /// The documents with a version that needs it, once the catalogue has been searched for those.
+    documents: Option<BTreeSet<DocId>>,
+}
+
+impl Space {
+    /// Remembers that these blobs are lost, and has this device look for a way to put them back.
+    pub(crate) fn note_lost(&self, blobs: impl IntoIterator<Item = BlobId>) -> Result<()> {
+        let (mut rows, mut new) = (Batch::new(), Vec::new());
+        for blob in blobs {
+            if !self.is_lost(blob)? {
+                rows.insert(Table::Loss.key(blob).0, Some(encode(&Loss { blob, documents: None })));
+                new.push(Shortfall::Blob(blob));
+            }
+        }
+        if !rows.is_empty() {
+            self.note_shortfalls(new)?;
+            self.db.write(rows, true)?;
+            self.reach.announce_change();
+        }
+        Ok(())
+    }
+
+    /// Notes that the stores have a blob.
+    pub(crate) fn note_found(&self, blob: BlobId) -> Result<()> {
+        if self.is_lost(blob)? {
+            self.db.write(Batch::from([(Table::Loss.key(blob).0, None)]), false)?;
+            self.reach.announce_change();
+        }
+        Ok(())
+    }
+
+    /// Whether any blob of an upload is lost.
+    pub(crate) fn is_damaged(&self, upload: UploadId) -> Result<bool> {
+        tables::any(&*self.db, &Table::Loss.key(upload))
+    }
+
+    /// Whether some of a version's content was found in no store.
+    pub fn has_lost_content(&self, version: VersionRef) -> Result<bool> {
+        if !tables::any(&*self.db, &Table::Loss.key(()))? {
+            return Ok(false);
+        }
+        for blob in blobs_of(&self.version_row(version)?) {
+            if self.is_lost(blob)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The files whose saved content no store holds any more, and that could not be made again.
+    /// Saving them anew mends that.
+    pub fn lost_files(&self) -> Result<Vec<(DocPath, VersionRef)>> {
+        let losses = self.losses()?;
+        let documents = BTreeSet::from_iter(losses.values().flatten());
+        let mut files = Vec::new();
+        for row in documents.into_iter().flat_map(|it| self.version_rows(Table::Version.key(*it))) {
+            let (version, row) = row?;
+            if row.is_live() && blobs_of(&row).any(|blob| losses.contains_key(&blob)) {
+                files.extend(row.path().map(|path| (path.clone(), version)));
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn is_lost(&self, blob: BlobId) -> Result<bool> {
+        Ok(self.db.get(&Table::Loss.key(blob).0)?.is_some())
+    }
+
+    /// The lost blobs, each with the documents that need it. Versions share chunks only within a
+    /// document, so the catalogue is searched once for each loss.
+    fn losses(&self) -> Result<BTreeMap<BlobId, BTreeSet<DocId>>> {
+        let (mut known, mut new) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for loss in tables::values(&self.db, Table::Loss.key(())) {
+            match loss? {
+                Loss { blob, documents: Some(documents) } => known.insert(blob, documents),
+                Loss { blob, documents: None } => new.insert(blob, BTreeSet::new()),
+            };
+        }
+        if new.is_empty() {
+            return Ok(known);
+        }
+        for row in self.version_rows(Table::Version.key(())) {
+            let (version, row) = row?;
+            for blob in blobs_of(&row) {
+                new.get_mut(&blob).map(|documents| documents.insert(version.doc));
+            }
+        }
+        let mut rows = Batch::new();
+        for (blob, documents) in new {
+            // It may have turned up during the search.
+            if self.is_lost(blob)? {
+                let loss = Loss { blob, documents: Some(documents.clone()) };
+                rows.insert(Table::Loss.key(blob).0, Some(encode(&loss)));
+                known.insert(blob, documents);
+            }
+        }
+        // If the disk is full, the search is only made again.
+        let _ = self.db.write(rows, false);
+        Ok(known)
+    }
+}
+
+/// The blobs that a version needs.
+pub(crate) fn blobs_of(row: &VersionRow) -> impl Iterator<Item = BlobId> + '_ {
+    row.content().into_iter().flat_map(|content| &content.chunks).flat_map(Chunk::blobs)
+}
