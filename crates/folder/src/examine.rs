@@ -147,6 +147,7 @@ impl Examiner<'_> {
         }
         let mut step = match plan(&facts) {
             Step::Save if is_ruled_out => Step::Rest,
+            Step::Fetch if self.shared.is_copy_of_departed(self.tree, &facts)? => Step::Rest,
             // A rename beats a deletion, and another rename leaves both names.
             Step::Forget if self.shared.state.lock().shuffles.was_renamed(&facts) => Step::Vanish,
             step => step,

@@ -198,7 +198,9 @@ impl Vanished {
             let stopped = self.ripe.iter().filter(|path| self.paths[*path].can_be_held());
             self.hold(Vec::from_iter(stopped.cloned()));
         } else {
-            self.brake.pass(braked.into_iter(), wall);
+            // Settling conflicts uses up none of what may be deleted afterwards.
+            let files = braked.into_iter().filter(|path| self.paths[*path].origin.is_none());
+            self.brake.pass(files, wall);
             self.release(self.ripe.clone());
         }
         std::iter::from_fn(|| self.ripe.pop_first()).take(limit).collect()
