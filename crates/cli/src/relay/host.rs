@@ -12,7 +12,8 @@ use cranny_platform::{memory::Swap, socket};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
     sync::{Notify, mpsc, watch},
-    task::{JoinHandle, JoinSet},
+    task::JoinSet,
+    time::{sleep, timeout},
 };
 
 use super::protocol::{Frame, Invocation, receive, send};
@@ -30,6 +31,12 @@ const PIPE_BYTES: usize = 64 << 10;
 /// Accepting fails when descriptors run out, and they take a moment to come back.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+/// How long a host goes on closing its spaces once another command waits for the home.
+const CLOSING_GRACE: Duration = Duration::from_secs(2);
+
+/// A host that stays for others' commands says so after this long.
+const STAYING_NOTICE: Duration = Duration::from_secs(1);
+
 /// What the commands in one host share.
 pub struct Shared {
     /// The device.
@@ -44,12 +51,53 @@ pub struct Shared {
     pub sleep_trouble: OnceLock<String>,
 }
 
-/// Serves commands until it is stopped.
+/// Serves commands until it is stopped. For as long as it holds the home, it answers.
 pub struct Host {
     shared: Arc<Shared>,
-    leaving: watch::Sender<bool>,
+    door: watch::Sender<Door>,
     own: JoinSet<io::Result<()>>,
-    guests: JoinHandle<()>,
+    guests: JoinSet<()>,
+}
+
+/// What decides when a host may leave.
+#[derive(Default)]
+struct Door {
+    /// How many commands are running.
+    inside: usize,
+    /// How many of them could not start over under another host.
+    bound: usize,
+    /// Whether it begins no more commands.
+    is_shut: bool,
+    /// Whether a command has been turned away since.
+    is_awaited: bool,
+}
+
+/// A command that is running.
+struct Stay {
+    door: watch::Sender<Door>,
+    is_bound: bool,
+}
+
+impl Stay {
+    fn begin(door: &watch::Sender<Door>, is_bound: bool) -> Option<Self> {
+        let mut stay = None;
+        door.send_modify(|it| {
+            it.is_awaited |= it.is_shut;
+            if !it.is_shut {
+                (it.inside, it.bound) = (it.inside + 1, it.bound + usize::from(is_bound));
+                stay = Some(Self { door: door.clone(), is_bound });
+            }
+        });
+        stay
+    }
+}
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        self.door.send_modify(|it| {
+            (it.inside, it.bound) = (it.inside - 1, it.bound - usize::from(self.is_bound));
+        });
+    }
 }
 
 impl Host {
@@ -57,73 +105,85 @@ impl Host {
     pub fn start(device: Device, swap: Swap, restart: Option<Arc<Notify>>) -> Self {
         let (daemon, sleep_trouble) = Default::default();
         let shared = Arc::new(Shared { device, swap, daemon, restart, sleep_trouble });
-        let leaving = watch::Sender::new(false);
-        let listener = socket::listen(shared.device.home().dir());
-        let guests = tokio::spawn(welcome(listener, shared.clone(), leaving.subscribe()));
-        Self { shared, leaving, own: JoinSet::new(), guests }
+        let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
+        let listener = socket::Listener::new(shared.device.home().dir());
+        guests.spawn(welcome(listener, shared.clone(), door.clone()));
+        Self { shared, door, own: JoinSet::new(), guests }
     }
 
     /// A connection for this process's own command.
     pub fn connect(&mut self) -> DuplexStream {
         let (ours, theirs) = tokio::io::duplex(PIPE_BYTES);
-        self.own.spawn(serve(ours, self.shared.clone(), self.leaving.subscribe()));
+        self.own.spawn(serve(ours, self.shared.clone(), self.door.clone()));
         theirs
     }
 
-    /// Sends long commands on to the next host, finishes short ones, and closes every space.
-    pub async fn stop(mut self) {
-        socket::stop_listening(self.shared.device.home().dir());
-        self.leaving.send_replace(true);
+    /// Serves everyone until no command is left that needs this very process, and then sends the
+    /// others on to the next host.
+    pub async fn see_guests_out(&mut self) {
         self.own.shutdown().await;
-        let _ = self.guests.await;
-        self.shared.device.close().await;
+        let shut = async || {
+            let shut_if_free = |door: &mut Door| {
+                door.is_shut = door.bound == 0;
+                door.is_shut
+            };
+            while !self.door.send_if_modified(shut_if_free) {
+                let _ = self.door.subscribe().wait_for(|door| door.bound == 0).await;
+            }
+        };
+        if timeout(STAYING_NOTICE, shut()).await.is_err() {
+            terminal::tell(
+                "This command has ended. Its process stays until another that runs inside it has too.",
+            );
+            shut().await;
+        }
+    }
+
+    /// Closes every space, or as much as it can before the next host is kept waiting.
+    pub async fn stop(mut self) {
+        let close = async {
+            let _ = self.door.subscribe().wait_for(|door| door.inside == 0).await;
+            self.shared.device.close().await;
+        };
+        let awaited = async {
+            let _ = self.door.subscribe().wait_for(|door| door.is_awaited).await;
+            sleep(CLOSING_GRACE).await;
+        };
+        tokio::select! {
+            () = close => {}
+            () = awaited => {}
+        }
+        self.guests.shutdown().await;
     }
 }
 
-async fn welcome(
-    listener: io::Result<socket::Listener>,
-    shared: Arc<Shared>,
-    mut leaving: watch::Receiver<bool>,
-) {
-    // A full disk, or one that has no sockets, must not stop a revocation.
-    let listener = match listener {
-        Ok(listener) => listener,
-        Err(error) => {
-            return terminal::tell(&format!("Other commands will wait for this one: {error}."));
-        }
-    };
+async fn welcome(mut listener: socket::Listener, shared: Arc<Shared>, door: watch::Sender<Door>) {
     let mut guests = JoinSet::new();
-    let notice = leaving.clone();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok((stream, _)) if !socket::is_trusted(&stream) => {}
-                Ok((stream, _)) => drop(guests.spawn(serve(stream, shared.clone(), notice.clone()))),
-                Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+                Ok(stream) if !socket::is_trusted(&stream) => {}
+                Ok(stream) => drop(guests.spawn(serve(stream, shared.clone(), door.clone()))),
+                Err(_) => sleep(ACCEPT_RETRY).await,
             },
             Some(_) = guests.join_next() => {}
-            _ = leaving.changed() => break,
         }
     }
-    drop(listener);
-    while guests.join_next().await.is_some() {}
 }
 
 /// Runs one client's command. If the client goes away, the command is dropped.
 async fn serve(
     stream: impl AsyncRead + AsyncWrite,
     shared: Arc<Shared>,
-    mut leaving: watch::Receiver<bool>,
+    door: watch::Sender<Door>,
 ) -> io::Result<()> {
     let (from_client, to_client) = tokio::io::split(stream);
     let (mut from_client, mut to_client) = (BufReader::new(from_client), BufWriter::new(to_client));
-    let invocation: Invocation = tokio::select! {
-        invocation = receive(&mut from_client) => invocation?,
-        _ = leaving.changed() => return Ok(()),
-    };
+    let invocation: Invocation = receive(&mut from_client).await?;
     let zone = invocation.zone.clone();
     let parsed = when::in_zone(zone.as_deref(), async { parse(&invocation) }).await;
     let resumes = parsed.as_ref().is_ok_and(|(command, _)| command.manner().resumes());
+    let Some(_stay) = Stay::begin(&door, !resumes) else { return Ok(()) };
     let (frames, mut outbox) = mpsc::unbounded_channel();
     let (inbox, answers) = mpsc::unbounded_channel();
     send(&mut to_client, &Frame::Started).await?;
@@ -158,7 +218,7 @@ async fn serve(
     let served = tokio::select! {
         spoken = speak => spoken,
         () = listen => Ok(()),
-        _ = leaving.changed(), if resumes => Ok(()),
+        () = async { drop(door.subscribe().wait_for(|door| door.is_shut).await) } => Ok(()),
     };
     running.shutdown().await;
     served

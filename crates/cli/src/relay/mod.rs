@@ -69,11 +69,18 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
         };
         let limit = client.time_limit();
         drop(client);
-        if let Some(host) = host {
-            // Stopping is a courtesy: everything is safe against a crash at any point.
+        if let Some(mut host) = host {
+            // Stopping is a courtesy: everything is safe against a crash at any point. But this
+            // command's time limit is not its guests'.
+            let leave = async {
+                host.see_guests_out().await;
+                tokio::select! {
+                    () = host.stop() => {}
+                    () = limit => {}
+                }
+            };
             tokio::select! {
-                () = host.stop() => {}
-                () = limit => {}
+                () = leave => {}
                 () = process::stop_requested().map_err(Failure::error)? => {}
             }
         }
@@ -95,6 +102,7 @@ async fn converse(
     let connector =
         Arc::new(if client.is_daemon() { Connector::new() } else { Connector::hurried() });
     let options = Options::new(Arc::new(SystemRuntime::new()), connector);
+    let mut unanswered = 0;
     loop {
         match Device::open(home, options.clone()) {
             Ok(device) => {
@@ -123,11 +131,15 @@ async fn converse(
                         if let Some(outcome) = outcome {
                             return outcome;
                         }
+                        unanswered = 0;
                     }
                     Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
                         return Err(Failure::error("another user is running Cranny on this home"));
                     }
-                    Err(_) => {}
+                    Err(_) => {
+                        unanswered += 1;
+                        vigil.bear(unanswered * HANDOVER_POLL)?;
+                    }
                 }
                 tokio::time::sleep(HANDOVER_POLL).await;
             }

@@ -54,6 +54,17 @@ impl Vigil {
         }
     }
 
+    /// Tells of a host that could not be reached for this long, and fails once that is too long.
+    pub fn bear(self, unreached: Duration) -> Result<(), Failure> {
+        if unreached == LOOK_EVERY * LOOKS_SUSPENDED {
+            terminal::tell("Another Cranny process holds this device, and cannot be reached yet.");
+        }
+        match !self.has_deadline && unreached > LOOK_EVERY * LOOKS_PATIENCE {
+            true => Err(self.no_answer(None)),
+            false => Ok(()),
+        }
+    }
+
     /// How a command ends whose host did not answer.
     pub fn no_answer(self, host: Option<i32>) -> Failure {
         let which = host.map(|host| format!(" ({host})")).unwrap_or_default();

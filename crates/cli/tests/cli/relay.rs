@@ -80,3 +80,28 @@ fn a_suspended_daemon_is_named_and_does_not_hold_up_a_revocation() {
     desk.ok("revoke laptop --until cut-off");
     laptop.exits(77, "sync");
 }
+
+#[test]
+fn a_daemon_answers_after_its_socket_is_removed_and_makes_it_again() {
+    let world = World::new();
+    let desk = world.founder();
+    let _daemon = desk.daemon();
+    let socket = desk.home().join("socket");
+    std::fs::remove_file(&socket).unwrap();
+    desk.ok("devices");
+    until("the socket to be back", || socket.exists());
+}
+
+#[test]
+fn a_daemon_that_is_stopped_answers_for_as_long_as_a_pairing_keeps_it() {
+    let world = World::new();
+    let desk = world.founder();
+    let mut daemon = desk.daemon();
+    let pair = desk.start("--json pair");
+    pair.wait_for("code");
+    daemon.terminate();
+    until("`run` to end", || desk.ok("status").contains("is not running"));
+    assert!(!daemon.has_ended());
+    drop(pair);
+    daemon.finish(0);
+}
