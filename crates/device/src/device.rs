@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::sync::Notify;
 
-use crate::{Error, Home, Result, Session, Slot, SlotDisk, SlotId, device_file::Leaving, resolve};
+use crate::{
+    Error, Home, Result, Session, Slot, SlotDisk, SlotId, device_file::Leaving, naming::Naming,
+    resolve,
+};
 
 /// Sees each space right after it opens, before anything runs on it.
 pub type OnOpen = Arc<dyn Fn(&Session) + Send + Sync>;
@@ -48,6 +51,7 @@ struct Shared {
     changed: Notify,
     /// Held while ties to paired devices are read and changed.
     ties_turn: tokio::sync::Mutex<()>,
+    naming: Naming,
 }
 
 /// Where a slot's session is kept.
@@ -62,8 +66,8 @@ impl Device {
     /// Takes hold of a home directory. Fails with [`Error::Busy`] if another process has it.
     pub fn open(home: &Path, options: Options) -> Result<Self> {
         let home = Arc::new(Home::open(home)?);
-        let (berths, changed, ties_turn) = Default::default();
-        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn })))
+        let (berths, changed, ties_turn, naming) = Default::default();
+        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn, naming })))
     }
 
     /// Names the device and its owner.
@@ -181,6 +185,10 @@ impl Device {
 
     pub(crate) fn ties_turn(&self) -> &tokio::sync::Mutex<()> {
         &self.0.ties_turn
+    }
+
+    pub(crate) fn naming(&self) -> &Naming {
+        &self.0.naming
     }
 
     /// A generator seeded by the runtime, so that a simulated run replays.

@@ -128,14 +128,16 @@ impl Device {
         selection: Selection,
     ) -> Result<Slot> {
         let folder = resolve(folder)?;
+        let slot = Slot::new(folder.clone(), selection, &mut self.rng());
         if let Some(old) = self.slot_to_replace(&folder, space)? {
             self.check_stranded(&old).await?;
             self.renew_tag_if_out()?;
+            self.pass_requests_on(old.id, slot.id)?;
             self.forget(old.id).await?;
         }
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(Error::at(&folder))?;
-        Ok(Slot::new(folder, selection, &mut self.rng()))
+        Ok(slot)
     }
 
     /// A device that is revoked from all its spaces comes back as a new one.

@@ -63,6 +63,12 @@ impl Error {
         }
     }
 
+    /// Whether asking again could never help.
+    pub fn is_refusal(&self) -> bool {
+        use cranny_engine::Error::{Forbidden, Invalid};
+        matches!(self, Self::Invalid(_) | Self::Engine(Forbidden(_) | Invalid(_)))
+    }
+
     /// Whether this device is revoked from the space.
     pub fn is_revoked(&self) -> bool {
         matches!(self, Self::Engine(cranny_engine::Error::Revoked))

@@ -39,6 +39,7 @@ impl Device {
     pub async fn abandon(&self, id: SlotId) -> Result<()> {
         self.forget(id).await?;
         self.home().update(|file| {
+            file.requests.retain_mut(|it| !(it.slots.remove(&id) && it.slots.is_empty()));
             // A credential says where the space was kept, and opens its stores.
             if file.slots.is_empty() {
                 file.own_credentials.clear();

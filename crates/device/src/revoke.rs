@@ -1,62 +1,26 @@
-//! One revocation across all of a device's spaces.
-//!
-//! A space that cannot open cannot record anything, so the request waits in the device file until
-//! each space has taken it over.
+//! Having each of a device's spaces take over a revocation.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::DeviceInfo;
-use cranny_format::{DeviceId, DeviceTag, enrolment::Role};
-use serde::{Deserialize, Serialize};
+use cranny_format::DeviceId;
 
-use crate::{Device, Error, Result, Session, SlotId, Target};
+use crate::{
+    Device, Error, Request, Result, Session, naming::Meaning, requests::Outcome, target::describe,
+};
 
-/// A revocation that some spaces have not taken over yet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
-    /// What the user called the target.
-    pub label: String,
-    /// Whom to revoke.
-    pub target: Target,
-    /// Since when it is lost, in seconds from 1970, if the user said.
-    pub since: Option<u64>,
-    /// Whether the user accepts leaving a space with no admin.
-    pub last_admin: bool,
-    /// The spaces still to do.
-    pub slots: BTreeSet<SlotId>,
-    /// Whether any space knew the target.
-    pub found: bool,
-    /// Why it could not be carried out. It stays until the user asks again.
-    pub refused: Option<String>,
-}
+/// A roster that was read this recently need not be read again before a cut-off.
+const FRESH: Duration = Duration::from_secs(5);
 
-impl Request {
-    /// Has a space revoke the enrolments that its roster shows now, and returns them.
-    ///
-    /// Those in `already` are left alone, so that a second look does not repeat the first.
-    pub fn apply(
-        &self,
-        session: &Session,
-        me: DeviceTag,
-        already: &[DeviceId],
-    ) -> Result<Vec<DeviceId>> {
-        let roster = session.space.devices();
-        let mut targets = self.target.select(&roster, me)?;
-        targets.retain(|device| !already.contains(&device.id));
-        let leaving = [&targets[..], &session.revoked_along(&targets, self.since)].concat();
-        if !self.last_admin && leaves_no_admin(&roster, &leaving) {
-            let why = "that would leave the space with no admin (see --last-admin)";
-            return Err(Error::Invalid(why.to_owned()));
-        }
-        let ids: Vec<_> = targets.iter().map(|device| device.id).collect();
-        if !ids.is_empty() {
-            session.space.revoke(&ids, self.since)?;
-        }
-        Ok(ids)
-    }
-}
+const UNREAD: cranny_engine::Error =
+    cranny_engine::Error::Waiting("a space that may know that name cannot be read yet");
 
 impl Session {
+    /// Every enrolment that a name could stand for.
+    pub fn everyone(&self) -> Vec<DeviceInfo> {
+        self.space.devices()
+    }
+
     /// The other devices that go, or went, with these if they are revoked with this `since`.
     pub fn revoked_along(&self, lost: &[DeviceInfo], since: Option<u64>) -> Vec<DeviceInfo> {
         let along = lost.iter().flat_map(|device| self.space.revoked_along(device.id, since));
@@ -65,131 +29,124 @@ impl Session {
         if along.is_empty() {
             return Vec::new();
         }
-        self.space.devices().into_iter().filter(|device| along.contains(&device.id)).collect()
+        self.everyone().into_iter().filter(|device| along.contains(&device.id)).collect()
+    }
+
+    /// Whether revoking these with this `since` would leave no admin that could still act.
+    pub async fn leaves_no_admin(&self, lost: &[DeviceInfo], since: Option<u64>) -> Result<bool> {
+        self.are_last_admins(&[lost, &self.revoked_along(lost, since)].concat()).await
+    }
+
+    /// Sorts enrolments into those that this device may revoke, and the others with the reason. One
+    /// that is out already stands in nobody's way.
+    pub fn revocable(
+        &self,
+        entries: Vec<DeviceInfo>,
+    ) -> (Vec<DeviceInfo>, Vec<(DeviceInfo, cranny_engine::Error)>) {
+        let (mut allowed, mut refused) = (Vec::new(), Vec::new());
+        for entry in entries {
+            match self.space.check_revocable(entry.id) {
+                Ok(()) => allowed.push(entry),
+                Err(why) => refused.push((entry, why)),
+            }
+        }
+        refused.retain(|(entry, _)| !entry.revoked || allowed.is_empty());
+        (allowed, refused)
+    }
+
+    /// Revokes what the roster now shows of a request's target, apart from what `taken` lists, and
+    /// adds it there. Fails if some of the target stays in.
+    async fn take_over(&self, request: &Request, taken: &mut Vec<DeviceId>) -> Result<()> {
+        let entries = request.target.entries(&self.everyone());
+        if entries.iter().any(|entry| entry.id == self.space.device()) {
+            self.space.check_revocable(self.space.device())?;
+        }
+        for tag in request.target.tags() {
+            self.space.withdraw_invites(tag).await?;
+        }
+        let (mut allowed, mut refused) = self.revocable(entries);
+        allowed.retain(|entry| !taken.contains(&entry.id));
+        refused.retain(|(entry, _)| !taken.contains(&entry.id));
+        if !allowed.is_empty() {
+            if !request.last_admin && self.leaves_no_admin(&allowed, request.since).await? {
+                let why = "that would leave the space with no admin (see --last-admin)";
+                return Err(Error::Invalid(why.to_owned()));
+            }
+            let ids = Vec::from_iter(allowed.iter().map(|entry| entry.id));
+            self.space.revoke(&ids, request.since)?;
+            taken.extend(ids);
+        }
+        refused.pop().map_or(Ok(()), |(_, why)| Err(why.into()))
+    }
+
+    /// Fails if the user may have meant a device that stays, which was unknown when they asked.
+    fn check_nobody_is_passed_over(&self, request: &Request) -> Result<()> {
+        let (roster, me) = (self.everyone(), self.me().map(|me| me.profile.tag));
+        let along = self.revoked_along(&request.target.entries(&roster), request.since);
+        let mut others = request.target.passed_over(&request.label, &roster);
+        others.retain(|other| Some(other.profile.tag) != me && !along.contains(other));
+        if others.is_empty() {
+            return Ok(());
+        }
+        let others = Vec::from_iter(others.iter().map(|it| describe(&[it]))).join(" and ");
+        Err(Error::Invalid(format!(
+            "that name fits {others} too, which stays in; if you meant it, revoke it by its id"
+        )))
     }
 }
 
 impl Device {
-    /// The revocations that some space has not taken over, and those that were refused.
-    pub fn requests(&self) -> Result<Vec<Request>> {
-        self.home().read(|file| file.requests.clone())
-    }
-
-    /// Durably remembers a revocation, in place of any earlier request under the same label.
-    pub fn remember(&self, request: &Request) -> Result<()> {
-        let mut request = request.clone();
-        // "Now" must not drift while the request waits.
-        request.since =
-            request.since.map(|since| since.min(self.options().runtime.wall().as_secs() + 1));
-        self.home().update(|file| {
-            let is_replaced =
-                |old: &mut Request| old.label == request.label && old.target != Target::OutOfReach;
-            let replaced: Vec<_> = file.requests.extract_if(.., is_replaced).collect();
-            request.slots.extend(replaced.into_iter().flat_map(|old| old.slots));
-            file.requests.push(request);
-        })
-    }
-
-    /// Remembers that a lost device has a space which this one is not in, and cannot help with.
-    pub(crate) fn remember_out_of_reach(&self, lost: &str, space: &str) -> Result<()> {
-        let why = format!(
-            "it is also in the space {space:?}, which this device is not in. Revoke it there from \
-             another device, or after `cranny recover`"
-        );
-        let request = Request {
-            label: lost.to_owned(),
-            target: Target::OutOfReach,
-            since: None,
-            last_admin: false,
-            slots: BTreeSet::new(),
-            found: false,
-            refused: Some(why),
-        };
-        self.home().update(|file| {
-            if !file.requests.contains(&request) {
-                file.requests.push(request);
-            }
-        })
-    }
-
-    /// Forgets the requests that were refused, once the user has seen them.
-    pub fn dismiss_refusals(&self) -> Result<()> {
-        self.home().update(|file| {
-            file.requests.retain(|request| !request.slots.is_empty());
-        })
-    }
-
     /// Has a space take over the remembered revocations that concern it.
     pub async fn hand_over_requests(&self, session: &Session) -> Result<()> {
-        let mut requests = self.requests()?;
-        requests.retain(|request| request.slots.contains(&session.slot));
+        session.forget_finished_requests()?;
+        let mut requests = self.all_requests()?;
+        // A space that was joined again has forgotten what it had taken over.
+        let is_known = |id| session.space.revocation(id).is_some();
+        requests
+            .retain(|it| it.slots.contains(&session.slot) && !it.under_way().is_some_and(is_known));
         for request in requests {
-            self.hand_over(&request, session, |_| {}).await.or_else(|error| match error {
-                error if is_refusal(&error) => Ok(()),
-                error => Err(error),
-            })?;
+            match self.hand_over(&request, session, |_| {}).await {
+                Err(Error::Engine(error)) if error == UNREAD => {}
+                Err(error) if !error.is_refusal() => return Err(error),
+                _ => {}
+            }
         }
         Ok(())
     }
 
-    /// Has a space take over one request. `taken` hears of the enrolments as they are recorded.
+    /// Has a space take over one request. `taken` hears of the enrolments as they are recorded. A
+    /// refusal may concern only some of them.
     ///
-    /// Those already in the roster go first, since catching up takes time and the cut-off must not
-    /// wait for it.
+    /// The cut-off begins after a bounded look at the news, and does not wait for all of them.
     pub async fn hand_over(
         &self,
         request: &Request,
         session: &Session,
         mut taken: impl FnMut(&[DeviceId]),
     ) -> Result<()> {
-        let me = self.profile()?.tag;
+        let Meaning::Known(target) = self.meaning_of(request).await? else {
+            return Err(UNREAD.into());
+        };
+        let request = self.in_full(&Request { target, ..request.clone() }, session.slot)?;
+        let mut outcome = Outcome::default();
         let applied = async {
+            session.look_around(FRESH).await?;
+            let first = session.take_over(&request, &mut outcome.taken).await;
+            taken(&outcome.taken);
             // A refusal stands only if the roster is current.
-            let known = request.apply(session, me, &[]).unwrap_or_default();
-            taken(&known);
-            if let Target::Device(tag) = request.target {
-                session.space.withdraw_invites(tag).await?;
-            }
+            first.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })?;
             session.catch_up().await?;
-            let new = request.apply(session, me, &known)?;
-            taken(&new);
-            Ok(!known.is_empty() || !new.is_empty())
+            let second = session.take_over(&request, &mut outcome.taken).await;
+            taken(&outcome.taken);
+            second.and_then(|()| session.check_nobody_is_passed_over(&request))
         };
-        let applied: Result<bool> = applied.await;
-        let refused = match &applied {
-            Err(error) if !is_refusal(error) => return applied.map(drop),
-            Err(error) => Some(format!("in {:?}, {error}", session.root())),
-            Ok(_) => None,
-        };
-        self.home().update(|file| {
-            let is_this =
-                |kept: &&mut Request| kept.label == request.label && !kept.slots.is_empty();
-            for kept in file.requests.iter_mut().filter(is_this) {
-                kept.slots.remove(&session.slot);
-                kept.slots.retain(|id| file.slots.get(id).is_some_and(|s| s.anchor().is_some()));
-                kept.found |= matches!(applied, Ok(true));
-                kept.refused = refused.clone().or(kept.refused.take());
-                if kept.slots.is_empty() && !kept.found {
-                    kept.refused.get_or_insert_with(|| {
-                        "no space has such a device; `cranny devices` lists them".to_owned()
-                    });
-                }
-            }
-            file.requests.retain(|kept| !kept.slots.is_empty() || kept.refused.is_some());
-        })?;
-        applied.map(drop)
+        let applied = applied.await;
+        match &applied {
+            Err(error) if !error.is_refusal() => return applied,
+            Err(error) => outcome.refusal = Some(format!("in {:?}, {error}", session.root())),
+            Ok(()) => {}
+        }
+        session.note_outcome(&request, outcome)?;
+        applied
     }
-}
-
-/// Whether `roster` has no admin left once these enrolments are out.
-fn leaves_no_admin(roster: &[DeviceInfo], leaving: &[DeviceInfo]) -> bool {
-    let is_admin = |device: &&DeviceInfo| device.role == Role::Admin && !device.revoked;
-    let mut admins = roster.iter().filter(is_admin).peekable();
-    admins.peek().is_some() && admins.all(|admin| leaving.iter().any(|out| out.id == admin.id))
-}
-
-/// Whether asking again could never help.
-fn is_refusal(error: &Error) -> bool {
-    use cranny_engine::Error::{Forbidden, Invalid};
-    matches!(error, Error::Invalid(_) | Error::Engine(Forbidden(_) | Invalid(_)))
 }

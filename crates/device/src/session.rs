@@ -17,6 +17,9 @@ use crate::{
     notices::revoked_tags, resolve,
 };
 
+/// How long a revocation or a change of role waits to hear whether the other admins still have keys.
+const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
+
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
@@ -96,7 +99,13 @@ impl Session {
             .partition(|id| leaving.iter().any(|it| it.id == *id));
         // This device needs no look at the stores.
         staying.sort_by_key(|id| *id != self.space.device());
-        Ok(!out.is_empty() && !self.space.any_has_keys(staying).await?)
+        if out.is_empty() {
+            return Ok(false);
+        }
+        // Where the stores do not say that an admin has left, the roster's word stands.
+        let runtime = self.space.runtime();
+        let any_stays = runtime.timeout(ADMINS_PATIENCE, self.space.any_has_keys(staying)).await;
+        Ok(!any_stays.unwrap_or(Ok(true))?)
     }
 
     /// Whether a device has been in this space, and has no way left into it.
@@ -148,6 +157,7 @@ impl Session {
         let _ = self.retire_old_copies().await;
         self.remember_files(status.files)?;
         self.folder.note_finished_revocations()?;
+        self.forget_finished_requests()?;
         self.recount_held_garbage(Duration::ZERO)?;
         // The duties may have gone on long after the files were done.
         let status = self.folder.look_again().await?;
@@ -189,6 +199,7 @@ impl Session {
             self.remember_files(files.files)?;
         }
         self.folder.note_finished_revocations()?;
+        self.forget_finished_requests()?;
         if files.paused.is_none() {
             self.folder.discard_outdated_downloads()?;
         }
@@ -203,6 +214,7 @@ impl Session {
     pub(crate) async fn close(&self) {
         // A locked or revoked device cannot, and the next look at the roster does it again.
         let _ = self.note_roster(&self.space.devices());
+        let _ = self.forget_finished_requests();
         self.space.close().await;
         self.disk.close();
     }

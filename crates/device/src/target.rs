@@ -1,6 +1,9 @@
-//! Which enrolments a name stands for.
+//! Which enrolments a name stands for. One that could mean two devices or people is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_engine::DeviceInfo;
 use cranny_format::{DeviceId, DeviceTag, MemberId};
@@ -15,94 +18,188 @@ const ID_DIGITS_MIN: usize = 6;
 /// Whom to revoke, or whose role to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
-    /// What the user typed, before any roster could be read: `DEVICE`, `MEMBER/DEVICE` or an id.
+    /// A device's name or id, with no word of when it was typed.
     Typed(String),
     /// A device, in every space and however often it has joined.
     Device(DeviceTag),
     /// One enrolment in one space.
     Enrolment(DeviceId),
-    /// A member as typed, before every roster could be read: their name, or a device's id.
+    /// A member's name or a device's id, with no word of when it was typed.
     Member(String),
     /// A device in a space that this one is not in. All that can be done is to tell the user.
     OutOfReach,
-    /// Every device of one person, who has another id in each space.
+    /// Every device of these members, as earlier releases remembered a person.
     Person(BTreeSet<MemberId>),
+    /// What the user typed, until rosters have been read that say whom it means.
+    Named(Name),
+    /// Every device of one person.
+    Owner {
+        /// What the person is called.
+        name: String,
+        /// Their ids, which differ from space to space.
+        members: BTreeSet<MemberId>,
+        /// Their devices, by which they are known in other spaces.
+        devices: BTreeSet<DeviceTag>,
+    },
+}
+
+/// What a user typed to say whom to revoke.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name {
+    /// `DEVICE`, `MEMBER/DEVICE`, `MEMBER` or an id.
+    pub text: String,
+    /// Whether it stands for a person.
+    pub is_member: bool,
+    /// When it was typed, from 1970.
+    pub asked_at: Duration,
+}
+
+impl Name {
+    /// Whom it means among the rosters of several spaces, typed on the device `me`.
+    pub fn find(&self, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Target>> {
+        if self.is_member {
+            return Target::find_person(&self.text, rosters, me);
+        }
+        // A device cannot revoke itself, and no fuller name would tell it from the one that it replaces.
+        let own = rosters.iter().filter(|device| device.profile.tag == me);
+        let own = BTreeSet::from_iter(own.map(|device| plain(&full_name(device))));
+        let mut others = called(&self.text, rosters);
+        others.retain(|device| device.profile.tag != me);
+        let is_replaced = with_id(&self.text, rosters).is_empty()
+            && !others.is_empty()
+            && others.iter().all(|device| own.contains(&plain(&full_name(device))));
+        match is_replaced {
+            true => Target::find(&self.text, &Vec::from_iter(others.into_iter().cloned())),
+            false => Target::find(&self.text, rosters),
+        }
+    }
+
+    /// The same, some time after it was typed. If it matched anyone that this device knew of then, it
+    /// means nobody who has turned up since.
+    pub fn find_as_meant(&self, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Target>> {
+        let mut known = rosters.to_vec();
+        known.retain(|it| it.enrolled_at <= self.asked_at.as_secs());
+        let meant = self.find(&known, me)?.filter(|it| *it != Target::Device(me));
+        let Some(meant) = meant else { return self.find(rosters, me) };
+        let Some(one) = meant.entries(&known).pop().filter(|_| self.is_member) else {
+            return Ok(Some(meant));
+        };
+        Ok(Target::find_person(&one.id.to_string(), rosters, me)?.or(Some(meant)))
+    }
 }
 
 impl Target {
-    /// Finds the one device that `typed` names among the rosters of several spaces, as `me` sees
-    /// them. Fails if it could be more than one.
-    pub fn find(typed: &str, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Self>> {
+    /// Finds the one device that `typed` names among the rosters of several spaces. Fails if it could
+    /// be more than one.
+    pub fn find(typed: &str, rosters: &[DeviceInfo]) -> Result<Option<Self>> {
         // Ids come first, so that no device can hide behind a name that looks like its id.
-        let mut found: Vec<_> = with_id(typed, rosters);
-        let by_id = !found.is_empty();
-        if !by_id {
-            found.extend(rosters.iter().filter(|device| {
-                let names = &device.profile;
-                same_name(typed, &names.device)
-                    || same_name(typed, &format!("{}/{}", names.member, names.device))
-            }));
+        let mut choices = Vec::from_iter(with_id(typed, rosters).into_iter().map(|it| vec![it]));
+        if let [only] = &choices[..] {
+            return Ok(Some(Self::Enrolment(only[0].id)));
         }
-        prefer(&mut found, |device| device.profile.tag != me);
-        prefer(&mut found, |device| !device.revoked);
-        let target = |device: &DeviceInfo| match by_id {
-            true => Self::Enrolment(device.id),
-            false => Self::Device(device.profile.tag),
-        };
-        if found.iter().all(|device| target(device) == target(found[0])) {
-            return Ok(found.first().map(|device| target(device)));
+        if choices.is_empty() {
+            let tags = called(typed, rosters).into_iter().map(|device| device.profile.tag);
+            let entries = |tag| Vec::from_iter(rosters.iter().filter(|it| it.profile.tag == tag));
+            choices.extend(BTreeSet::from_iter(tags).into_iter().map(entries));
         }
-        let choices: BTreeMap<_, _> =
-            found.iter().map(|it| (it.profile.tag, describe(it))).collect();
-        let choices = choices.into_values().collect::<Vec<_>>().join(" or ");
-        Err(Error::Invalid(format!("{typed:?} could be {choices}: name one of those")))
+        if choices.len() < 2 {
+            return Ok(choices.pop().map(|entries| Self::Device(entries[0].profile.tag)));
+        }
+        let choices = Vec::from_iter(choices.iter().map(|it| describe(it))).join(" or ");
+        Err(Error::Invalid(format!(
+            "{typed:?} could be {choices}: name one of those, by every id of it if need be"
+        )))
     }
 
     /// Finds the one person whom `typed` names, or whose device's id it is, among the rosters of
     /// several spaces. Anyone can type any name, so this fails if it could be more than one.
-    pub fn find_person(typed: &str, rosters: &[DeviceInfo]) -> Result<Option<Self>> {
-        let mut found = with_id(typed, rosters);
-        if found.is_empty() {
-            found.extend(rosters.iter().filter(|device| same_name(typed, &device.profile.member)));
-        }
-        let mut people = people(&found);
-        let is_in = |person: &Vec<&DeviceInfo>| person.iter().any(|device| !device.revoked);
-        if people.len() > 1 && people.iter().any(is_in) {
-            people.retain(is_in);
-        } else {
-            // Nobody who is out can be harmed by a mix-up.
-            people = Vec::from_iter((!found.is_empty()).then_some(found));
-        }
+    pub fn find_person(typed: &str, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Self>> {
+        let owned = with_id(typed, rosters);
+        let names = match owned.is_empty() {
+            true => BTreeSet::from([plain(typed)]),
+            false => owned.iter().map(|device| plain(&device.profile.member)).collect(),
+        };
+        let found = rosters.iter().filter(|device| names.contains(&plain(&device.profile.member)));
+        let mut people = people(&Vec::from_iter(found));
+        people.retain(|person| owned.is_empty() || owned.iter().any(|it| person.contains(it)));
         if people.len() > 1 {
-            let owners =
-                people.iter().map(|person| format!("the owner of {}", describe(person[0])));
+            let owners = people.iter().map(|person| {
+                let latest = person.iter().min_by_key(|device| device.revoked);
+                format!("the owner of {}", describe(&Vec::from_iter(latest.copied())))
+            });
             let owners = owners.collect::<Vec<_>>().join(" and ");
             return Err(Error::Invalid(format!(
                 "several people go by {typed:?}: {owners}. Give that id in place of the name"
             )));
         }
-        Ok(people.pop().map(|person| Self::Person(person.iter().map(|it| it.member).collect())))
+        Ok(people.pop().map(|person| Self::Owner {
+            name: person[0].profile.member.clone(),
+            members: person.iter().map(|it| it.member).collect(),
+            // A device states its own tag, and must not make itself safe by stating this one's.
+            devices: person.iter().map(|it| it.profile.tag).filter(|tag| *tag != me).collect(),
+        }))
     }
 
-    /// The enrolments that this stands for in one space.
+    /// What the user typed, if it is not settled yet whom that means.
+    pub fn name(&self) -> Option<Name> {
+        let (text, is_member) = match self {
+            Self::Named(name) => return Some(name.clone()),
+            Self::Typed(text) => (text.clone(), false),
+            Self::Member(text) => (text.clone(), true),
+            _ => return None,
+        };
+        Some(Name { text, is_member, asked_at: Duration::MAX })
+    }
+
+    /// [`Self::entries`], for a command about one space, whose roster settles a name.
     pub fn select(&self, roster: &[DeviceInfo], me: DeviceTag) -> Result<Vec<DeviceInfo>> {
+        let target = match self.name() {
+            Some(name) if name.is_member => Self::find_person(&name.text, roster, me)?,
+            Some(name) => Self::find(&name.text, roster)?,
+            None => Some(self.clone()),
+        };
+        Ok(target.map_or_else(Vec::new, |target| target.entries(roster)))
+    }
+
+    /// The enrolments that this stands for in one space. A mere name stands for none.
+    pub fn entries(&self, roster: &[DeviceInfo]) -> Vec<DeviceInfo> {
         let those = |test: &dyn Fn(&DeviceInfo) -> bool| {
             roster.iter().filter(|device| test(device)).cloned().collect::<Vec<_>>()
         };
-        Ok(match self {
-            Self::Typed(typed) => match Self::find(typed, roster, me)? {
-                Some(target) => target.select(roster, me)?,
-                None => Vec::new(),
-            },
-            Self::OutOfReach => Vec::new(),
+        match self {
+            Self::Typed(_) | Self::Member(_) | Self::Named(_) | Self::OutOfReach => Vec::new(),
             Self::Device(tag) => those(&|device| device.profile.tag == *tag),
             Self::Enrolment(id) => those(&|device| device.id == *id),
-            Self::Member(typed) => match Self::find_person(typed, roster)? {
-                Some(person) => person.select(roster, me)?,
-                None => Vec::new(),
-            },
             Self::Person(ids) => those(&|device| ids.contains(&device.member)),
-        })
+            Self::Owner { name, members, devices } => {
+                let is_theirs = |it: &DeviceInfo| devices.contains(&it.profile.tag);
+                let here = those(&|it| is_theirs(it) && same_name(name, &it.profile.member));
+                let members = members | &here.iter().map(|it| it.member).collect();
+                those(&|it| is_theirs(it) || members.contains(&it.member))
+            }
+        }
+    }
+
+    /// The devices that it is known to stand for, even in a space that has no entry of them.
+    pub(crate) fn tags(&self) -> BTreeSet<DeviceTag> {
+        match self {
+            Self::Device(tag) => [*tag].into(),
+            Self::Owner { devices, .. } => devices.clone(),
+            _ => BTreeSet::new(),
+        }
+    }
+
+    /// The enrolments in one space that `typed` could mean too, though it was taken to mean this.
+    pub(crate) fn passed_over(&self, typed: &str, roster: &[DeviceInfo]) -> Vec<DeviceInfo> {
+        let others = match self {
+            Self::Device(_) => called(typed, roster),
+            Self::Owner { .. } | Self::Person(_) => {
+                roster.iter().filter(|device| same_name(typed, &device.profile.member)).collect()
+            }
+            _ => Vec::new(),
+        };
+        let meant = self.entries(roster);
+        others.into_iter().filter(|it| !it.revoked && !meant.contains(it)).cloned().collect()
     }
 }
 
@@ -134,9 +231,22 @@ fn with_id<'a>(typed: &str, rosters: &'a [DeviceInfo]) -> Vec<&'a DeviceInfo> {
     rosters.iter().filter(|_| typed.len() >= ID_DIGITS_MIN).filter(has_id).collect()
 }
 
-fn describe(device: &DeviceInfo) -> String {
-    let name = format!("{}/{}", device.profile.member, device.profile.device);
-    format!("{name:?} (id {:.8})", device.id)
+fn called<'a>(typed: &str, rosters: &'a [DeviceInfo]) -> Vec<&'a DeviceInfo> {
+    let is_called = |device: &&DeviceInfo| {
+        same_name(typed, &device.profile.device) || same_name(typed, &full_name(device))
+    };
+    rosters.iter().filter(is_called).collect()
+}
+
+fn full_name(device: &DeviceInfo) -> String {
+    format!("{}/{}", device.profile.member, device.profile.device)
+}
+
+/// One device, with the id of each of these entries of it.
+pub(crate) fn describe(entries: &[&DeviceInfo]) -> String {
+    let ids = Vec::from_iter(entries.iter().map(|it| format!("{:.8}", it.id))).join(" ");
+    let state = if entries.iter().all(|it| it.revoked) { "revoked, " } else { "" };
+    format!("{:?} ({state}id {ids})", full_name(entries[0]))
 }
 
 /// Whether two names differ only in what a keyboard may do to them.
@@ -147,13 +257,6 @@ fn same_name(a: &str, b: &str) -> bool {
 fn plain(name: &str) -> String {
     let name = name.nfkc().collect::<String>().to_lowercase();
     name.trim().replace(['\u{2018}', '\u{2019}'], "'").replace(['\u{2010}', '\u{2013}'], "-")
-}
-
-/// Keeps only those that pass `test`, unless none does.
-fn prefer(devices: &mut Vec<&DeviceInfo>, test: impl Fn(&DeviceInfo) -> bool) {
-    if devices.iter().any(|device| test(device)) {
-        devices.retain(|device| test(device));
-    }
 }
 
 #[cfg(test)]

@@ -150,6 +150,9 @@ pub enum Table {
     GrantPut,
     /// No key: how often this admin has found grants gone that may have led the kit here.
     KitDoubts,
+    /// 0: what the changes that wait for a rotation were based on. 1: how far this device's requests
+    /// to revoke have come into its log.
+    Wishes = 0x6c,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
 }

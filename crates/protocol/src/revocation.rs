@@ -1,6 +1,7 @@
 //! How far a revocation has come: a pure function of the evidence.
 //!
-//! 1. It is cut off once no pickup of any of its devices can be opened.
+//! 1. It is cut off once no pickup of any of its devices can be opened, and the request is in a
+//!    log, unless the stores refuse it.
 //! 2. It is done once, besides, nothing is left under any key that they could obtain.
 //! 3. A credential that can list or undelete holds either back until it is cancelled.
 //!
@@ -30,6 +31,10 @@ pub struct Evidence {
     pub targets: Vec<Target>,
     /// The part that the judging device has in it.
     pub part: Part,
+    /// Whether other devices can know of it.
+    pub word: Word,
+    /// Whether it rests on the request of a device whose role no longer allows it.
+    pub is_void: bool,
     /// Whether there is an admin that nobody has asked to revoke.
     pub has_admin: bool,
     /// Whether the lost device enrolled others of which the user has yet to say if they stay.
@@ -38,6 +43,17 @@ pub struct Evidence {
     pub has_strangers: bool,
     /// The most pressing credential that a target may still use.
     pub credential: Option<Credential>,
+}
+
+/// Whether the news of a revocation is on the stores, so that it outlives the device that asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// It is.
+    Out,
+    /// Not yet.
+    OnItsWay,
+    /// The stores did not take it, as full ones do not.
+    Refused,
 }
 
 /// The part that a device has in a revocation.
@@ -138,6 +154,10 @@ pub enum Blocker {
     CutOff,
     /// An admin's word that they are deleted.
     AdminsWord,
+    /// The request's entry in a log.
+    Statement,
+    /// A request by a device whose role allows it.
+    Authority,
     /// A reset.
     Fork,
     /// The recovery kit.
@@ -186,6 +206,9 @@ impl Evidence {
                 Blocker::CutOff
             });
         }
+        if self.word == Word::OnItsWay {
+            return Verdict::Pending(Blocker::Statement);
+        }
         if let Some(blocker) = credential(Stage::CutOff) {
             return Verdict::Pending(blocker);
         }
@@ -225,6 +248,8 @@ impl Evidence {
         let cause = first([
             (self.any(|it| it.keys.is_forked), Blocker::Fork),
             (!self.has_admin, Blocker::NoAdmin),
+            (self.is_void, Blocker::Authority),
+            (self.word == Word::Refused, Blocker::Statement),
             (self.any(|it| it.keys.holds_newest), Blocker::Rotation),
             (self.any(|it| it.keys.holds_open), Blocker::Drain),
         ]);
@@ -269,6 +294,8 @@ impl fmt::Display for Blocker {
         f.write_str(match self {
             Self::CutOff => "the device's keys to be gone from the stores",
             Self::AdminsWord => "an admin's device to confirm the cut-off, which may hold already",
+            Self::Statement => "the stores to take the request, so no admin knows of it yet",
+            Self::Authority => "an admin to run `cranny revoke` too, because this device is no admin any more",
             Self::Fork => "an admin's device to sync, because two admins changed the keys without knowing of each other; if the two have revoked each other, for a third admin's `cranny revoke` or the recovery kit",
             Self::NoAdmin => "the recovery kit, because no admin's device is left",
             Self::Rotation => "an admin's device to change the keys",
@@ -318,6 +345,8 @@ mod tests {
         let mut evidence = Evidence {
             targets: vec![target],
             part: Part::Requester { is_stated: true },
+            word: Word::Out,
+            is_void: false,
             has_admin: true,
             has_undecided: false,
             has_strangers: false,

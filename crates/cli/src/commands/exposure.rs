@@ -69,14 +69,13 @@ impl Lost {
             }
         }
         let unread = Failure::worst(failures);
-        let me = cx.device().profile()?.tag;
         let rosters: Vec<_> = sessions.iter().flat_map(|session| session.space.devices()).collect();
-        let target = Target::find(&self.device, &rosters, me)?.ok_or_else(|| {
+        let target = Target::find(&self.device, &rosters)?.ok_or_else(|| {
             unread.clone().unwrap_or_else(|| Failure::nobody_called(&self.device))
         })?;
         let mut found = Vec::new();
         for session in sessions {
-            let enrolments = target.select(&session.space.devices(), me)?;
+            let enrolments = target.entries(&session.space.devices());
             found.extend(enrolments.into_iter().map(|device| (session.clone(), device)));
         }
         Ok((found, unread.map_or(Ok(()), |failure| Err(failure.into()))))

@@ -28,7 +28,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         super::travel::check_requests(&slot, false, cx)?;
         super::travel::check_can_leave(cx, &session).await?;
         session.space.secure_own_log().await?;
-        cx.confirm(&format!("Stop syncing {folder}? Coming back takes a new invite.")).await?;
+    } else {
+        // A device that is out of the space can do nothing about them.
+        super::travel::check_requests(&slot, args.force || slot.anchor().is_none(), cx)?;
+    }
+    let has_requests = cx.device().all_requests()?.iter().any(|it| it.slots.contains(&slot.id));
+    if slot.is_in_use() || has_requests {
+        let way_back = match args.force {
+            true => "Nothing has checked that anything but the recovery kit can let it back in.",
+            false => "Coming back takes a new invite.",
+        };
+        cx.confirm(&format!("Stop syncing {folder}? {way_back}")).await?;
     }
     match cx.retry(|| cx.device().leave(slot.id)).await {
         Err(failure) if args.force => {

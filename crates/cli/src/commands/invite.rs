@@ -31,6 +31,8 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let session = cx.whole_session(&args.folder).await?;
+    // The invite rests on this device's role, and carries the home stores' credentials.
+    cx.look_around(&session).await?;
     let role = match args {
         Args { admin: true, .. } => Role::Admin,
         Args { read_only: true, .. } => Role::ReadOnly,

@@ -99,8 +99,11 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     let list: String = sessions
         .iter()
         .map(|session| {
-            let role = words::role(role.min(session.space.status().role));
-            format!("  {} ({role})\n", words::path(session.root()))
+            let terms = match present_role(session, &caller) {
+                Some(kept) => format!("it is in already, and stays {}", words::role(kept)),
+                None => words::role(role.min(session.space.status().role)).to_owned(),
+            };
+            format!("  {} ({terms})\n", words::path(session.root()))
         })
         .collect();
     let question = format!(
@@ -127,11 +130,20 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     }
     let spaces = words::count(offered.len(), "space");
     let highest = sessions.iter().map(|session| session.space.status().role).max();
-    let given = highest.map_or(role, |highest| highest.min(role));
+    let has = sessions.iter().filter_map(|session| present_role(session, &caller)).max();
+    let given = offered.iter().map(|it| role.min(it.space.status().role)).max();
+    let given = given.max(has).unwrap_or(role);
     cx.say(
         json!({"paired": name, "spaces": offered.len(), "role": words::role(given)}),
         format!("Paired with {name}, which joined {spaces} ({}).", words::role(given)),
     );
+    for session in &sessions {
+        let asked = role.min(session.space.status().role);
+        if let Some(kept) = present_role(session, &caller).filter(|kept| *kept != asked) {
+            let (kept, folder) = (words::role(kept), words::path(session.root()));
+            cx.warn(format!("{name} is still {kept} in {folder}. `cranny role` changes that."));
+        }
+    }
     if highest > Some(given) {
         cx.explain(format!(
             "It is no admin, which is safer for a device that travels. If {name} is the one that \
@@ -139,6 +151,14 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// The caller's role in a space that it had before this pairing, which leaves that as it is.
+fn present_role(session: &Session, caller: &Caller) -> Option<Role> {
+    let entries = session.space.devices().into_iter();
+    let entries = entries.filter(|it| it.profile.tag == caller.profile.tag && !it.revoked);
+    let latest = entries.max_by_key(|it| (it.enrolled_at, it.role));
+    latest.filter(|_| caller.spaces.contains(&session.space.id())).map(|it| it.role)
 }
 
 /// Runs the spaces until each has let the caller in.

@@ -7,6 +7,10 @@ use serde_json::json;
 
 use crate::{context::Context, failure::Failure, words};
 
+const REMEMBERED: &str = "The change is remembered, and `cranny sync` or `cranny run` will finish it \
+                          unless another admin sets that role first. To take it back, ask for the \
+                          former role.";
+
 /// Change what a device, or all of a member's devices, may do in a space
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,10 +46,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let role = Role::from(args.role);
     let session = cx.whole_session(&args.folder).await?;
     cx.retry(|| session.space.refresh()).await?;
-    let roster = session.space.devices();
+    // A device that is revoked can take no role, so no name means it.
+    let (mut roster, me) = (session.space.devices(), cx.device().profile()?.tag);
+    roster.retain(|device| !device.revoked);
     let target = if args.member { Target::Member } else { Target::Typed }(args.who.clone());
-    let mut devices = target.select(&roster, cx.device().profile()?.tag)?;
-    devices.retain(|device| !device.revoked);
+    let devices = target.select(&roster, me)?;
     if devices.is_empty() {
         return Err(Failure::nobody_called(&args.who).into());
     }
@@ -60,18 +65,27 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let failure = Failure::error("that would leave the space with no admin");
         return Err(failure.hint("Make another device an admin first.").into());
     }
-    for device in devices.iter().filter(|device| device.role != role) {
+    let is_planned = |id| session.space.planned_role(id).is_some();
+    for device in devices.iter().filter(|device| device.role != role || is_planned(device.id)) {
         session.space.set_role(device.id, role)?;
     }
-    cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend())).await?;
+    let tended = cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend()));
+    tended.await.map_err(|failure| match devices.iter().any(|device| is_planned(device.id)) {
+        true => failure.hint(REMEMBERED),
+        false => failure,
+    })?;
     for device in
         session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))
     {
         let (name, role_now) = (words::device(device), words::role(device.role));
         if device.role != role {
-            return Err(
-                Failure::unfinished(format!("the device {name} is still {role_now}")).into()
-            );
+            let still = format!("the device {name} is still {role_now}");
+            return Err(match is_planned(device.id) {
+                true => Failure::unfinished(still).hint(REMEMBERED),
+                false => Failure::error(format!("{still}: another change came first"))
+                    .hint("`cranny devices` shows the roles as they are now."),
+            }
+            .into());
         }
         cx.say(json!({"device": name, "role": role_now}), format!("{name} is now {role_now}."));
     }

@@ -1,7 +1,7 @@
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::Result;
-use cranny_device::Slot;
+use cranny_device::{Session, Slot};
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
 
@@ -32,9 +32,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slots.is_empty() {
         cx.explain(report::NO_SPACES);
     }
+    // What one space says depends on whom the others have revoked, so all read their news first.
+    let all = cx.slots(None)?;
+    let mut opened = BTreeMap::from_iter(
+        join_all(all.iter().map(async |slot| (slot.id, open(cx, slot).await))).await,
+    );
     cx.device().compare_rosters();
-    let (reports, failures): (Vec<_>, Vec<_>) =
-        join_all(slots.iter().map(|slot| look(cx, slot, args.look))).await.into_iter().unzip();
+    let looks = slots.iter().filter_map(|it| Some(look(cx, it, opened.remove(&it.id)?, args.look)));
+    let (reports, failures): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().unzip();
     for report in &reports {
         cx.say(report.json(), report.in_full());
     }
@@ -55,12 +60,25 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     Ok(revoked.map_or(Ok(()), Err)?)
 }
 
-async fn look(cx: &Context, slot: &Slot, in_any_case: bool) -> (Report, Option<Failure>) {
+async fn open(cx: &Context, slot: &Slot) -> Result<Session, Failure> {
+    // It takes this long to tell a lost pickup from a stale store.
+    let homes =
+        slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
+    let session = cx.glance(slot, homes.unwrap_or_default()).await?;
+    if !cx.is_running() || !session.space.is_caught_up() {
+        cx.look_around(&session).await?;
+    }
+    Ok(session)
+}
+
+async fn look(
+    cx: &Context,
+    slot: &Slot,
+    opened: Result<Session, Failure>,
+    in_any_case: bool,
+) -> (Report, Option<Failure>) {
     let looked = async {
-        // It takes this long to tell a lost pickup from a stale store.
-        let homes =
-            slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
-        let session = cx.glance(slot, homes.unwrap_or_default()).await?;
+        let session = opened?;
         let held = session.held_garbage()?;
         let last_seen = session.files_when_last_seen()?;
         let mut files = session.folder.status();

@@ -52,6 +52,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     {
         check_saved(slot, &args).map_err(|error| still_here(error.into(), &slots))?;
     }
+    for slot in slots.iter().filter(|slot| !slot.is_in_use()) {
+        check_requests(slot, true, cx)?;
+    }
     let list: String =
         slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
     let doubt = match args.offline {
@@ -221,10 +224,14 @@ fn still_here(failure: Failure, slots: &[Slot]) -> Failure {
 /// Refuses to drop a revocation that only this device knows of, or else says that it is dropped.
 pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
-    for request in cx.device().requests()?.iter().filter(|it| it.slots.contains(&slot.id)) {
+    if let Some(session) = cx.device().open_session(slot.id) {
+        session.forget_finished_requests()?;
+    }
+    for request in cx.device().all_requests()?.iter().filter(|it| it.slots.contains(&slot.id)) {
         let name = words::safe(&request.label);
         if !force {
-            let failure = Failure::unfinished(format!("revoking {name} in {folder} has not begun"));
+            let failure =
+                Failure::unfinished(format!("the revocation of {name} in {folder} is not done"));
             return Err(failure
                 .hint("Run `cranny sync` first, or add --force to drop that.")
                 .into());

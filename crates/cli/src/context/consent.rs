@@ -11,6 +11,11 @@ impl Context {
         self.is_interactive() && !self.yes
     }
 
+    /// Whether the command line has said yes already.
+    pub fn has_yes(&self) -> bool {
+        self.yes || self.json
+    }
+
     /// Fails unless the user agrees to something that the command line names.
     pub async fn confirm(&self, question: &str) -> Result<()> {
         if !self.will_ask() {
@@ -22,7 +27,7 @@ impl Context {
 
     /// Fails, showing the question, if it could be neither asked nor taken as answered.
     pub fn check_can_confirm(&self, question: &str) -> Result<()> {
-        if self.is_interactive() || self.yes || self.json {
+        if self.is_interactive() || self.has_yes() {
             return Ok(());
         }
         self.warn(question);

@@ -15,6 +15,9 @@ use crate::{
     words,
 };
 
+/// How long a look at the news takes at most, even if the stores of an open space have fallen silent.
+const LOOK_PATIENCE: Duration = Duration::from_secs(8);
+
 impl Context {
     /// The space that holds `folder`, or else every space.
     pub fn slots(&self, folder: Option<&Path>) -> Result<Vec<Slot>> {
@@ -108,6 +111,17 @@ impl Context {
         let (session, path) = self.locate(typed).await?;
         let whole = || Failure::new(Kind::Usage, "that is a whole space; name a file in it");
         Ok((session, path.ok_or_else(whole)?))
+    }
+
+    /// Reads a space's news as far as its stores allow that soon, for a command that must also work
+    /// while they are out. Returns whether it has them all.
+    pub async fn look_around(&self, session: &Session) -> Result<bool, Failure> {
+        let looked = tokio::time::timeout(LOOK_PATIENCE, session.look_around(Duration::ZERO));
+        match self.within(self.showing(|| "Catching up".to_owned(), looked)).await {
+            Some(Ok(Ok(has_all))) => Ok(has_all),
+            Some(Ok(Err(error))) if error.is_revoked() => Err(error.into()),
+            _ => Ok(false),
+        }
     }
 
     /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so. Either way it

@@ -9,6 +9,7 @@ mod kit;
 mod lenders;
 mod links;
 mod mishaps;
+mod naming;
 mod pairing;
 mod past;
 mod people;

@@ -50,7 +50,8 @@ pub struct Caller {
     /// What it calls itself.
     pub profile: Profile,
     key: WrapKey,
-    spaces: BTreeSet<SpaceId>,
+    /// The spaces that it says it is in.
+    pub spaces: BTreeSet<SpaceId>,
 }
 
 /// What the old device hands over.

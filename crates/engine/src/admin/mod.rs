@@ -1,6 +1,7 @@
 //! An admin's work on the chain: deciding each record with the others, and then publishing it.
 
 mod ballots;
+mod changes;
 mod last_look;
 mod mail;
 mod publish;

@@ -181,12 +181,16 @@ impl Space {
     async fn has_left(&self, device: DeviceId) -> Result<bool> {
         let (_, tickets) = self.tickets(device)?;
         for ticket in tickets.iter().rev() {
-            let mut missing = 0;
-            for (index, home) in ticket.homes.iter().enumerate() {
-                let held = self.reach.holds(*home, ticket.share_name(index), Traffic::Control);
-                missing += usize::from(held.await == Ok(false));
+            let looks = ticket.homes.iter().enumerate().map(|(index, home)| {
+                self.reach.holds(*home, ticket.share_name(index), Traffic::Control)
+            });
+            let mut looks = FuturesUnordered::from_iter(looks);
+            let mut to_miss = write_quorum(ticket.homes.len());
+            // A silent store matters only where the others differ.
+            while (1..=looks.len()).contains(&to_miss) {
+                to_miss -= usize::from(looks.next().await == Some(Ok(false)));
             }
-            if missing < write_quorum(ticket.homes.len()) {
+            if to_miss > 0 {
                 return Ok(false);
             }
         }

@@ -93,6 +93,21 @@ impl Space {
         self.catch_up_from(from).await
     }
 
+    /// Reads the news for at most `patience`, unless it has read them all within the last `fresh`, and
+    /// returns whether it has them. It fails only if most home stores are out, or the space has
+    /// stopped: what is urgent can then go on with the rest unread.
+    pub async fn look_around(&self, fresh: Duration, patience: Duration) -> Result<bool> {
+        let now = self.now();
+        self.reach.hold_lease().await?;
+        if !fresh.is_zero() && self.reader.has_read_all_from(now.saturating_sub(fresh)) {
+            return Ok(true);
+        }
+        match self.clock().timeout(patience, Box::pin(self.catch_up_from(now))).await {
+            Some(Err(error)) if error.is_fatal() => Err(error),
+            read => Ok(read == Some(Ok(()))),
+        }
+    }
+
     /// Catches up with requests sent from `moment` on. Beside a run's first reading, another would
     /// fetch and check every manifest a second time.
     async fn catch_up_from(&self, moment: Duration) -> Result<()> {

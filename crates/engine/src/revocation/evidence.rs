@@ -60,6 +60,9 @@ impl State {
                 None if self.role(self.me) == Role::Admin => Part::Admin,
                 None => Part::Bystander,
             },
+            word: self.word_of(lost, devices),
+            is_void: !self.standing.revoked.contains(&lost)
+                && !self.roster.may_revoke(self.me, lost, &self.standing.top.stratum),
             has_admin: self.acting_admins().next().is_some(),
             has_undecided: !self.undecided(lost).is_empty(),
             has_strangers: !self.strangers(lost).is_empty(),

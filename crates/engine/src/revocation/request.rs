@@ -1,12 +1,11 @@
-//! What a user asks of the space's membership and stores, recorded before anything is done.
+//! What a user asks of the space's membership, recorded before anything is done.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId,
     enrolment::Role,
-    epoch::{Revocations, StoreSpec, StoreState, Stratum},
-    limits::WAIT_MAX,
+    epoch::{Revocations, Stratum},
     manifest::Fact,
 };
 
@@ -16,7 +15,6 @@ use crate::{
     reach::Need,
     state::{
         State, Update,
-        epochs::restate,
         local::Intent,
         roster::{Device, accumulate},
     },
@@ -79,58 +77,24 @@ impl Space {
         self.with(|state| state.check_revocable(device))
     }
 
-    /// Adds a store, or replaces the description of the one with the same id. It takes effect with
-    /// the rotation that [`Self::run`] or [`Self::tend`] then makes.
-    pub fn set_store(&self, spec: StoreSpec) -> Result<()> {
-        self.update(|state, update| {
-            state.require_admin()?;
-            let mut stores = state.standing.stores.clone();
-            if stores.get(&spec.id).is_some_and(|known| known.url != spec.url) {
-                return Err(Error::Invalid("the space has that store under another URL; use that one".into()));
-            }
-            state.local.store_changes.values().chain([&spec]).for_each(|spec| restate(&mut stores, spec));
-            if stores.values().all(|store| store.state != StoreState::Active) {
-                return Err(Error::Invalid("a space needs at least one store; add another first".into()));
-            }
-            if stores[&spec.id].state != spec.state || spec.staleness > WAIT_MAX {
-                return Err(Error::Invalid("that store was removed for good, or its answers may be over 7 days old; use another path on it".into()));
-            }
-            if spec.state == StoreState::Destroyed {
-                state.doubts.edit(update, |doubts| {
-                    doubts.written_off.insert(spec.id);
-                    doubts.answering.remove(&spec.id);
-                });
-            }
-            state.edit_local(update, |local| local.store_changes.insert(spec.id, spec));
-            Ok(())
-        })
-    }
-
-    /// Changes a device's role, with the rotation that [`Self::run`] or [`Self::tend`] then makes.
-    pub fn set_role(&self, device: DeviceId, role: Role) -> Result<()> {
-        self.update(|state, update| {
-            state.require_admin()?;
-            if !state.active().any(|active| active == device) {
-                return Err(Error::Invalid(format!("this space has no active device {device}")));
-            }
-            let will_be = |id| state.local.role_changes.get(&id).copied().unwrap_or(state.role(id));
-            if role != Role::Admin
-                && !state.active().any(|id| id != device && will_be(id) == Role::Admin)
-            {
-                return Err(Error::Forbidden(
-                    "the space would have no admin; make another device one first",
-                ));
-            }
-            if will_be(device) != role {
-                state.edit_local(update, |local| local.role_changes.insert(device, role));
-            }
-            Ok(())
-        })
-    }
-
     /// Puts this device's new revocations in its log, where any admin can take them up, and
     /// acknowledges its own demotion there.
     pub(crate) async fn state_revocations(&self) -> Result<Next> {
+        let stated = self.try_to_state_revocations().await;
+        if let Err(error) = &stated {
+            // An outage that ended before the cut-off began says nothing of the stores' room.
+            let is_outage = matches!(error, Error::Unavailable { .. }) && !error.is_full();
+            self.update(|state, update| {
+                let mut untold = state.untold();
+                untold.retain(|lost| !is_outage || state.cut_reaches(*lost, |cut| cut.quorum));
+                state.note_refused_statement(update, &untold);
+                Ok(())
+            })?;
+        }
+        stated
+    }
+
+    async fn try_to_state_revocations(&self) -> Result<Next> {
         let unstated = |state: &State| -> Vec<_> {
             state
                 .local
@@ -142,6 +106,10 @@ impl Space {
         };
         let intents = self.with(unstated);
         if intents.is_empty() {
+            if !self.with(State::untold).is_empty() {
+                self.flush().await?;
+                self.reach.announce_change();
+            }
             if self.is_caught_up() && self.with(State::owes_word_as_reader) {
                 self.publish_view().await?;
             }
@@ -178,7 +146,11 @@ impl Space {
             let is_news = all != settled || revocations.keys().any(|id| state.must_decide(*id));
             Ok(Draft::from(Vec::from_iter(is_news.then_some(Fact::Revoke(revocations)))))
         };
+        let going = intents.iter().flat_map(|(id, _)| self.revoked_along(*id, None));
+        let mut going = BTreeSet::from_iter(going.chain(intents.iter().map(|(id, _)| *id)));
+        self.with(|state| going.retain(|id| !state.standing.revoked.contains(id)));
         let mark = |state: &mut State, update: &mut Update| {
+            state.note_statement(update, &going);
             state.edit_local(update, |local| {
                 for (device, stated) in &intents {
                     local
@@ -189,7 +161,9 @@ impl Space {
             });
             Ok(())
         };
-        self.publish_with(draft, mark).await.map(|()| Next::Again)
+        self.publish_with(draft, mark).await?;
+        self.reach.announce_change();
+        Ok(Next::Again)
     }
 }
 
@@ -224,13 +198,6 @@ impl State {
             Err(Error::Forbidden("only an admin can revoke another person's device"))
         } else {
             Ok(())
-        }
-    }
-
-    fn require_admin(&self) -> Result<()> {
-        match self.role(self.me) {
-            Role::Admin => Ok(()),
-            _ => Err(Error::Forbidden("only an admin can change stores and roles")),
         }
     }
 

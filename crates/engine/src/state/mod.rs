@@ -19,6 +19,7 @@ pub(crate) mod repacks;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
+mod statements;
 pub(crate) mod store_terms;
 mod strays;
 pub(crate) mod succession;
@@ -26,6 +27,7 @@ pub(crate) mod tree;
 pub(crate) mod uploads;
 pub(crate) mod vaults;
 mod wardens;
+mod wishes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,7 +40,7 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
     epochs::Epochs, jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing,
-    uploads::Totals, vaults::Vaults,
+    statements::Statements, uploads::Totals, vaults::Vaults, wishes::Bases,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -50,6 +52,8 @@ pub(crate) struct State {
     pub space: SpaceId,
     pub me: DeviceId,
     pub local: Local,
+    bases: Bases,
+    statements: Statements,
     pub authority: Authority,
     pub epochs: Epochs,
     pub roster: Roster,
@@ -100,11 +104,13 @@ impl State {
         let archive = Archive::load(db)?;
         let jobs = Jobs::load(db)?;
         authority.presume(&epochs, &roster);
-        Ok(Self {
+        let mut state = Self {
             space,
             me,
             standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs, &local),
             local,
+            bases: Bases::load(&**db)?,
+            statements: Statements::load(&**db)?,
             chains: Chains::load(db)?,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
@@ -116,7 +122,9 @@ impl State {
             roster,
             archive,
             jobs,
-        })
+        };
+        state.base_new_wishes();
+        Ok(state)
     }
 
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
@@ -134,6 +142,9 @@ impl State {
         if before.id() != self.standing.top.id() {
             self.note_eased(update, &before, &self.standing.top.clone());
             self.renew_requests(update, &before.stratum);
+        }
+        if self.review_wishes(update) {
+            self.reconsider(update);
         }
         self.restore_eased_stores(update);
         self.epochs.forget_records(&mut update.tx, &self.standing);

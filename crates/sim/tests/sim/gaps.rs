@@ -65,6 +65,8 @@ fn a_corrupt_copy_of_an_abandoned_grant_is_not_spread() {
             revoke(&ana, &laptop).await;
             let before = epoch(&ana);
             ben.start();
+            // His wish about the laptop has lapsed, so he needs another reason to rotate.
+            ben.opened().await.unwrap().set_role(sleeper.id(), ReadOnly).unwrap();
             until(cluster, "it starts anew", || epoch(&ana) != before).await;
             ben.write("plan", "").await.unwrap();
             sleeper.start();

@@ -47,4 +47,5 @@ mod takeovers;
 mod transfers;
 mod vandals;
 mod vaults;
+mod wishes;
 mod world;

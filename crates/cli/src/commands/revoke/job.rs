@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Error, Session, Slot};
-use cranny_engine::Stage;
+use cranny_engine::{Blocker, DeviceInfo, Stage};
 use cranny_format::{DeviceId, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::plan::{Leaver, Plan};
+use super::plan::{Leaver, Plan, check_an_admin_stays};
 use crate::{
     commands::store::{instructions, last_step},
     context::Context,
@@ -20,6 +20,9 @@ use crate::{
 
 /// How soon a step that failed is taken again.
 pub const RETRY_EVERY: Duration = Duration::from_millis(500);
+
+const OUT_OF_IT: &str = "this device is revoked there, and can do nothing about it until it joins \
+                         again (`cranny forget` drops the space)";
 
 /// One space's part of the work.
 pub struct Job<'a> {
@@ -35,6 +38,18 @@ struct Known {
     complete: bool,
     /// Why the latest attempt failed.
     trouble: Option<Failure>,
+    /// Why a device that the user may have meant stays in, while the targets go.
+    left_out: Option<Failure>,
+}
+
+impl Known {
+    /// The space and the targets' entries in it, once it is open.
+    fn lost(&self) -> Option<(Session, Vec<DeviceInfo>)> {
+        let session = self.session.clone()?;
+        let mut lost = session.everyone();
+        lost.retain(|device| self.targets.contains(&device.id));
+        Some((session, lost))
+    }
 }
 
 /// How one space stands.
@@ -51,6 +66,10 @@ pub struct Standing {
     pub in_outage: bool,
     /// Whether this device can do no more there.
     pub stuck: bool,
+    /// Why a device that the user may have meant stays in, whatever the stage of the others.
+    pub left_out: Option<String>,
+    /// Whether the stores have refused the request, so that only this device knows of it.
+    pub is_untold: bool,
     pub undecided: Vec<String>,
     /// What the user must do about credentials that can list or undelete, and removed stores.
     pub steps: Vec<String>,
@@ -63,16 +82,20 @@ impl<'a> Job<'a> {
 
     /// Why the latest attempt failed.
     pub fn trouble(&self) -> Option<Failure> {
-        self.known.lock().trouble.clone()
+        let known = self.known.lock();
+        known.trouble.clone().or_else(|| known.left_out.clone())
     }
 
     /// Who goes from the space, given this `since` as well as what it has been told.
     pub fn leavers(&self, since: Option<u64>) -> Vec<Leaver> {
-        let known = self.known.lock();
-        let Some(session) = &known.session else { return Vec::new() };
-        let mut lost = session.space.devices();
-        lost.retain(|device| known.targets.contains(&device.id));
-        Leaver::all(session, &lost, since)
+        let Some((session, lost)) = self.known.lock().lost() else { return Vec::new() };
+        Leaver::all(&session, &lost, since)
+    }
+
+    /// Fails if this `since` would leave the space with no admin.
+    pub async fn check_since(&self, since: u64) -> Result<()> {
+        let Some((session, lost)) = self.known.lock().lost() else { return Ok(()) };
+        check_an_admin_stays(&session, &lost, Some(since)).await
     }
 
     /// Tells the space since when its targets are lost.
@@ -88,12 +111,16 @@ impl<'a> Job<'a> {
     pub async fn work(&self, plan: &Plan, cx: &Context) {
         loop {
             let Err(error) = self.attempt(plan, cx).await;
-            if cx.device().slots().is_ok_and(|all| all.iter().all(|slot| slot.id != self.slot.id)) {
+            let is_gone = |all: Vec<Slot>| all.iter().all(|slot| slot.id != self.slot.id);
+            if self.slot.is_joining() && cx.device().slots().is_ok_and(is_gone) {
                 // Only the target could have let this device in. That is told at the end.
                 *self.known.lock() = Known { complete: true, ..Known::default() };
                 return;
             }
-            self.known.lock().trouble = Some((&error).into());
+            self.known.lock().trouble = Some(match error.is_revoked() {
+                true => Failure::new(Kind::Revoked, OUT_OF_IT),
+                false => (&error).into(),
+            });
             if !error.is_transient() {
                 return;
             }
@@ -106,21 +133,30 @@ impl<'a> Job<'a> {
         self.known.lock().session = Some(session.clone());
         let hand_over = async {
             let note = |ids: &[DeviceId]| self.known.lock().targets.extend(ids);
+            // An earlier try may have asked for more, such as an earlier --since.
+            let mut requests = match cx.device().requests() {
+                Ok(requests) => requests,
+                Err(error) => return error,
+            };
+            let is_asked = |label: &str| plan.requests.iter().any(|it| it.label == label);
+            requests.retain(|it| is_asked(&it.label) && it.slots.contains(&self.slot.id));
+            requests.retain(|it| plan.requests.iter().all(|own| own.target != it.target));
+            requests.extend(plan.requests.iter().cloned());
             // A space that is out is tried again here, so that its duties keep running meanwhile.
             loop {
-                let all = plan
-                    .requests
-                    .iter()
-                    .map(|request| cx.device().hand_over(request, &session, note));
-                match join_all(all).await.into_iter().find_map(Result::err) {
+                let all = requests.iter().map(|it| cx.device().hand_over(it, &session, note));
+                let errors = join_all(all).await.into_iter().filter_map(Result::err);
+                match errors.min_by_key(|error| (error.is_refusal(), error.is_transient())) {
                     Some(error) if error.is_transient() => {
                         self.known.lock().trouble = Some((&error).into())
                     }
-                    Some(error) if self.known.lock().targets.is_empty() => return error,
+                    Some(error) if !error.is_refusal() || self.known.lock().targets.is_empty() => {
+                        return error;
+                    }
                     refused => {
                         let mut known = self.known.lock();
-                        (known.complete, known.trouble) =
-                            (refused.is_none(), refused.as_ref().map(Into::into));
+                        (known.complete, known.trouble) = (true, None);
+                        known.left_out = refused.map(Into::into);
                         break;
                     }
                 }
@@ -149,8 +185,10 @@ impl<'a> Job<'a> {
             waiting_for: Some("the stores to answer".to_owned()),
             hindrance: None,
             bytes_left: None,
-            in_outage: known.trouble.is_some(),
+            in_outage: known.trouble.is_some() || known.targets.is_empty(),
             stuck,
+            left_out: known.left_out.as_ref().map(words::safe),
+            is_untold: false,
             undecided: Vec::new(),
             steps: Vec::new(),
         };
@@ -191,6 +229,10 @@ impl Standing {
             self.waiting_for = slowest.waiting_for.as_ref().map(words::safe);
             self.hindrance = slowest.hindrance.as_ref().map(words::safe);
         }
+        let awaited = revocations.iter().filter_map(|it| it.waiting_for.as_ref());
+        let awaits = |blocker| awaited.clone().any(|it| it.blocker == blocker);
+        self.is_untold = awaits(Blocker::Statement);
+        self.stuck |= awaits(Blocker::Authority);
         if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
             self.bytes_left = Some(moving.bytes_left);
             if moving.bytes_left > 0 && self.hindrance.is_none() {

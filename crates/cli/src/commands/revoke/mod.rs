@@ -9,7 +9,7 @@ mod watch;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_device::Target;
+use cranny_device::{Request, Target};
 use cranny_engine::Stage;
 
 use crate::{
@@ -76,28 +76,43 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Until::CutOff => Stage::CutOff,
         Until::Done | Until::Moved => Stage::Done,
     };
-    let plan = plan::make(&args, cx).await?;
-    for request in &plan.requests {
-        let unrecorded = format!(
-            "{} is NOT REVOKED. Mend that, and run this again.",
-            words::safe(&request.label)
-        );
-        cx.device().remember(request).map_err(|error| Failure::from(error).hint(unrecorded))?;
-    }
+    let plan = settle(&args, cx).await?;
     let mut outcome = watch::until(goal, &plan, cx).await;
     if outcome.is_ok() && matches!(args.until, Until::Moved) {
         outcome = moved::wait(&plan, cx).await;
     }
     for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
         session.folder.note_finished_revocations()?;
+        session.forget_finished_requests()?;
         if session.signpost_owed()?.is_some() {
             cx.warn(format!("{}: {}", words::path(session.root()), report::SIGNPOST_OWED));
         }
     }
-    for request in cx.device().requests()?.iter().filter(|it| it.target == Target::OutOfReach) {
-        cx.warn(report::request_in_words(request));
+    for refused in cx.device().dismiss_refusals()? {
+        // What became of these names has just been said.
+        let is_said = plan.requests.iter().any(|it| it.label == refused.label);
+        if !is_said || refused.target == Target::OutOfReach {
+            cx.warn(report::request_in_words(&refused));
+        }
     }
-    // Whatever was refused has just been said.
-    cx.device().dismiss_refusals()?;
     outcome
+}
+
+/// Makes the plan, and has its requests on the disk. Where the user has said yes already, they are
+/// there before anything waits.
+async fn settle(args: &Args, cx: &Context) -> Result<plan::Plan> {
+    let slots = cx.chosen_slots(&args.spaces)?;
+    let typed = plan::as_typed(args, &slots, cx);
+    let _held = cx.device().hold_names(&typed);
+    let record = |old: &[Request], new: &[Request]| {
+        let who = words::safe(Vec::from_iter(typed.iter().map(|it| &it.label[..])).join(", "));
+        let unrecorded = format!("{who} is NOT REVOKED. Mend that, and run this again.");
+        cx.device().replace_requests(old, new).map_err(|it| Failure::from(it).hint(unrecorded))
+    };
+    if cx.has_yes() {
+        record(&[], &typed)?;
+    }
+    let plan = plan::make(args, slots, &typed, cx).await;
+    record(&typed, plan.as_ref().map_or(&[], |plan| &plan.requests))?;
+    plan
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use cranny_device::{Request, Session, Slot, Target};
+use cranny_device::{Name, Request, Session, Slot, Target};
 use cranny_engine::DeviceInfo;
-use cranny_format::{DeviceTag, enrolment::Role};
+use cranny_format::enrolment::Role;
 use futures::future::join_all;
+use tokio::time::Instant;
 
 use super::Args;
 use crate::{
@@ -19,15 +20,15 @@ use crate::{
 /// The next step after a name that matches nobody.
 pub const NOTHING_REVOKED: &str = "`cranny devices` lists them. Nothing was revoked.";
 
-/// How long, beyond the stores' staleness, the question waits for the latest list of devices.
-const LOOK_PATIENCE: Duration = Duration::from_secs(5);
-
 /// What the user has agreed to.
 pub struct Plan {
     pub requests: Vec<Request>,
+    /// The spaces to revoke in, even those that this device is out of.
     pub slots: Vec<Slot>,
     /// The enrolments that were known to go when the user was asked.
     pub known: Vec<Leaver>,
+    /// How long the first look at the spaces took.
+    pub waited: Duration,
 }
 
 /// An enrolment that is to go.
@@ -80,40 +81,58 @@ struct Verdict {
     refusal: Option<cranny_engine::Error>,
 }
 
-pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
-    let slots = cx.chosen_slots(&args.spaces)?;
-    let opened = join_all(slots.iter().map(|slot| cx.glance(slot, Duration::ZERO))).await;
+/// A request for each name on the command line, as it was typed.
+pub fn as_typed(args: &Args, slots: &[Slot], cx: &Context) -> Vec<Request> {
+    let asked_at = cx.device().options().runtime.wall();
+    let request = |(text, is_member): (&String, bool)| Request {
+        label: text.clone(),
+        target: Target::Named(Name { text: text.clone(), is_member, asked_at }),
+        since: args.since(),
+        last_admin: args.last_admin,
+        slots: slots.iter().filter(|slot| slot.anchor().is_some()).map(|slot| slot.id).collect(),
+        found: false,
+        refused: None,
+    };
+    let devices = args.devices.iter().map(|text| (text, false));
+    devices.chain(args.members.iter().map(|text| (text, true))).map(request).collect()
+}
+
+/// Opens a space and reads its news, as far as either can be done soon.
+async fn look(slot: &Slot, cx: &Context) -> Result<Session, Failure> {
+    let session = cx.glance(slot, Duration::ZERO).await?;
+    cx.look_around(&session).await?;
+    Ok(session)
+}
+
+pub async fn make(args: &Args, slots: Vec<Slot>, typed: &[Request], cx: &Context) -> Result<Plan> {
+    let began = Instant::now();
+    let looks = join_all(slots.iter().map(|slot| look(slot, cx)));
+    let mut opened = cx.showing(|| "Looking for that device".to_owned(), looks).await;
+    let waited = began.elapsed();
     let is_out =
         |opened: &Result<Session, Failure>| opened.as_ref().is_err_and(|f| f.kind == Kind::Revoked);
     if opened.iter().all(is_out) {
         let none = || Failure::error("this device is in no space");
         return Err(opened.into_iter().find_map(Result::err).unwrap_or_else(none).into());
     }
-    let (slots, opened): (Vec<_>, Vec<_>) =
-        slots.into_iter().zip(opened).filter(|(_, o)| !is_out(o)).unzip();
+    opened.retain(|opened| !is_out(opened));
+    let unopened = opened.iter().filter(|opened| opened.is_err()).count();
     let sessions: Vec<_> = opened.into_iter().flatten().collect();
-    let me = cx.device().profile()?.tag;
 
-    if cx.will_ask() && args.since.is_some() {
-        // Whoever the lost device has let in meanwhile goes too, and must be in the question.
-        let glances = sessions.iter().map(|session| {
-            tokio::time::timeout(session.staleness() + LOOK_PATIENCE, session.catch_up())
-        });
-        cx.showing(|| "Looking for devices that it let in".to_owned(), join_all(glances)).await;
+    let mut requests = find(typed, &sessions, cx)?;
+    let mut all_known = unopened == 0;
+    let mut checked = check(args, &requests, &sessions).await;
+    let is_refused = !checked.as_ref().is_ok_and(|all| all.iter().all(|it| it.refusal.is_none()));
+    // The last few seconds' news may change the answer. Whoever the lost device has let in meanwhile
+    // goes too, and must be in the question.
+    if is_refused || unknown(&requests).is_some() || cx.will_ask() && args.since.is_some() {
+        let refreshed = join_all(sessions.iter().map(|it| cx.within(it.catch_up_briefly())));
+        let refreshed = cx.showing(|| "Catching up".to_owned(), refreshed).await;
+        all_known &= refreshed.iter().all(|outcome| *outcome == Some(true));
+        requests = find(typed, &sessions, cx)?;
+        checked = check(args, &requests, &sessions).await;
     }
-    let all_open = sessions.len() == slots.len();
-    let mut targets = find(args, &sessions, all_open, me)?;
-    let mut all_known = all_open;
-    let mut checked = check(args, &targets, &sessions, me).await;
-    if checked.is_err() || unknown(&targets, &sessions, me).is_some() {
-        // Devices may have joined, or changed roles, since this one last looked.
-        let refreshed = join_all(sessions.iter().map(|session| cx.within(session.catch_up())));
-        let refreshed = cx.showing(|| "Looking for that device".to_owned(), refreshed).await;
-        all_known &= refreshed.iter().all(|outcome| matches!(outcome, Some(Ok(()))));
-        targets = find(args, &sessions, all_open, me)?;
-        checked = check(args, &targets, &sessions, me).await;
-    }
-    if let Some(label) = unknown(&targets, &sessions, me).filter(|_| all_known) {
+    if let Some(label) = unknown(&requests).filter(|_| all_known) {
         return Err(Failure::nobody_called(label).hint(NOTHING_REVOKED).into());
     }
     let verdicts = checked?;
@@ -136,87 +155,82 @@ pub async fn make(args: &Args, cx: &Context) -> Result<Plan> {
     let known: Vec<_> = allowed.map(|verdict| verdict.leaver).collect();
     for session in &sessions {
         warn_if_saves_stop(session, &known, cx);
+        warn_of_other_entries(session, &known, cx);
     }
-    confirm(args, &known, &targets, slots.len() - sessions.len(), cx).await?;
-
-    let request = |(label, target)| Request {
-        label,
-        target,
-        since: args.since(),
-        last_admin: args.last_admin,
-        slots: slots.iter().map(|slot| slot.id).collect(),
-        found: false,
-        refused: None,
-    };
-    Ok(Plan { requests: targets.into_iter().map(request).collect(), slots, known })
+    confirm(args, &known, &requests, unopened, cx).await?;
+    Ok(Plan { requests, slots, known, waited })
 }
 
-/// Each name with what it stands for. One that no open space knows stays as typed.
-fn find(
-    args: &Args,
-    sessions: &[Session],
-    all_open: bool,
-    me: DeviceTag,
-) -> Result<Vec<(String, Target)>> {
-    let rosters: Vec<_> = sessions.iter().flat_map(|session| session.space.devices()).collect();
-    let mut targets = Vec::new();
-    for typed in &args.devices {
-        let target = Target::find(typed, &rosters, me)?;
-        targets.push((typed.clone(), target.unwrap_or_else(|| Target::Typed(typed.clone()))));
+/// The requests, each for whom its name stands for. One that no open space knows stays as typed.
+fn find(typed: &[Request], sessions: &[Session], cx: &Context) -> Result<Vec<Request>> {
+    let rosters = Vec::from_iter(sessions.iter().flat_map(Session::everyone));
+    let (me, mut requests) = (cx.device().profile()?.tag, typed.to_vec());
+    for request in &mut requests {
+        if let Some(name) = request.target.name()
+            && let Some(target) = name.find(&rosters, me)?
+        {
+            request.target = target;
+        }
     }
-    for typed in &args.members {
-        let person = Target::find_person(typed, &rosters)?.filter(|_| all_open);
-        targets.push((typed.clone(), person.unwrap_or_else(|| Target::Member(typed.clone()))));
-    }
-    Ok(targets)
+    Ok(requests)
 }
 
 /// The first name that matches nobody.
-fn unknown<'a>(
-    targets: &'a [(String, Target)],
-    sessions: &[Session],
-    me: DeviceTag,
-) -> Option<&'a str> {
-    let is_in = |target: &Target, session: &Session| {
-        target.select(&session.space.devices(), me).is_ok_and(|found| !found.is_empty())
-    };
-    let unknown = targets.iter().find(|(_, target)| !sessions.iter().any(|s| is_in(target, s)));
-    unknown.map(|(label, _)| &label[..])
+fn unknown(requests: &[Request]) -> Option<&str> {
+    requests.iter().find(|it| it.target.name().is_some()).map(|it| &it.label[..])
 }
 
 /// Finds who would go from each space, and stops short of locking everyone out.
-async fn check(
-    args: &Args,
-    targets: &[(String, Target)],
-    sessions: &[Session],
-    me: DeviceTag,
-) -> Result<Vec<Verdict>> {
-    let mut verdicts = Vec::new();
-    for session in sessions {
-        let (roster, folder) = (session.space.devices(), words::path(session.root()));
-        let mut leaving = Vec::new();
-        for (_, target) in targets {
-            leaving.extend(target.select(&roster, me)?);
-        }
-        if leaving.iter().any(|device| device.id == session.space.device()) {
+async fn check(args: &Args, requests: &[Request], sessions: &[Session]) -> Result<Vec<Verdict>> {
+    let verdicts = join_all(sessions.iter().map(async |session| {
+        let roster = session.everyone();
+        let named = Vec::from_iter(requests.iter().flat_map(|it| it.target.entries(&roster)));
+        if named.iter().any(|device| device.id == session.space.device()) {
             let hint =
                 "Revoke it from another device. `cranny travel` removes spaces from this one.";
             return Err(Failure::error("a device cannot revoke itself").hint(hint).into());
         }
-        let refusal = |device: &DeviceInfo| session.space.check_revocable(device.id).err();
-        let is_allowed = leaving.iter().all(|device| refusal(device).is_none());
-        let leavers = Leaver::all(session, &leaving, args.since().filter(|_| is_allowed));
-        let all: Vec<_> = leavers.iter().map(|leaver| leaver.device.clone()).collect();
-        if is_allowed && !args.last_admin && session.are_last_admins(&all).await? {
-            let failure = Failure::error(format!("that would leave {folder} with no admin"));
-            let hint = "Make another admin with `cranny role`. If the last one is lost, add \
-                        --last-admin to cut it off, then finish with `cranny recover`.";
-            return Err(failure.hint(hint).into());
+        let (allowed, refused) = session.revocable(named);
+        if !args.last_admin {
+            check_an_admin_stays(session, &allowed, args.since()).await?;
         }
-        let judge = |leaver: Leaver| Verdict { refusal: refusal(&leaver.device), leaver };
-        verdicts.extend(leavers.into_iter().map(judge));
+        let allowed = Leaver::all(session, &allowed, args.since()).into_iter();
+        let refused = refused.into_iter().map(|(device, why)| {
+            let leaver = Leaver { device, folder: words::path(session.root()), let_in_by: None };
+            Verdict { leaver, refusal: Some(why) }
+        });
+        let allowed = allowed.map(|leaver| Verdict { leaver, refusal: None });
+        anyhow::Ok(Vec::from_iter(allowed.chain(refused)))
+    }));
+    Ok(verdicts.await.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+}
+
+/// Fails if revoking these with this `since` would leave a space with no admin.
+pub async fn check_an_admin_stays(
+    session: &Session,
+    lost: &[DeviceInfo],
+    since: Option<u64>,
+) -> Result<()> {
+    if !session.leaves_no_admin(lost, since).await? {
+        return Ok(());
     }
-    Ok(verdicts)
+    let folder = words::path(session.root());
+    let hint = "Make another admin with `cranny role`. If the last one is lost, add \
+                --last-admin to cut it off, then finish with `cranny recover`.";
+    Err(Failure::error(format!("that would leave {folder} with no admin")).hint(hint).into())
+}
+
+/// An id stands for one entry, and the user may not know that the device has others.
+fn warn_of_other_entries(session: &Session, leavers: &[Leaver], cx: &Context) {
+    let named = || leavers.iter().filter(|it| it.let_in_by.is_none()).map(|it| &it.device);
+    for entry in session.everyone().iter().filter(|entry| !entry.revoked) {
+        if named().any(|it| it.profile.tag == entry.profile.tag)
+            && leavers.iter().all(|it| it.device.id != entry.id)
+        {
+            let (name, folder) = (words::device(entry), words::path(session.root()));
+            cx.warn(format!("{name} has another entry, which STAYS IN {folder}: {:.8}.", entry.id));
+        }
+    }
 }
 
 /// Only an admin can change the keys, and nobody saves under keys that a revoked device has.
@@ -235,17 +249,15 @@ fn warn_if_saves_stop(session: &Session, leavers: &[Leaver], cx: &Context) {
 async fn confirm(
     args: &Args,
     leavers: &[Leaver],
-    targets: &[(String, Target)],
+    requests: &[Request],
     unopened: usize,
     cx: &Context,
 ) -> Result<()> {
     let still_in = leavers.iter().filter(|leaver| !leaver.device.revoked);
     let mut lines: Vec<_> = still_in.map(Leaver::in_words).collect();
-    if unopened > 0 {
-        let names =
-            words::safe(targets.iter().map(|(label, _)| &label[..]).collect::<Vec<_>>().join(", "));
-        let spaces = words::count(unopened, "space");
-        lines.push(format!("  whoever is called {names} in {spaces} that cannot be reached now"));
+    if unopened > 0 || unknown(requests).is_some() {
+        let names = words::safe(Vec::from_iter(requests.iter().map(|it| &it.label[..])).join(", "));
+        lines.push(format!("  whoever is called {names} in spaces that cannot be read now"));
     }
     if lines.is_empty() {
         return Ok(());

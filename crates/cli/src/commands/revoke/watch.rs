@@ -92,12 +92,14 @@ async fn narrate(
         let Some(slowest) = now.iter().min_by_key(|space| space.stage) else {
             return Err(Failure::nobody_called(who).hint(NOTHING_REVOKED).into());
         };
-        for space in now.iter().filter(|space| now.len() > 1 && space.stage > Stage::Pending) {
+        let is_whole = now.iter().all(|space| space.left_out.is_none());
+        let is_told_apart = now.len() > 1 || !is_whole;
+        for space in now.iter().filter(|space| is_told_apart && space.stage > Stage::Pending) {
             let line = format!("  {}: {}", space.folder, in_words(space.stage));
             cx.explain_once(&line);
         }
         for stage in [Stage::CutOff, Stage::Done] {
-            if stage > announced && stage <= slowest.stage.min(goal) {
+            if is_whole && stage > announced && stage <= slowest.stage.min(goal) {
                 announce(stage, who, &now, &name_leavers(jobs, plan, cx), cx);
                 announced = stage;
             }
@@ -114,16 +116,19 @@ async fn narrate(
             }
         }
         if short.clone().all(|space| space.stuck) {
-            return Ok(short.next().is_none());
+            return Ok(short.next().is_none() && is_whole);
         }
-        if announced == Stage::CutOff && now.iter().any(|space| !space.undecided.is_empty()) {
+        let is_cut_off = now.iter().all(|space| space.stuck || space.stage > Stage::Pending);
+        if is_cut_off && now.iter().any(|space| !space.stuck && !space.undecided.is_empty()) {
             if !cx.is_interactive() {
                 return Ok(false);
             }
-            ask_since(jobs, &now, who, cx).await?;
+            ask_since(jobs, &now, plan, cx).await?;
         }
-        let patience =
-            if short.any(|space| space.in_outage) { OUTAGE_PATIENCE } else { STALL_PATIENCE };
+        let patience = match short.any(|space| space.in_outage) {
+            true => OUTAGE_PATIENCE - plan.waited.min(OUTAGE_PATIENCE / 2),
+            false => STALL_PATIENCE,
+        };
         if cx.timeout().is_none() && changed_at.elapsed() > patience {
             return Ok(false);
         }
@@ -145,10 +150,15 @@ async fn narrate(
 }
 
 fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx: &Context) {
+    let is_untold = spaces.iter().any(|space| space.is_untold);
     let text = match stage {
         Stage::Pending => {
             format!("pending: {who} may still fetch documents. Keep this device online.")
         }
+        Stage::CutOff if is_untold => format!(
+            "cut off: {who} can fetch nothing more, and nor can a copy of its disk.\n  \
+             The stores did not take the request, so no admin knows yet. Keep this device online."
+        ),
         Stage::CutOff => format!(
             "cut off: {who} can fetch nothing more, and nor can a copy of its disk.\n  \
              Someone who took its keys while it was running still could, until this is done."
@@ -174,11 +184,16 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx
         json!({"device": words::device(device), "folder": folder, "let_in_by": let_in_by})
     });
     let (spaces, devices): (Value, Value) = (spaces.collect(), devices.collect());
-    cx.say_once(state, json!({"state": state, "spaces": spaces, "devices": devices}), text);
+    let mut json = json!({"state": state, "spaces": spaces, "devices": devices});
+    if stage == Stage::CutOff {
+        json["admins_can_know"] = (!is_untold).into();
+    }
+    cx.say_once(state, json, text);
 }
 
 /// Settles what becomes of devices that the lost one let in lately.
-async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], who: &str, cx: &Context) -> Result<()> {
+async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], plan: &Plan, cx: &Context) -> Result<()> {
+    let who = &plan.who();
     let recent: BTreeSet<_> = spaces.iter().flat_map(|space| &space.undecided).cloned().collect();
     let recent = recent.into_iter().collect::<Vec<_>>().join("\n  ");
     let mut prompt = format!(
@@ -193,6 +208,9 @@ async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], who: &str, cx: &Contex
             Err(how) => prompt = format!("{answer:?} is not a time: {how}:"),
         }
     };
+    for job in jobs.iter().filter(|_| plan.requests.iter().any(|it| !it.last_admin)) {
+        job.check_since(since).await?;
+    }
     let leavers = jobs.iter().flat_map(|job| job.leavers(Some(since)));
     let more: Vec<_> = leavers.filter(|it| !it.device.revoked).map(|it| it.in_words()).collect();
     if !more.is_empty() && confirm_list(&more, cx).await.is_err() {
@@ -204,9 +222,12 @@ async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], who: &str, cx: &Contex
 /// Says which space is short of the goal, and what that means.
 fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
     let mut short = standings(jobs);
-    short.retain(|space| space.stage < goal);
+    short.retain(|space| space.stage < goal || space.left_out.is_some());
     short.sort_by_key(|space| space.stage);
     let describe = |space: &Standing| {
+        if let Some(why) = &space.left_out {
+            return format!("{} only in part in {}: {why}", in_words(space.stage), space.folder);
+        }
         let why = space.waiting_for.as_deref().unwrap_or("the next step");
         let link = if space.stuck { ":" } else { ", waiting for" };
         format!("{} in {}{link} {why}", in_words(space.stage), space.folder)
@@ -216,9 +237,15 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
         short.iter().map(describe).collect::<Vec<_>>().join("; ")
     );
     let troubles = jobs.iter().filter_map(Job::trouble);
-    let kind = Failure::worst(troubles).map_or(Kind::Unfinished, |trouble| trouble.kind);
+    let kind = match Failure::worst(troubles).map(|trouble| trouble.kind) {
+        // This device is still in the other spaces.
+        Some(Kind::Revoked) if jobs.iter().any(|job| job.trouble().is_none()) => Kind::Error,
+        None if short.iter().any(|space| space.stuck) => Kind::Error,
+        kind => kind.unwrap_or(Kind::Unfinished),
+    };
     Failure::new(kind, message).hint(match short.first() {
         Some(space) if space.stuck => "That device may still fetch documents there. Ask an admin of that space to revoke it.",
+        Some(space) if space.left_out.is_some() => "`cranny devices` shows who is still in.",
         Some(space) if !space.steps.is_empty() => &space.steps[0],
         Some(space) if space.stage == Stage::Pending => {
             "That device may still fetch documents. The request is remembered: reconnect, then run this again or `cranny sync`."

@@ -1,0 +1,88 @@
+//! What an admin asks of the space's roles and stores, recorded before anything is done.
+
+use cranny_format::{
+    DeviceId,
+    enrolment::Role,
+    epoch::{StoreSpec, StoreState},
+    limits::WAIT_MAX,
+};
+
+use crate::{
+    Error, Result, Space,
+    state::{State, epochs::restate},
+};
+
+impl Space {
+    /// Adds a store, or replaces the description of the one with the same id. It takes effect with
+    /// the rotation that [`Self::run`] or [`Self::tend`] then makes, as far as no other admin has
+    /// changed the same thing by then. Until then, another call takes it back.
+    pub fn set_store(&self, spec: StoreSpec) -> Result<()> {
+        self.update(|state, update| {
+            state.require_admin()?;
+            let mut stores = state.standing.stores.clone();
+            if stores.get(&spec.id).is_some_and(|known| known.url != spec.url) {
+                return Err(Error::Invalid("the space has that store under another URL; use that one".into()));
+            }
+            // Nothing waits for a store from the moment that it is declared destroyed.
+            let stands = |it: &&StoreSpec| it.id != spec.id || it.state == StoreState::Destroyed;
+            let wishes = state.local.store_changes.values().filter(stands);
+            wishes.chain([&spec]).for_each(|spec| restate(&mut stores, spec));
+            if stores.values().all(|store| store.state != StoreState::Active) {
+                return Err(Error::Invalid("a space needs at least one store; add another first".into()));
+            }
+            if stores[&spec.id].state != spec.state || spec.staleness > WAIT_MAX {
+                return Err(Error::Invalid("that store was removed for good, or its answers may be over 7 days old; use another path on it".into()));
+            }
+            if spec.state == StoreState::Destroyed {
+                state.doubts.edit(update, |doubts| {
+                    doubts.written_off.insert(spec.id);
+                    doubts.answering.remove(&spec.id);
+                });
+            }
+            state.wish_store(update, spec);
+            Ok(())
+        })
+    }
+
+    /// The descriptions of stores that wait for a rotation.
+    pub fn planned_stores(&self) -> Vec<StoreSpec> {
+        self.with(|state| state.local.store_changes.values().cloned().collect())
+    }
+
+    /// Changes a device's role, with the rotation that [`Self::run`] or [`Self::tend`] then makes,
+    /// unless another admin sets that role first. Until then, another call takes it back.
+    pub fn set_role(&self, device: DeviceId, role: Role) -> Result<()> {
+        self.update(|state, update| {
+            state.require_admin()?;
+            if !state.active().any(|active| active == device) {
+                return Err(Error::Invalid(format!("this space has no active device {device}")));
+            }
+            let will_be = |id| state.local.role_changes.get(&id).copied().unwrap_or(state.role(id));
+            if role != Role::Admin
+                && !state.active().any(|id| id != device && will_be(id) == Role::Admin)
+            {
+                return Err(Error::Forbidden(
+                    "the space would have no admin; make another device one first",
+                ));
+            }
+            if will_be(device) != role {
+                state.wish_role(update, device, role);
+            }
+            Ok(())
+        })
+    }
+
+    /// The role that waits for a rotation, if this device's user has asked for one.
+    pub fn planned_role(&self, device: DeviceId) -> Option<Role> {
+        self.with(|state| state.local.role_changes.get(&device).copied())
+    }
+}
+
+impl State {
+    fn require_admin(&self) -> Result<()> {
+        match self.role(self.me) {
+            Role::Admin => Ok(()),
+            _ => Err(Error::Forbidden("only an admin can change stores and roles")),
+        }
+    }
+}
