@@ -221,6 +221,7 @@ fn fate_words(fate: Fate) -> (&'static str, &'static str) {
         Fate::Standing => ("standing", "`cranny undo` takes it back"),
         Fate::Undone => ("undone", "undone"),
         Fate::BuiltOn => ("built-on", "someone has changed it since; look at its history"),
+        Fate::InDoubt => ("in-doubt", "dated before the loss, but first seen here after it"),
         Fate::Permanent => ("permanent", "the earlier version is no longer kept"),
     }
 }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use cranny_folder::{Restored, Rewind};
+use cranny_folder::{Fate, Restored, Rewind};
 use serde_json::json;
 
 use super::{exposure::change, sync::progress};
@@ -65,7 +65,7 @@ pub fn report(done: &Restored, cx: &Context) -> Result<()> {
             format!("Could not restore {path}: {reason}."),
         );
     }
-    for one in &done.left_alone {
+    for one in done.left_alone.iter().filter(|one| one.fate != Fate::InDoubt) {
         cx.warn(format!("Left alone: {}", change(one)));
     }
     if *done == Restored::default() {

@@ -7,6 +7,7 @@ use cranny_format::{DeviceId, DocPath, manifest::Vector};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    doubts::Doubts,
     horizon::horizon,
     lineage::{ancestors, each_history, is_withdrawal, last_sound, made_at, shape},
     rewrite::{Restored, Rewrite},
@@ -67,6 +68,8 @@ pub enum Fate {
     BuiltOn,
     /// It stands, and the earlier version is no longer kept.
     Permanent,
+    /// It stands, and may be honest work from before the loss that this device saw late.
+    InDoubt,
 }
 
 impl Folder {
@@ -76,18 +79,32 @@ impl Folder {
         offload(&*self.0.runtime, move || Ok(suspects.assess(&space)?.0)).await
     }
 
-    /// Undoes the lost device's standing changes. Others' later work is left alone.
+    /// Undoes the lost device's standing changes. Others' later work is left alone, and so are the
+    /// changes that are [in doubt](Fate::InDoubt).
     pub async fn undo(&self, suspects: Suspects) -> Result<Restored> {
+        self.undo_changes(suspects, true).await
+    }
+
+    /// [`Self::undo`], for the changes that are in doubt too.
+    pub async fn undo_in_doubt(&self, suspects: Suspects) -> Result<Restored> {
+        self.undo_changes(suspects, false).await
+    }
+
+    async fn undo_changes(&self, suspects: Suspects, spares_doubts: bool) -> Result<Restored> {
         let _driver = self.0.driver();
         self.sync().await?;
         let space = self.0.space.clone();
         let (exposure, rewrites) =
-            offload(&*self.0.runtime, move || suspects.assess(&space)).await?;
+            offload(&*self.0.runtime, move || suspects.weigh(&space, spares_doubts)).await?;
         let mut done = Restored::default();
         let permanent = exposure.changed.iter().filter(|one| one.fate == Fate::Permanent);
         permanent.flat_map(|one| &one.after).for_each(|path| done.note_expired(path));
-        done.left_alone
-            .extend(exposure.changed.into_iter().filter(|one| one.fate == Fate::BuiltOn));
+        done.left_alone.extend(
+            exposure
+                .changed
+                .into_iter()
+                .filter(|one| matches!(one.fate, Fate::BuiltOn | Fate::InDoubt)),
+        );
         self.rewrite(rewrites, done).await
     }
 }
@@ -95,13 +112,22 @@ impl Folder {
 impl Suspects {
     /// The exposure, and what [`Folder::undo`] would save. This reads only the catalogue.
     pub fn assess(&self, space: &Space) -> Result<(Exposure, Vec<Rewrite>)> {
+        self.weigh(space, true)
+    }
+
+    fn weigh(&self, space: &Space, spares_doubts: bool) -> Result<(Exposure, Vec<Rewrite>)> {
         let enrolled = self.enrolled(space);
         let is_theirs =
             |one: &Revision| one.author == self.device || enrolled.contains(&one.author);
-        let is_suspect = |one: &Revision| {
+        let may_be_suspect = |one: &Revision| {
             let at = if self.trust_its_clock { one.time } else { one.seen_at };
             is_theirs(one) && (at >= self.since || one.author != self.device)
         };
+        let doubts =
+            (spares_doubts && !self.trust_its_clock).then(|| Doubts::of(space, self, &enrolled));
+        let doubts = doubts.transpose()?;
+        let is_suspect =
+            |one: &Revision| may_be_suspect(one) && !doubts.iter().any(|it| it.cover(one));
         let mut followed = BTreeSet::new();
         for device in enrolled.iter().chain([&self.device]) {
             followed.extend(space.held_by(*device)?);
@@ -134,6 +160,14 @@ impl Suspects {
                 let (tampered, undo) = judge(history, last, &is_suspect);
                 exposure.changed.push(tampered);
                 rewrites.extend(undo);
+            }
+            for last in history.iter().filter(|it| it.live && may_be_suspect(it) && !is_suspect(it))
+            {
+                let (tampered, _) = judge(history, last, &may_be_suspect);
+                let stands = tampered.fate != Fate::Undone;
+                exposure
+                    .changed
+                    .extend(stands.then_some(Tampered { fate: Fate::InDoubt, ..tampered }));
             }
         })?;
         exposure.enrolled = enrolled.into_iter().collect();

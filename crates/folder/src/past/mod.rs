@@ -3,6 +3,7 @@
 //! Going back never rewrites the past. It saves new versions with old contents, so it can itself be
 //! undone.
 
+mod doubts;
 mod exposure;
 mod history;
 mod horizon;

@@ -19,7 +19,8 @@ pub struct Restored {
     pub removed: Vec<DocPath>,
     /// The paths that could not be brought back.
     pub failed: Vec<Skipped>,
-    /// A lost device's changes that stay, because someone has changed those documents since.
+    /// A lost device's changes that stay, because someone has changed those documents since,
+    /// or because they may be honest.
     pub left_alone: Vec<Tampered>,
 }
 

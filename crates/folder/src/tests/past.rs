@@ -152,6 +152,23 @@ fn undo_keeps_what_a_colleague_did_to_a_file_that_the_thief_edited() {
 }
 
 #[test]
+fn undo_spares_what_a_colleague_may_have_seen_while_this_device_was_off() {
+    with_two(async |a, lost| {
+        let colleague = a.invite(Role::Writer, Selection::all()).await;
+        lost.write("honest", "1");
+        sync_all(&[lost, &colleague]).await;
+        let since = moment(a).await;
+        lost.write("planted", "2");
+        lost.sync().await;
+        let suspects = Suspects { device: lost.space().device(), since, trust_its_clock: false };
+        let done = a.undo(suspects.clone()).await.unwrap();
+        assert_eq!((a.names(), done.left_alone[0].fate), (vec!["honest".into()], Fate::InDoubt));
+        a.undo_in_doubt(suspects).await.unwrap();
+        assert!(a.names().is_empty());
+    });
+}
+
+#[test]
 fn a_restore_brings_back_held_deletions_only_where_it_is_asked_to() {
     with_two(async |a, _| {
         (0..30).for_each(|number| a.write(&format!("desk/{number}"), "text"));
