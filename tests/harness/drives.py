@@ -1,0 +1,52 @@
+"""Removable drives with the file systems that they are sold with. They need root and FUSE."""
+
+import contextlib
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import rig
+from disks import run
+
+PROGRAMS = {"exfat": (["mkfs.exfat"], "mount.exfat-fuse"), "ntfs": (["mkfs.ntfs", "-Q"], "ntfs-3g")}
+
+
+class Drive:
+    def __init__(self, device: str, driver: str, place: Path) -> None:
+        self.device, self.driver, self.place = device, driver, place
+
+    def mount(self, options: str = "umask=022") -> None:
+        run(self.driver, "-o", options, self.device, self.place)
+
+    def unmount(self) -> None:
+        rig.wait_until(lambda: subprocess.run(["umount", self.place], capture_output=True).returncode == 0, 20, "unmounting")
+
+
+@contextlib.contextmanager
+def mounted(kind: str, place: Path) -> Iterator[Drive]:
+    """An empty drive at `place`."""
+    rig.need_root()
+    (mkfs, *options), driver = PROGRAMS[kind]
+    mkfs, driver, image = rig.need(mkfs), rig.need(driver), place.with_suffix(".img")
+    place.mkdir(exist_ok=True)
+    run("truncate", "-s", "32M", image)
+    device = subprocess.run(["losetup", "--find", "--show", image], check=True, capture_output=True, text=True).stdout.strip()
+    try:
+        run(mkfs, *options, device)
+        drive = Drive(device, driver, place)
+        drive.mount()
+        yield drive
+    finally:
+        subprocess.run(["umount", "-l", place], capture_output=True)
+        subprocess.run(["losetup", "--detach", device], capture_output=True)
+
+
+def join_on(drive: Drive, sponsor: rig.Device, name: str) -> rig.Device:
+    """A device that has joined, with its folder on the drive."""
+    device = sponsor.rig.device(name)
+    device.folder = drive.place / "newsroom"
+    invite = sponsor.field("invite", "invite", sponsor.folder)
+    sponsor.start()
+    device.do("join", invite, device.folder)
+    sponsor.stop()
+    return device
