@@ -159,7 +159,7 @@ pub enum WaitReason {
     OverwriteBrake,
     #[error("it is in the vault, and waits for a lender to come online")]
     Lender,
-    #[error("it is removed once what replaces it has arrived")]
+    #[error("it changes once the files that it depends on have arrived")]
     Replacement,
 }
 

@@ -35,14 +35,15 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     let unmoved = removals.iter().filter(|edit| holds(&edit.path, &edit.old));
     let unmoved: HashSet<_> = unmoved.filter_map(|edit| Some(stamp_of(&edit.old)?.id())).collect();
     let (mut arrived, undone): (Vec<_>, Vec<_>) = arrivals.into_iter().partition(|edit| {
-        let has_left_staging = |new: Stamp| {
-            let is_retouch = stamp_of(&edit.old).is_some_and(|old| old.is_same_file(&new));
-            !is_retouch && staging.name_of(&new).is_none() && !unmoved.contains(&new.id())
-        };
-        let is_unreplaced = holds(&edit.path, &edit.old);
         match stamp_of(&edit.new) {
             Some(new) if staging.name_of(&new).is_some() => false,
-            Some(new) if witness.is_some() && has_left_staging(new) => !is_unreplaced,
+            // It was only to be retouched, so a user who took it away had the new version's bytes.
+            Some(new) if stamp_of(&edit.old).is_some_and(|old| old.is_same_file(&new)) => {
+                holds(&edit.path, &edit.new) || tree.look(&edit.path) == Local::Absent
+            }
+            Some(new) if witness.is_some() && !unmoved.contains(&new.id()) => {
+                !holds(&edit.path, &edit.old)
+            }
             _ => holds(&edit.path, &edit.new),
         }
     });

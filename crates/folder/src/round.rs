@@ -237,6 +237,7 @@ impl Round<'_> {
             });
         }
         let mut pushes = self.find_moves_and_deletions(saves, is_last)?;
+        self.shared.state.lock().keep_behind_objects(&mut pushes);
         pushes.extend(shuffled);
         self.shared.part_replaced(self.examiner.tree, &mut pushes);
         let mut pushes = knots::tie(pushes, Outgoing::ties);
@@ -251,7 +252,7 @@ impl Round<'_> {
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         let mut pulls = pull::pair_up(pulls);
-        self.postpone_removals(&mut pulls, is_last);
+        self.postpone_dependents(&mut pulls, is_last);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
         let needs_loan = |knot: &Vec<Incoming>| knot.iter().any(|one| one.needs_loan(self.shared));
         let (lent, common): (Vec<_>, _) = pull::tie(pulls).into_iter().partition(needs_loan);
@@ -277,24 +278,33 @@ impl Round<'_> {
         }
     }
 
-    /// Takes out the removals that depend on an arrival which they are not paired with.
-    fn postpone_removals(&mut self, pulls: &mut Vec<Incoming>, is_last: bool) {
+    /// Takes out the changes that depend on an arrival which they are not paired with.
+    fn postpone_dependents(&mut self, pulls: &mut Vec<Incoming>, is_last: bool) {
         let doc = |one: &Incoming| {
             let Case { facts, step, .. } = &*one.case;
-            let is_removal = *step == Step::Remove && facts.wish.is_none();
-            facts.record.as_ref().filter(|_| is_removal).map(|record| record.version.doc)
+            match step {
+                _ if facts.wish.is_some() || one.moved_from.is_some() => None,
+                Step::Remove => facts.record.as_ref().map(|record| record.version.doc),
+                Step::Fetch => facts.entry.as_ref().map(|entry| entry.version.doc),
+                _ => None,
+            }
         };
         if pulls.iter().all(|one| doc(one).is_none()) {
             return;
         }
         let arrivals = &mut self.shared.state.lock().arrivals;
         let holds_back = arrivals.holds_back(is_last);
-        let waits =
-            |one: &mut Incoming| doc(one).is_some_and(|doc| holds_back(&one.case.path, doc));
+        let waits = |one: &mut Incoming| {
+            doc(one).is_some_and(|doc| holds_back(&one.case.path, doc, &one.case.step))
+        };
         let waiting: Vec<_> = pulls.extract_if(.., waits).collect();
         drop(holds_back);
         for (one, doc) in waiting.iter().filter_map(|one| Some((one, doc(one)?))) {
-            arrivals.postpone(one.case.path.clone(), doc, !is_last);
+            arrivals.postpone(
+                one.case.path.clone(),
+                doc,
+                !is_last && one.case.step == Step::Remove,
+            );
             self.report.troubles.push((one.case.path.clone(), WaitReason::Replacement.into()));
         }
     }

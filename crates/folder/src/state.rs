@@ -69,6 +69,8 @@ pub struct State {
     /// The brakes as the index has them.
     pub stored_brakes: [Brake; 2],
     pub arrivals: Arrivals,
+    /// The saves that wait for their repository's objects.
+    pub behind_objects: BTreeSet<DocPath>,
     /// The folders in which each intent is changing names, and which it may leave empty for a moment.
     pub unsettled_folders: HashMap<u64, BTreeSet<DocPath>>,
     pub adoption: Adoption,
@@ -156,6 +158,7 @@ impl State {
             overwrites: Overwrites::default(),
             stored_brakes: Default::default(),
             arrivals: Arrivals::default(),
+            behind_objects: BTreeSet::new(),
             unsettled_folders: HashMap::new(),
             adoption: Adoption::default(),
             is_mended: false,
@@ -256,6 +259,9 @@ impl State {
             }
         }
         report.edits.iter().for_each(|edit| self.note(edit));
+        if !report.settled.is_empty() || !report.troubles.is_empty() {
+            report.again.extend(std::mem::take(&mut self.behind_objects));
+        }
 
         for path in report.settled.iter().chain(report.edits.iter().map(|edit| &edit.path)) {
             self.vanished.remove(path);

@@ -4,12 +4,14 @@
 //! A removal is quick and an arrival may take hours, or never end. A document depends on its own
 //! move, and a conflict copy on the change that it lost to. Beyond that only names tell: a
 //! repository packs its objects, and `take.wav` gives way to `take.flac` or `take.wav.gz`.
+//!
+//! Git's refs and index name its objects, so their old versions stay until those have arrived too.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cranny_format::{DocId, DocPath};
 
-use crate::{examine::ancestors, state::State};
+use crate::{examine::ancestors, plan::Step, push::Outgoing, state::State};
 
 /// How the names of the folders end in which a program keeps a repository.
 const REPOSITORY_ENDINGS: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
@@ -18,6 +20,8 @@ const REPOSITORY_ENDINGS: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
 #[derive(Default)]
 struct Successors<'a> {
     repositories: HashSet<&'a str>,
+    /// The repositories to which objects are on their way.
+    growing: HashSet<&'a str>,
     /// The new files' paths, less one or more extensions.
     stems: HashSet<&'a str>,
     /// The new files and the folders above them.
@@ -30,10 +34,15 @@ impl<'a> Successors<'a> {
         let mut all = Self::default();
         for (path, is_new) in paths {
             all.repositories.extend(repository(path));
+            all.growing.extend(repository(path).filter(|it| is_object(path, it)));
             all.stems.extend(stems(path).filter(|_| is_new));
             all.wholes.extend(wholes(path).filter(|_| is_new));
         }
         all
+    }
+
+    fn may_be_named_by(&self, path: &DocPath) -> bool {
+        repository(path).is_some_and(|it| self.growing.contains(it) && !is_object(path, it))
     }
 
     fn may_replace(&self, gone: &DocPath) -> bool {
@@ -63,12 +72,15 @@ impl Arrivals {
         self.has_news |= self.paths.remove(path).is_some();
     }
 
-    /// Gives a test of whether a document's removal from a path has to wait. Unless `is_last`, there
-    /// may be arrivals that nobody has looked at.
-    pub fn holds_back(&self, is_last: bool) -> impl Fn(&DocPath, DocId) -> bool {
+    /// Gives a test of whether a document's removal from a path, or its fetch, has to wait. Unless
+    /// `is_last`, there may be arrivals that nobody has looked at.
+    pub fn holds_back(&self, is_last: bool) -> impl Fn(&DocPath, DocId, &Step) -> bool {
         let docs: HashSet<_> = self.paths.values().map(|(doc, _)| *doc).collect();
         let successors = Successors::of(self.paths.iter().map(|(path, (_, new))| (path, *new)));
-        move |path, doc| {
+        move |path, doc, step| {
+            if *step == Step::Fetch {
+                return successors.may_be_named_by(path);
+            }
             let is_in_the_way = successors.wholes.contains(path.as_str())
                 || ancestors(path).any(|above| self.paths.contains_key(&above));
             !is_in_the_way
@@ -102,15 +114,7 @@ impl State {
         if deletions.is_empty() {
             return deletions;
         }
-        // One that waits for a deletion must not be waited for in turn.
-        let is_unsaved = |path: &DocPath| {
-            self.queued.contains_key(path)
-                && self.vanished.get(path).is_none()
-                && !self.vanished.is_awaited_by(path)
-        };
-        let going = self.queued.iter().map(|(path, was_synced)| (path, !was_synced));
-        let going = going.filter(|(path, _)| is_unsaved(path) && !self.waiting.contains_key(*path));
-        let successors = Successors::of(going);
+        let (successors, is_unsaved) = (self.successors(), |path: &DocPath| self.is_unsaved(path));
         let (waiting, free): (Vec<_>, _) = deletions.into_iter().partition(|path| {
             let Some(gone) = self.vanished.get(path) else { return false };
             let moved_to = gone.stamp.and_then(|stamp| self.shuffles.place_of(&stamp));
@@ -122,6 +126,38 @@ impl State {
         waiting.into_iter().for_each(|path| self.vanished.postpone(path));
         free
     }
+
+    /// Postpones those of these saves that may name objects which are not saved yet.
+    pub fn keep_behind_objects(&mut self, pushes: &mut Vec<Outgoing>) {
+        let is_plain = |one: &Outgoing| {
+            one.case.step == Step::Save && one.moved_from.is_none() && !one.is_newcomer
+        };
+        if pushes.iter().any(|one| repository(&one.case.path).is_some()) {
+            let successors = self.successors();
+            let waits =
+                |one: &mut Outgoing| is_plain(one) && successors.may_be_named_by(&one.case.path);
+            let waiting = Vec::from_iter(pushes.extract_if(.., waits).map(|one| one.case.path));
+            self.behind_objects.extend(waiting);
+        }
+    }
+
+    fn successors(&self) -> Successors<'_> {
+        let all = self.queued.iter().map(|(path, was_synced)| (path, !was_synced));
+        Successors::of(
+            all.filter(|(path, _)| self.is_unsaved(path) && !self.waiting.contains_key(*path)),
+        )
+    }
+
+    /// Whether a file is yet to be saved. One that waits for a deletion must not be waited for in turn.
+    fn is_unsaved(&self, path: &DocPath) -> bool {
+        self.queued.contains_key(path)
+            && self.vanished.get(path).is_none()
+            && !self.vanished.is_awaited_by(path)
+    }
+}
+
+fn is_object(path: &DocPath, repository: &str) -> bool {
+    path.as_str()[repository.len()..].contains("/objects/")
 }
 
 fn repository(path: &DocPath) -> Option<&str> {

@@ -68,6 +68,7 @@ impl Drive {
         }
         for (inode, path) in &durable.places {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
+            _ = fs::remove_dir_all(path);
             _ = fs::rename(aside(inode), path);
             let kept @ Content(bytes, modified, mode) = &durable.contents[inode];
             if content(path).as_ref() != Some(kept) {

@@ -1,7 +1,10 @@
 //! Changes of several files, of which one half is slow or fails.
 
 use super::*;
-use crate::limits::{ROUND_PATHS_MAX, SMALL_FILE_BYTES_MAX};
+use crate::{
+    Event,
+    limits::{ROUND_PATHS_MAX, SMALL_FILE_BYTES_MAX},
+};
 
 const LARGE: usize = SMALL_FILE_BYTES_MAX as usize + 1;
 
@@ -76,5 +79,26 @@ fn a_chain_of_moves_that_is_too_long_for_one_manifest_is_saved_in_parts() {
         assert!(a.sync().await.is_in_sync() && a.tree() == before);
         assert!((0..count).all(|at| a.doc(&name(at + 1)) == docs[at]));
         assert!(a.space().status().written > written + 1);
+    });
+}
+
+#[test]
+fn a_ref_never_names_an_object_that_has_not_arrived() {
+    with_two(async |a, b| {
+        let (head, object) = (".git/refs/heads/main", ".git/objects/12/34");
+        a.write(head, "old");
+        sync_all(&[a, b]).await;
+        a.write(object, noise(1, LARGE));
+        a.write(head, "new");
+        let mut events = [a.subscribe(), b.subscribe()];
+        sync_all(&[a, b]).await;
+        for events in &mut events {
+            let moved =
+                std::iter::from_fn(|| events.try_recv().ok()).filter_map(|event| match event {
+                    Event::Saved(item) | Event::Fetched(item) => Some(item.path.to_string()),
+                    _ => None,
+                });
+            assert_eq!(Vec::from_iter(moved), [object, head]);
+        }
     });
 }

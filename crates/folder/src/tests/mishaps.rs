@@ -198,8 +198,10 @@ impl Seat {
             }
             _ => {
                 self.desk.write(fresh, fresh);
+                fs::set_permissions(self.desk.at(fresh), PermissionsExt::from_mode(file.1))
+                    .unwrap();
                 self.desk.rename(fresh, &name);
-                expected.insert(name.clone(), self.files()[&name].clone());
+                expected.insert(name, (fresh.into(), file.1));
             }
         }
     }
