@@ -241,7 +241,9 @@ impl Space {
             self.enqueue(|_| Ok(draft), note).await?;
             result.versions_dropped += versions;
         }
-        self.delete_blobs(&survey.unneeded_blobs(), Some(store), result).await
+        let garbage = survey.unneeded_blobs();
+        self.delete_blobs(&garbage, Some(store), result).await?;
+        self.make_room_in_vaults(&garbage, store).await
     }
 
     /// Finds the garbage, given this device's own view.

@@ -39,6 +39,8 @@ pub(crate) enum Part {
     Entry,
     /// Vault, state, borrower, blob, id: a loan.
     Loan,
+    /// Vault, blob: the blob. A store did not take its piece.
+    Short,
 }
 
 impl Part {

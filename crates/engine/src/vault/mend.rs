@@ -17,7 +17,8 @@ use super::{
 use crate::{
     Batch, Check, Error, Result, Space, Traffic,
     reach::Cover,
-    state::{State, uploads},
+    state::{State, uploads, uploads::UploadRow},
+    tables,
     tasks::{concurrently, try_concurrently},
 };
 
@@ -33,6 +34,9 @@ impl Space {
                     let _ = self.spread_ledgers(&vault).await;
                 }
             }
+            if self.with(|state| state.is_recalled(vault.id)) {
+                let _ = self.complete_short_blobs(&vault).await;
+            }
             let depleted = self.held(vault.id, |held| held.depleted.clone());
             if !depleted.is_empty() && self.with(|state| state.is_recalled(vault.id)) {
                 self.reach.rare("a store was refilled with vaulted blobs");
@@ -45,6 +49,22 @@ impl Space {
         }
         if self.now() >= passes.inspect_at {
             passes.inspect_at = self.now() + INSPECTION_PAUSE;
+        }
+        Ok(())
+    }
+
+    /// Puts the pieces that stores did not take, up to the first that is refused again.
+    async fn complete_short_blobs(&self, vault: &Kept) -> Result<()> {
+        for blob in tables::values::<BlobId>(&self.db, Part::Short.key(vault.id)) {
+            let blob = blob?;
+            let row = self.upload_row(blob.upload)?;
+            if row.is_kept(blob.index) {
+                let (check, _) = self.check_vaulted(vault, (row, blob), true).await?;
+                if check.unchecked > 0 || check.repaired < check.bad_copies {
+                    break;
+                }
+            }
+            self.db.write(Batch::from([(Part::Short.key((vault.id, blob)).0, None)]), false)?;
         }
         Ok(())
     }
@@ -180,6 +200,24 @@ impl Space {
     pub(crate) async fn free_vaulted(&self) -> Result<()> {
         for vault in self.with(State::live_kept_vaults) {
             self.delete_freed(&vault).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes from one store the places of blobs that compaction has no room to free.
+    pub(crate) async fn make_room_in_vaults(
+        &self,
+        garbage: &[(&UploadRow, BlobId)],
+        store: StoreId,
+    ) -> Result<()> {
+        for vault in &self.with(State::live_kept_vaults) {
+            let sites = garbage.iter().flat_map(|(row, blob)| {
+                let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
+                shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
+            });
+            let names = Vec::from_iter(sites.filter(|it| it.0 == store).map(|it| it.1));
+            let deletions = names.into_iter().map(|it| self.reach.delete(store, it, Traffic::Move));
+            try_concurrently(BLOBS_AT_ONCE, deletions).await?;
         }
         Ok(())
     }

@@ -6,15 +6,16 @@ use bytes::Bytes;
 use cranny_format::{
     Name, StoreId, VaultId,
     document::{BlobId, UploadId},
+    encode,
     epoch::EpochId,
     layout::Layout,
     manifest::Fact,
     vault::{Places, Recall, Statement},
 };
 
-use super::custody::Kept;
+use super::custody::{Kept, Part};
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Batch, Error, Result, Safeguard, Space, Traffic,
     blobs::Recipes,
     content::offload,
     logs::{Draft, EpochLease},
@@ -193,7 +194,8 @@ impl Space {
         self.publish_with(draft, |_, _| Ok(())).await
     }
 
-    /// Puts every piece of a blob at its place in `epoch`, which has been announced.
+    /// Puts a blob at its place in `epoch`, which has been announced. As for a save, a quorum is enough.
+    /// The rest is remembered, since the deletion that follows may be what makes room for it.
     pub(super) async fn shelve_blob(
         &self,
         vault: &Kept,
@@ -204,15 +206,20 @@ impl Space {
         self.desk.lender.note_found(blob);
         let layout = self.vault_layout(vault, epoch, blob);
         let mut ranks = self.ranks_to_try(&layout);
-        let mut lacking = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);
+        let wanted = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);
+        let (mut lacking, spare) = (wanted, wanted.saturating_sub(layout.scheme.quorum));
         let mut failure = Error::Waiting("too many stores are destroyed");
         while lacking > 0 {
-            if ranks.len() < lacking {
+            if ranks.len() + spare < lacking {
                 return Err(failure);
+            } else if ranks.is_empty() {
+                let note = (Part::Short.key((vault.id, blob)).0, Some(encode(&blob)));
+                self.db.write(Batch::from([note]), false)?;
+                break;
             }
             let lease = self.hold_epoch().await?;
             self.with(|state| state.check_shelvable(vault, epoch))?;
-            let next = Vec::from_iter(ranks.drain(..lacking));
+            let next = Vec::from_iter(ranks.drain(..lacking.min(ranks.len())));
             for put in self.put_pieces(&lease, &layout, plain.clone(), next).await? {
                 put.map_or_else(|error| failure = error, |()| lacking -= 1);
             }

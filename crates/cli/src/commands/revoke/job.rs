@@ -24,6 +24,9 @@ pub const RETRY_EVERY: Duration = Duration::from_millis(500);
 const OUT_OF_IT: &str = "this device is revoked there, and can do nothing about it until it joins \
                          again (`cranny forget` drops the space)";
 
+/// A space, and the targets' entries in it.
+pub type Lost = (Session, Vec<DeviceInfo>);
+
 /// One space's part of the work.
 pub struct Job<'a> {
     slot: &'a Slot,
@@ -43,8 +46,7 @@ struct Known {
 }
 
 impl Known {
-    /// The space and the targets' entries in it, once it is open.
-    fn lost(&self) -> Option<(Session, Vec<DeviceInfo>)> {
+    fn lost(&self) -> Option<Lost> {
         let session = self.session.clone()?;
         let mut lost = session.everyone();
         lost.retain(|device| self.targets.contains(&device.id));
@@ -84,6 +86,11 @@ impl<'a> Job<'a> {
     pub fn trouble(&self) -> Option<Failure> {
         let known = self.known.lock();
         known.trouble.clone().or_else(|| known.left_out.clone())
+    }
+
+    /// The space and the targets' entries in it, once it is open.
+    pub fn lost(&self) -> Option<Lost> {
+        self.known.lock().lost()
     }
 
     /// Who goes from the space, given this `since` as well as what it has been told.

@@ -77,10 +77,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Until::Done | Until::Moved => Stage::Done,
     };
     let plan = settle(&args, cx).await?;
-    let mut outcome = watch::until(goal, &plan, cx).await;
-    if outcome.is_ok() && matches!(args.until, Until::Moved) {
-        outcome = moved::wait(&plan, cx).await;
-    }
+    let outcome = match (watch::until(goal, &plan, cx).await, args.until) {
+        (Ok(lost), Until::Moved) => moved::wait(&lost, &plan.who(), cx).await,
+        (outcome, _) => outcome.map(drop),
+    };
     for session in plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
         session.folder.note_finished_revocations()?;
         session.forget_finished_requests()?;

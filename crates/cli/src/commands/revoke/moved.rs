@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use cranny_device::Session;
-use cranny_engine::{Revocation, Stage};
+use cranny_engine::{Stage, Warning};
 use futures::future::try_join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{job::RETRY_EVERY, plan::Plan, watch::STALL_PATIENCE};
+use super::{
+    job::{Lost, RETRY_EVERY},
+    watch::STALL_PATIENCE,
+};
 use crate::{context::Context, failure::Failure, words};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -17,46 +19,67 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const HINT: &str = "It is done, and can fetch only what it had already. The rest needs `cranny run` \
                     on a lender. To follow that, run this again.";
 
-pub async fn wait(plan: &Plan, cx: &Context) -> Result<()> {
-    let sessions = plan.slots.iter().filter_map(|slot| cx.device().open_session(slot.id));
-    let waits = try_join_all(sessions.map(|session| wait_in(session, cx)));
-    cx.within(waits).await.unwrap_or_else(|| Err(unmoved()))?;
-    let text = format!("moved: {} can no longer fetch again, or delete, what it had.", plan.who());
+/// Why `moved` does not hold in a space.
+struct Unmoved {
+    failure: Failure,
+    /// Whether this device is doing the work, and nothing is in its way.
+    is_advancing: bool,
+}
+
+pub async fn wait(spaces: &[Lost], who: &str, cx: &Context) -> Result<()> {
+    let look = || spaces.iter().find_map(unmoved);
+    let watch = async {
+        let mut advanced_at = Instant::now();
+        while let Some(Unmoved { failure, is_advancing }) = look() {
+            if is_advancing {
+                advanced_at = Instant::now();
+            } else if cx.timeout().is_none() && advanced_at.elapsed() > STALL_PATIENCE {
+                return;
+            }
+            cx.progress(format!("Waiting: {}", words::safe(&failure)));
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let work = try_join_all(spaces.iter().map(async |(session, _)| {
+        loop {
+            match session.space.run().await {
+                error if error.is_transient() => sleep(RETRY_EVERY).await,
+                error => return Err::<(), _>(Failure::from(&error)),
+            }
+        }
+    }));
+    tokio::select! {
+        biased;
+        _ = cx.within(watch) => {}
+        Err(failure) = work => return Err(failure.into()),
+    }
+    if let Some(Unmoved { failure, .. }) = look() {
+        return Err(failure.into());
+    }
+    let text = format!("moved: {who} can no longer fetch again, or delete, what it had.");
     cx.say_once("moved", json!({"state": "moved"}), text);
     Ok(())
 }
 
-async fn wait_in(session: Session, cx: &Context) -> Result<(), Failure> {
-    let (space, began) = (&session.space, Instant::now());
-    let is_unmoved = |it: Revocation| it.stage == Stage::Done && !it.is_moved;
-    let revoked = Vec::from_iter(space.devices().into_iter().filter(|device| device.revoked));
-    let watch = async {
-        while revoked.iter().filter_map(|device| space.revocation(device.id)).any(is_unmoved) {
-            // Another device's work cannot be told from its absence.
-            let lends = space.status().vault.after.is_some();
-            if !lends && cx.timeout().is_none() && began.elapsed() > STALL_PATIENCE {
-                return Err(unmoved());
-            }
-            cx.progress(format!("Waiting for a lender of {}", words::path(session.root())));
-            sleep(LOOK_EVERY).await;
-        }
-        Ok(())
-    };
-    let work = async {
-        loop {
-            match space.run().await {
-                error if error.is_transient() => sleep(RETRY_EVERY).await,
-                error => return Failure::from(&error),
-            }
-        }
-    };
-    tokio::select! {
-        biased;
-        outcome = watch => outcome,
-        failure = work => Err(failure),
+fn unmoved((session, lost): &Lost) -> Option<Unmoved> {
+    let revocations = lost.iter().map(|device| session.space.revocation(device.id));
+    let left = revocations.filter(|it| it.as_ref().is_none_or(|it| !it.is_moved));
+    let slowest = left.min_by_key(|it| it.as_ref().map(|it| it.stage))?;
+    if slowest.as_ref().is_none_or(|it| it.stage < Stage::Done) {
+        let awaited = slowest.and_then(|it| it.waiting_for);
+        let awaited = awaited.map_or("the stores to answer".to_owned(), words::safe);
+        let failure = Failure::unfinished(format!("`done` holds no more, and waits for {awaited}"));
+        return Some(Unmoved { failure: failure.hint("Run this again."), is_advancing: false });
     }
-}
-
-fn unmoved() -> Failure {
-    Failure::unfinished("a lender has yet to move what the device had fetched").hint(HINT)
+    let status = session.space.status();
+    let trouble = status.warnings.iter().find_map(|warning| match warning {
+        Warning::Trouble(error) => Some(format!(": {}", words::safe(error))),
+        _ => None,
+    });
+    // Another device's work cannot be told from its absence.
+    let is_advancing = status.vault.after.is_some() && trouble.is_none();
+    let (folder, trouble) = (words::path(session.root()), trouble.unwrap_or_default());
+    let cause =
+        format!("a lender of {folder} has yet to move what the device had fetched{trouble}");
+    Some(Unmoved { failure: Failure::unfinished(cause).hint(HINT), is_advancing })
 }

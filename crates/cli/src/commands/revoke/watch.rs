@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     as_since,
-    job::{Job, RETRY_EVERY, Standing},
+    job::{Job, Lost, RETRY_EVERY, Standing},
     plan::{Leaver, NOTHING_REVOKED, Plan, confirm_list},
 };
 use crate::{
@@ -37,7 +37,8 @@ pub const STALL_PATIENCE: Duration = Duration::from_secs(600);
 /// A failure that passes sooner than this is not worth a line.
 const HICCUP: Duration = Duration::from_secs(3);
 
-pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
+/// Returns those whose revocation has reached the goal.
+pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<Vec<Lost>> {
     let jobs: Vec<_> = plan.slots.iter().map(Job::new).collect();
     let work = async {
         // A paired device must lose its offers of later spaces too. `sync` and `run` try again.
@@ -56,7 +57,7 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<()> {
         reached = cx.within(narrate(goal, &jobs, plan, &who, cx)) => reached.unwrap_or(Ok(false))?,
     };
     if reached {
-        return Ok(());
+        return Ok(jobs.iter().filter_map(Job::lost).collect());
     }
     name_leavers(&jobs, plan, cx);
     Err(shortfall(goal, &jobs, &who).into())
