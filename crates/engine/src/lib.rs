@@ -59,5 +59,6 @@ pub use links::open_link;
 pub use permit::Lease;
 pub use reach::Urgency;
 pub use space::Space;
+pub use state::tree::without_conflict_mark;
 pub use vault::{Lent, VaultStatus, vault_keys};
 pub use warning::{Obstacle, Warning};

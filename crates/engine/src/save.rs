@@ -41,15 +41,19 @@ impl Space {
         changes: Vec<Change>,
         remember: impl FnOnce(&[Outcome]) -> Batch + Send,
     ) -> Result<Vec<Outcome>> {
-        self.save_tied(changes, &[], remember).await
+        self.save_tied(changes, &[], || Ok(()), remember).await
     }
 
     /// [`Self::save`] with `knots`: the positions of changes that are saved together or not at all.
     /// If one fails, the outcome of the others is [`Error::Waiting`].
+    ///
+    /// `confirm` runs just before the manifest is signed, and its error ends the save. It must not
+    /// call back into the space.
     pub async fn save_tied(
         &self,
         mut changes: Vec<Change>,
         knots: &[Vec<usize>],
+        confirm: impl FnOnce() -> Result<()> + Send,
         remember: impl FnOnce(&[Outcome]) -> Batch + Send,
     ) -> Result<Vec<Outcome>> {
         if self.with(|state| state.role(self.me)) < Role::Writer && self.is_caught_up() {
@@ -121,6 +125,7 @@ impl Space {
             Ok(())
         };
         let draft = |state: &State| {
+            confirm()?;
             transfer.clearance.check(state, self.now()).map(|()| Draft::from(facts))
         };
         self.publish_with(draft, commit).await?;

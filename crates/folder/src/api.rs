@@ -221,6 +221,10 @@ pub enum SkipReason {
         "these settings could make Git or Mercurial run a program; if you trust them, fetch them with `cranny get`"
     )]
     WouldRun,
+    #[error(
+        "a rule in .crannyignore nearly names it; mend the rule to leave it out, or add one with `!` to sync it"
+    )]
+    NearlyIgnored,
 }
 
 impl SkipReason {

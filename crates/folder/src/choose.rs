@@ -36,9 +36,6 @@ impl Folder {
     pub async fn sync_within(&self, scope: Option<&DocPath>) -> Result<()> {
         self.0.space.refresh().await?;
         let _driver = self.0.driver();
-        // Only a full survey takes up new ignore rules.
-        let ignores = self.0.state.lock().ignores.clone();
-        let scope = scope.filter(|_| ignores.are_current(&self.0.root));
         self.0.state.lock().surveys.insert(scope.cloned());
         self.settle().await
     }

@@ -47,6 +47,8 @@ pub struct Case {
     pub database: Option<DocPath>,
     /// Paths that the same change may concern, each with whether the user wants it.
     pub related: Vec<(DocPath, bool)>,
+    /// The rules under which the step was picked.
+    pub rules: Arc<Ignores>,
 }
 
 impl Case {
@@ -84,25 +86,13 @@ impl Examiner<'_> {
             entry => entry,
         };
         let local = self.tree.look(path);
-        let is_folder = match local {
-            Local::Absent => record.as_ref().map_or_else(
-                || entry.as_ref().is_some_and(|entry| entry.file.is_none()),
-                |record| record.file.is_none(),
-            ),
-            _ => matches!(local, Local::Folder { .. }),
-        };
         let (wish, held_copies) = {
             let state = self.shared.state.lock();
             (state.wishes.get(path).copied(), state.holdings.copies_of(path))
         };
-        // The sides of a conflict are shown wherever its file is.
-        let is_ruled_out = self.ignores.covers(path.as_str(), is_folder);
-        let origin = entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
-        let origin = origin.or(record.as_ref().and_then(|record| record.conflict_of.as_ref()));
         let mut facts = Facts {
             followed: record.is_some() || !held_copies.is_empty() || self.follows(path, &entry)?,
-            ignored: is_ruled_out
-                && origin.is_none_or(|it| self.ignores.covers(it.as_str(), false)),
+            ignored: false,
             writable: self.writable,
             hash: None,
             outdated: false,
@@ -111,6 +101,16 @@ impl Examiner<'_> {
             local,
             entry,
             wish,
+        };
+        let is_ruled_out = self.ignores.covers(path.as_str(), facts.is_folder());
+        // The sides of a conflict are shown wherever its file is, and nowhere else.
+        let origin = facts.entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
+        let origin = origin.or(facts.record.as_ref().and_then(|it| it.conflict_of.as_ref()));
+        let is_origin_out = origin.map(|origin| self.ignores.covers(origin.as_str(), false));
+        facts.ignored = match is_origin_out {
+            Some(true) => is_ruled_out || facts.local == Local::Absent,
+            Some(false) => false,
+            None => is_ruled_out,
         };
         let database = self.database(path, &facts)?;
         if let Some(reason) = database.as_ref().and_then(|database| database.holds_back()) {
@@ -146,6 +146,14 @@ impl Examiner<'_> {
             facts.entry = None;
         }
         let mut step = match plan(&facts) {
+            Step::Rest
+                if facts.ignored
+                    && (facts.local != Local::Absent
+                        || facts.followed && facts.entry.is_some())
+                    && let Some(doubt) = self.ignores.doubt(path.as_str(), facts.is_folder()) =>
+            {
+                Step::Skip(doubt)
+            }
             Step::Save if is_ruled_out => Step::Rest,
             Step::Fetch if self.shared.is_copy_of_departed(self.tree, &facts)? => Step::Rest,
             // A rename beats a deletion, and another rename leaves both names.
@@ -180,7 +188,8 @@ impl Examiner<'_> {
         let parts = database.iter().flat_map(|one| one.log.iter().chain([&one.main]));
         related.extend(parts.filter(|part| *part != path).map(|part| (part.clone(), false)));
         let (path, database) = (path.clone(), database.map(|database| database.main));
-        let case = Case { path, facts, step, trusted, has_rivals, database, related };
+        let rules = self.ignores.clone();
+        let case = Case { path, facts, step, trusted, has_rivals, database, related, rules };
         Ok(Finding::Case(Box::new(case)))
     }
 

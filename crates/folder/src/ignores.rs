@@ -1,11 +1,10 @@
 //! Paths that never sync, in gitignore syntax.
 
-use std::{collections::BTreeSet, fs, io, ops::RangeInclusive, path::Path, sync::LazyLock};
+use std::{fs, io, ops::RangeInclusive, path::Path, sync::LazyLock};
 
-use ignore::gitignore::{Gitignore, GitignoreBuilder};
-use unicode_normalization::UnicodeNormalization;
+use cranny_engine::without_conflict_mark;
 
-use crate::{Error, Result};
+use crate::{Error, Result, SkipReason, rules::Rules};
 
 /// The file at the top of a folder that holds this device's own rules.
 pub const IGNORE_FILE: &str = ".crannyignore";
@@ -59,15 +58,24 @@ const REREADS_MAX: usize = 4;
 const NOT_UTF8: &str = "it is not UTF-8 text; save it again in that encoding";
 
 /// For files, and for folders.
-static DEFAULTS: LazyLock<[Gitignore; 2]> = LazyLock::new(|| {
-    [DEFAULT_FILE_RULES, DEFAULT_FOLDER_RULES].map(|rules| compile(rules).expect("they are valid"))
+static DEFAULTS: LazyLock<[Rules; 2]> = LazyLock::new(|| {
+    [DEFAULT_FILE_RULES, DEFAULT_FOLDER_RULES].map(|rules| Rules::parse(rules, &[]))
 });
+
+/// What becomes of a path, from the mildest on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Synced,
+    /// A rule nearly names it, so it is kept back and listed.
+    Doubted,
+    Ignored,
+}
 
 /// The user's rules, which outrank the defaults.
 #[derive(Default)]
 pub struct Ignores {
     text: String,
-    own: Option<Gitignore>,
+    own: Rules,
 }
 
 impl Ignores {
@@ -86,7 +94,7 @@ impl Ignores {
             }
             _ => return Err(Error::io(&path, NOT_UTF8)),
         };
-        Self::parse(text).map_err(|error| Error::io(&path, error))
+        Ok(Self::parse(text, root))
     }
 
     /// Reads the rules again. Changed ones count only if they are still the same after a `wait`: an
@@ -117,14 +125,29 @@ impl Ignores {
         cranny_format::Hash::of(self.text.as_bytes())
     }
 
-    fn parse(text: String) -> Result<Self, ignore::Error> {
-        Ok(Self { own: Some(compile(&text)?), text })
+    fn parse(text: String, root: &Path) -> Self {
+        let from_home = |home| Some(Path::new("~").join(root.strip_prefix(home).ok()?));
+        let tops =
+            [Some(root.into()), root.canonicalize().ok(), std::env::home_dir().and_then(from_home)];
+        let tops =
+            Vec::from_iter(tops.iter().flatten().map(|it| it.to_string_lossy().into_owned()));
+        Self { own: Rules::parse(&text, &tops), text }
     }
 
-    /// Whether a rule names this very path.
+    /// Whether a rule keeps this very path back.
     pub fn names(&self, path: &str, is_folder: bool) -> bool {
-        let by_default = || DEFAULTS[usize::from(is_folder)].matched(path, is_folder).is_ignore();
-        self.own_word(path, is_folder).unwrap_or_else(by_default)
+        self.verdict(path, is_folder) != Verdict::Synced
+    }
+
+    /// Whether a rule keeps back this path or a folder above it.
+    pub fn covers(&self, path: &str, is_folder: bool) -> bool {
+        self.verdicts(path, is_folder).any(|verdict| verdict != Verdict::Synced)
+    }
+
+    /// Why a path is to be listed, if it is kept back only by a rule that nearly names it.
+    pub fn doubt(&self, path: &str, is_folder: bool) -> Option<SkipReason> {
+        let verdict = self.verdicts(path, is_folder).max();
+        (verdict == Some(Verdict::Doubted)).then_some(SkipReason::NearlyIgnored)
     }
 
     /// Whether a file that a rule names may be a document all the same: a person could have chosen
@@ -147,41 +170,36 @@ impl Ignores {
             let original = name.strip_prefix('#').and_then(|rest| rest.strip_suffix('#'));
             original.is_some_and(|original| !has_sibling(original))
         };
-        is_odd && size > 0 && self.own_word(path, false).is_none()
+        is_odd && size > 0 && self.own.word(path, false).leaves_out.is_none()
     }
 
-    /// Whether the user's own rules leave a path out, if they speak of it.
-    fn own_word(&self, path: &str, is_folder: bool) -> Option<bool> {
-        let found = self.own.as_ref()?.matched(path, is_folder);
-        (!found.is_none()).then(|| found.is_ignore())
+    /// The verdicts on a path and on the folders above it.
+    fn verdicts(&self, path: &str, is_folder: bool) -> impl Iterator<Item = Verdict> {
+        let above = path.match_indices('/').map(move |(end, _)| self.verdict(&path[..end], true));
+        above.chain([self.verdict(path, is_folder)])
     }
 
-    /// Whether a rule names this path or a folder above it.
-    pub fn covers(&self, path: &str, is_folder: bool) -> bool {
-        self.names(path, is_folder)
-            || path.match_indices('/').any(|(end, _)| self.names(&path[..end], true))
-    }
-}
-
-fn compile(rules: &str) -> Result<Gitignore, ignore::Error> {
-    let mut builder = GitignoreBuilder::new(".");
-    for line in rules.trim_start_matches('\u{feff}').split(['\n', '\r']) {
-        // Git never matches `./private`, and here that slip would upload the folder.
-        let line = match line.strip_prefix("./") {
-            Some(rest) => format!("/{rest}"),
-            None => line.to_owned(),
+    /// A conflict copy is kept back with its original.
+    fn verdict(&self, path: &str, is_folder: bool) -> Verdict {
+        let word = self.own.word(path, is_folder);
+        let by_default = || DEFAULTS[usize::from(is_folder)].word(path, is_folder).leaves_out;
+        let own = match word.leaves_out.or_else(by_default) {
+            Some(true) => Verdict::Ignored,
+            _ if word.is_near => Verdict::Doubted,
+            _ => Verdict::Synced,
         };
-        // An editor and a disk may write one accent in different ways.
-        for spelling in BTreeSet::from([line.nfc().collect(), line.nfd().collect(), line]) {
-            builder.add_line(None, &spelling)?;
-        }
+        let original = without_conflict_mark(path).filter(|_| !is_folder);
+        original.map_or(own, |original| own.max(self.verdict(&original, false)))
     }
-    builder.build()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn parse(text: &str) -> Ignores {
+        Ignores::parse(text.into(), Path::new("/desk"))
+    }
 
     #[test]
     fn defaults_cover_litter_and_spare_git() {
@@ -196,7 +214,7 @@ mod tests {
 
     #[test]
     fn rules_match_as_they_were_meant() {
-        let ignores = Ignores::parse("./private\nt\u{e9}moins/\ncafe\u{301}".into()).unwrap();
+        let ignores = parse("./private\nt\u{e9}moins/\ncafe\u{301}");
         for path in ["private/a", "te\u{301}moins/a", "t\u{e9}moins/a", "caf\u{e9}"] {
             assert!(ignores.covers(path, false), "{path}");
         }
@@ -215,7 +233,7 @@ mod tests {
     #[test]
     fn rules_hold_while_an_editor_saves_them() {
         let root = tempfile::tempdir().unwrap();
-        let (root, before) = (root.path(), Ignores::parse("sources/".into()).unwrap());
+        let (root, before) = (root.path(), parse("sources/"));
         let save = || fs::write(root.join(IGNORE_FILE), "sources/\nbuild/").unwrap();
         assert!(before.reload(root, save).unwrap().covers("sources/a", false));
         fs::write(root.join(IGNORE_FILE), "").unwrap();
@@ -233,7 +251,7 @@ mod tests {
 
     #[test]
     fn own_rules_outrank_the_defaults() {
-        let ignores = Ignores::parse("\u{feff}build/\r!*~\r\n".into()).unwrap();
+        let ignores = parse("\u{feff}build/\r!*~\r\n");
         assert!(ignores.covers("a/build/out.o", false));
         assert!(!ignores.covers("a/build", false));
         assert!(!ignores.covers("a.txt~", false));

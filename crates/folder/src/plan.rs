@@ -86,6 +86,15 @@ impl Facts {
         if let Local::File(stamp) = self.local { Some(stamp) } else { None }
     }
 
+    /// Whether the path is a folder's, or was, or is to be.
+    pub fn is_folder(&self) -> bool {
+        match (&self.local, &self.record) {
+            (Local::Absent, Some(record)) => record.file.is_none(),
+            (Local::Absent, None) => self.entry.as_ref().is_some_and(|it| it.file.is_none()),
+            (local, _) => matches!(local, Local::Folder { .. }),
+        }
+    }
+
     /// The recorded file, if there is one.
     pub fn copy(&self) -> Option<&LocalCopy> {
         self.record.as_ref()?.file.as_ref()

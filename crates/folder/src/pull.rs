@@ -18,6 +18,7 @@ use crate::{
     knots,
     limits::SINGLE_FLUSHES_MAX,
     loans::Loan,
+    overruling::Planned,
     placing,
     plan::Step,
     vetting::{self, SETTINGS_BYTES_MAX},
@@ -222,6 +223,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
     let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !tree.can_flush_disk();
     let wanted = |change: &Incoming| Some(change.case.facts.entry.as_ref()?.version);
     let wanted: Vec<_> = all.iter().map(|one| (one.case.path.clone(), wanted(one))).collect();
+    let cases =
+        all.iter().flat_map(|one| one.moved_from.as_deref().into_iter().chain([&*one.case]));
+    let (planned, paths) = (Planned::of(cases), all.iter().flat_map(Incoming::paths).collect());
     let (mut downloads, mut fetches, mut items) = (Vec::new(), Vec::new(), Vec::new());
     for change in all {
         let Some((version, Some(file))) = change.download().map(|e| (e.version, e.file)) else {
@@ -249,6 +253,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
             let changes =
                 items.iter().map(|(one, _)| one).chain(downloads.iter().map(|(one, _)| one));
             changes.for_each(|change| state.loans.end(&change.loan));
+        }
+        if planned.is_overruled(&shared) {
+            return Ok(Report { again: paths, ..report });
         }
         let mut stuck = Stuck::default();
         for ((mut change, staged), result) in downloads.into_iter().zip(results) {

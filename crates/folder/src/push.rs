@@ -1,9 +1,10 @@
 //! Saving local changes.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use cranny_engine::{Batch, Change, Outcome, Target, Written};
 use cranny_format::DocPath;
+use futures::future::{Either, select};
 
 use crate::{
     Event, Item, Result, SkipReason,
@@ -13,6 +14,7 @@ use crate::{
     index::{Edit, Index, LocalCopy, Record},
     job::Report,
     knots,
+    overruling::{OVERRULED, Planned},
     plan::Step,
     workers::offload,
 };
@@ -116,8 +118,8 @@ impl Outgoing {
 /// Saves changes in one manifest, and records them in the same write.
 pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
     let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
-    let (folder, disk) = (shared.clone(), tree.clone());
-    offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&paths))).await?;
+    let (folder, disk, secured) = (shared.clone(), tree.clone(), paths.clone());
+    offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&secured))).await?;
 
     let source = |change: &Outgoing| {
         let stamp = change.case.facts.stamp().filter(|_| !change.deletes())?;
@@ -143,7 +145,13 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
         batch
     };
     let knots = knots::tie(Vec::from_iter(0..all.len()), |at| all[*at].ties());
-    let saved = shared.space.save_tied(changes, &knots, remember).await;
+    let planned = Planned::of(all.iter().flat_map(Outgoing::cases));
+    let confirm = || if planned.is_overruled(shared) { Err(OVERRULED) } else { Ok(()) };
+    let saving = shared.space.save_tied(changes, &knots, confirm, remember);
+    let saved = match select(pin!(saving), pin!(planned.overruled(shared))).await {
+        Either::Left((saved, _)) => saved,
+        Either::Right(_) => Err(OVERRULED),
+    };
 
     let mut report = Report::default();
     let (outcomes, failure) = match (remembered, saved) {
@@ -151,6 +159,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             report.edits = edits;
             (outcomes, saved.err())
         }
+        (_, Err(error)) if error == OVERRULED => return Ok(Report { again: paths, ..report }),
         (_, saved) => (saved?, None),
     };
     let (mut items, mut moved) = (Vec::new(), Vec::new());

@@ -55,7 +55,9 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     if !loaded {
         tree.discard_leftovers().map_err(|trouble| shared.disk_error(trouble))?;
     }
-    if resumed || !loaded || scopes.contains(&None) {
+    // The watcher says nothing of rules that are behind a link.
+    let ignores = shared.state.lock().ignores.clone();
+    if resumed || !loaded || scopes.contains(&None) || !ignores.are_current(&shared.root) {
         survey_all(shared, &tree, acting)?;
         if !shared.state.lock().is_mended && shared.space.is_caught_up() {
             if backup::mend(shared, &tree)? {

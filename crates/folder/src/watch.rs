@@ -88,8 +88,7 @@ impl Watching {
     /// Looks for what the watcher has missed.
     pub fn survey(&mut self, shared: &Shared) {
         let now = shared.runtime.now();
-        let ignores = shared.state.lock().ignores.clone();
-        if self.health.1 || self.full_survey_at <= now || !ignores.are_current(&shared.root) {
+        if self.health.1 || self.full_survey_at <= now {
             self.full_survey_at = now + SURVEY_INTERVAL;
             shared.rescan();
         } else {

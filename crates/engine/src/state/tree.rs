@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use cranny_format::{
-    DocPath,
+    DocPath, VersionId,
     limits::{PATH_BYTES_MAX, PATH_PART_BYTES_MAX},
 };
 
@@ -110,6 +110,16 @@ pub(crate) fn conflict_path(db: &dyn Db, path: &DocPath, version: VersionRef) ->
     let short = marked(path, &format!("{:.8}", version.id));
     let taken = tables::any(db, &Table::Path.key(&short))? || tables::any(db, &below(&short))?;
     Ok(if taken { marked(path, &version.id.to_string()) } else { short })
+}
+
+/// The path of which this is a conflict copy's name, if it is one. A stem that was cut stays so.
+pub fn without_conflict_mark(path: &str) -> Option<String> {
+    let (stem, rest) = path.rsplit_once(CONFLICT_MARK)?;
+    let extension = rest.trim_start_matches(|it: char| it.is_ascii_hexdigit());
+    let is_marked = [8, 2 * size_of::<VersionId>()].contains(&(rest.len() - extension.len()));
+    let is_extension =
+        extension.is_empty() || extension.starts_with('.') && !extension.contains('/');
+    (is_marked && is_extension).then(|| format!("{stem}{extension}"))
 }
 
 fn marked(path: &DocPath, mark: &str) -> DocPath {

@@ -30,7 +30,10 @@ struct Listing {
 impl Listing {
     fn note_ignored(&mut self, path: &str, node: Node, beside: &Directory, ignores: &Ignores) {
         let has_sibling = |name: &str| !name.is_empty() && beside.stat(name).is_ok();
-        if node.kind == Kind::File && ignores.may_hide_document(path, node.size, has_sibling) {
+        if let Some(doubt) = ignores.doubt(path, node.kind == Kind::Directory) {
+            self.leave_out(path, doubt);
+        } else if node.kind == Kind::File && ignores.may_hide_document(path, node.size, has_sibling)
+        {
             self.leave_out(path, SkipReason::LooksTemporary);
         }
     }
@@ -94,7 +97,10 @@ impl Tree {
             (true, Some((node, parent))) => {
                 listing.note_ignored(path.as_str(), node, &parent, ignores)
             }
-            (true, None) => {}
+            (true, None) => {
+                let doubt = ignores.doubt(path.as_str(), is_folder);
+                doubt.into_iter().for_each(|doubt| listing.leave_out(path.as_str(), doubt));
+            }
             _ if is_folder => listing.folders.push(path.clone()),
             (false, file) => {
                 listing.oddities.has_hard_links = file.is_some_and(|(node, _)| node.is_linked);

@@ -1,0 +1,55 @@
+//! Ignore rules that arrive while a job is under way. They count until its manifest is signed, or its
+//! files are placed.
+
+use std::{pin::pin, sync::Arc};
+
+use cranny_format::DocPath;
+
+use crate::{examine::Case, folder::Shared, ignores::Ignores};
+
+/// Why such a job ends. Its paths are then examined under the new rules.
+pub const OVERRULED: cranny_engine::Error =
+    cranny_engine::Error::Waiting("the ignore rules have changed");
+
+/// A job's paths, and the rules under which it was planned.
+pub struct Planned {
+    rules: Arc<Ignores>,
+    paths: Vec<(DocPath, bool)>,
+}
+
+impl Planned {
+    pub fn of<'a>(cases: impl Iterator<Item = &'a Case>) -> Self {
+        let mut cases = cases.peekable();
+        let rules = cases.peek().map(|case| case.rules.clone()).unwrap_or_default();
+        Self { rules, paths: cases.map(|it| (it.path.clone(), it.facts.is_folder())).collect() }
+    }
+
+    /// Whether the rules that count, or those that are on the disk now, keep back one of the paths.
+    /// So do rules that cannot be read. It does not call the space.
+    pub fn is_overruled(&self, shared: &Shared) -> bool {
+        let counted = shared.state.lock().ignores.clone();
+        self.yields_to(&counted)
+            || !self.rules.are_current(&shared.root)
+                && Ignores::load(&shared.root).map_or(true, |written| self.yields_to(&written))
+    }
+
+    /// Waits until rules count that keep back one of the paths.
+    pub async fn overruled(&self, shared: &Shared) {
+        let mut seen = self.rules.clone();
+        loop {
+            let mut woken = pin!(shared.wake.notified());
+            woken.as_mut().enable();
+            let now = shared.state.lock().ignores.clone();
+            if !Arc::ptr_eq(&now, &seen) && self.yields_to(&now) {
+                return;
+            }
+            seen = now;
+            woken.await;
+        }
+    }
+
+    fn yields_to(&self, rules: &Ignores) -> bool {
+        rules.digest() != self.rules.digest()
+            && self.paths.iter().any(|(path, is_folder)| rules.covers(path.as_str(), *is_folder))
+    }
+}
