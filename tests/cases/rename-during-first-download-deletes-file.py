@@ -27,12 +27,12 @@ def check() -> str:
         ana.do("sync")
         (ana.folder / "story.txt").rename(ana.folder / "final.txt")
         ana.do("sync")
-        put(ana, "interview.wav", os.urandom(12 << 20))
+        put(ana, "interview.wav", os.urandom(48 << 20))
         ana.do("sync")
         ben = join(world, ana, "ben")
         if CONTROL:
             ben.do("sync")
-        world.bytes_per_s["ben"] = 300_000
+        world.bytes_per_s["ben"] = 130_000
         ben.start()
         rig.wait_until((ben.folder / "final.txt").exists, 60, "setting up: the story")
         time.sleep(2)
