@@ -1,6 +1,6 @@
 """One store of three that takes deletions and fails every get keeps a revocation from `cut off`.
 
-The store answers puts and deletions at once, and each get with 500. The other two are sound, and 50 ms further away.
+The store answers puts and deletions at once, and each get with 500. The other two are sound, and 200 ms further away.
 The cut-off counts the first two deletions that are acknowledged, and must read just those back, so it fails and starts
 over for as long as that store is among the quickest.
 
@@ -24,7 +24,7 @@ def check() -> str:
         sick.apply = lambda who, method, name, body: (500, ABSENT) if CONTROL or method == "GET" else apply(who, method, name, body)
 
         def further(self: Connection, store: Store, asked: float, method: str, name: str, body: bytes, delay: float) -> None:
-            serve(self, store, asked, method, name, body, 0 if store is sick else 0.05)
+            serve(self, store, asked, method, name, body, 0 if store is sick else 0.2)
 
         Connection.serve = further
         _, lines, text = ana.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off", timeout=40)
