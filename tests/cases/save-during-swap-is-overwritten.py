@@ -2,7 +2,7 @@
 
 A disk that cannot exchange two names (NTFS, and NFS likewise) gets a link to the old file, and then a
 plain rename over the path. An editor's save between the two is unlinked by that rename. `strace`
-only holds `sync` up after the link, as a busy computer may.
+only holds `sync` up around the link, as a busy computer may.
 
 Right: "someone writes to a file while it is being replaced: both are kept".
 CONTROL=1: Ben saves before `sync` starts.
@@ -33,12 +33,15 @@ def check() -> str:
             ben.write(".goutputstream-1", BENS)
             os.rename(ben.folder / ".goutputstream-1", ben.folder / "story.doc")
 
+        def is_half_swapped() -> bool:
+            return any((ben.folder / ".cranny/staging").glob("spare*")) or not (ben.folder / "story.doc").exists()
+
         if CONTROL:
             save()
-        slow = [strace, "-f", "-o", "/dev/null", "--seccomp-bpf", "-e", "trace=linkat", "-e", "inject=linkat:delay_exit=4s"]
+        slow = [strace, "-f", "-o", "/dev/null", "--seccomp-bpf", "-e", "trace=linkat", "-e", "inject=linkat:delay_enter=2s:delay_exit=4s"]
         with subprocess.Popen([*slow, *ben.argv("sync")], env=ben.env, stdout=subprocess.DEVNULL) as sync:
             if not CONTROL:
-                rig.wait_until(lambda: any((ben.folder / ".cranny/staging").glob("spare*")) or sync.poll() is not None, 60, "the swap")
+                rig.wait_until(is_half_swapped, 60, "the swap")
                 save()
         world.settle(ben, ana)
         figure = f"`sync` exits {sync.returncode}; ben has {ben.tree()}"

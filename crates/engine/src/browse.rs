@@ -41,6 +41,14 @@ impl Space {
         tree::conflict_path(&*self.db, path, version)
     }
 
+    /// The live logs of a live version of a database, or the live versions that a log belongs to.
+    pub fn partners(&self, version: VersionRef) -> Result<Vec<VersionRef>> {
+        match self.version_row(version)?.path() {
+            Some(path) => tree::partners(&self.db, path, version),
+            None => Ok(Vec::new()),
+        }
+    }
+
     /// Every entry at or below `under`, or in the whole space, read a page at a time.
     pub fn entries(&self, under: Option<&DocPath>) -> impl Iterator<Item = Result<Entry>> + use<> {
         tree::entries_under(&self.db, under)

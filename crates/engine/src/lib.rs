@@ -7,6 +7,7 @@
 //! | module | job |
 //! |---|---|
 //! | `state` | what a device knows, and how manifests change it; touches no store |
+//! | `databases` | which log belongs to which version of a database |
 //! | `reach` | requests and quorums, under the read lease |
 //! | `logs` | following epochs, and reading and writing logs and their archives |
 //! | `news` | deciding which logs to read, and when |
@@ -26,6 +27,7 @@ mod blobs;
 mod browse;
 mod content;
 mod credentials;
+pub mod databases;
 mod entry;
 mod env;
 mod error;

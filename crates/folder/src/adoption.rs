@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::{FileInfo, Revision, Space, VersionRef};
+use cranny_engine::{FileInfo, Revision, Space, VersionRef, databases::is_bond};
 use cranny_format::{DocPath, Hash};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -163,7 +163,10 @@ impl Examiner<'_> {
     pub fn likenesses_at(&self, path: &DocPath, facts: &Facts) -> &[Likeness] {
         let is_there = matches!(facts.local, Local::File(_) | Local::Folder { empty: true });
         let is_judged = facts.record.is_none() && !facts.ignored && is_there;
-        let found = self.likenesses.as_ref().filter(|_| is_judged);
+        // A recorded file that its user has moved here is explained, whatever the path once held.
+        let has_moved = |stamp| self.shared.state.lock().shuffles.place_of(&stamp) == Some(path);
+        let found = self.likenesses.as_ref();
+        let found = found.filter(|_| is_judged && !facts.stamp().is_some_and(has_moved));
         found.and_then(|all| all.paths.get(path)).map_or(&[], Vec::as_slice)
     }
 
@@ -214,6 +217,7 @@ impl Examiner<'_> {
             file.size == stamp.size
                 && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
                     || grounds == Grounds::Copied
+                    || is_bond(file.attributes.modified_ns)
                     || self.shared.state.lock().was_synced_before(path, stamp))
         };
         let mut found = Likenesses { is_complete: true, ..Likenesses::default() };

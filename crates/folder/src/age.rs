@@ -30,7 +30,9 @@ impl Shared {
     }
 
     /// Gives the folder and the index a new age. Earlier writes to the index become durable too.
-    pub fn grow_older(&self, tree: &Tree) -> Result<()> {
+    ///
+    /// Unless it `is_final`, the index may still accept the old age until its next durable write.
+    pub fn grow_older(&self, tree: &Tree, is_final: bool) -> Result<()> {
         let _turn = self.aging.lock();
         let old = tree.dating().map_err(|trouble| self.disk_error(trouble))?.age;
         if !self.index.ages()?.contains(&old) {
@@ -39,13 +41,13 @@ impl Shared {
         let new = draw(old);
         self.index.set_ages(&[old, new], true)?;
         tree.date(new).map_err(|trouble| self.disk_error(trouble))?;
-        self.index.set_ages(&[new], false)
+        self.index.set_ages(&[new], is_final)
     }
 
     /// Allows the index to record what has been seen at these paths.
     pub fn secure(&self, tree: &Tree, paths: &[&DocPath]) -> Result<()> {
         tree.flush(paths).map_err(|trouble| self.disk_error(trouble))?;
-        self.grow_older(tree)
+        self.grow_older(tree, false)
     }
 
     /// Records what has been seen, and ends the intent that announced it.

@@ -145,10 +145,12 @@ pub struct Waiting {
 pub enum WaitReason {
     #[error("a program has it open; it is brought up to date once that closes it")]
     Open,
-    #[error("a program is using this database; it is saved once that closes it")]
+    #[error(
+        "this database has a log that is in use or ignored; it is saved once a program closes it"
+    )]
     DatabaseOpen,
     #[error(
-        "the database and its log were changed apart; open and close it where it was last used"
+        "an earlier release saved this log apart from its database; upgrade the device that left it"
     )]
     DatabaseLog,
     #[error("others' changes to it are still arriving")]

@@ -1,5 +1,6 @@
 //! The user's choices: what to keep on this device, and whether held deletions go.
 
+use cranny_engine::databases::logs_of;
 use cranny_format::DocPath;
 
 use crate::{
@@ -141,7 +142,16 @@ impl Folder {
         self.select(|selection| selection.set(path, false))?;
         self.0.state.lock().surveys.insert(path.cloned());
         self.settle().await?;
-        let held = self.recorded(path).await?;
+        let mut held = self.recorded(path).await?;
+        if let Some(record) = path.map(|path| self.0.index.record(path)).transpose()?.flatten() {
+            // A database's logs go with it.
+            let logs = self.0.space.partners(record.version)?;
+            for log in path.into_iter().flat_map(logs_of) {
+                let is_own =
+                    self.0.index.record(&log)?.is_some_and(|it| logs.contains(&it.version));
+                held.extend(is_own.then_some((log, true)));
+            }
+        }
         for slice in held.chunks(EVICTED_AT_ONCE_MAX) {
             let paths = match is_verified {
                 true => Vec::from_iter(slice.iter().map(|(path, _)| path.clone())),

@@ -142,6 +142,9 @@ impl Shared {
             is_file && entry.file.map(|file| file.hash) != had.map(|copy| copy.info.hash)
         };
         let Some(entry) = entry.filter(is_news) else { return Ok(None) };
+        if self.is_in_database(entry.version)? {
+            return Ok(None);
+        }
         let name = self.space.conflict_name(path, entry.version)?;
         Ok(Some(Entry { path: name, conflict_of: Some(path.clone()), ..entry }))
     }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::Revision;
+use cranny_engine::{Revision, databases::database_of};
 use cranny_format::{DocId, DocPath, VersionId};
 
 use crate::{
@@ -166,6 +166,9 @@ pub fn hold_back(
 }
 
 fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
+    if !merge::belated(history, shared.device).is_empty() {
+        return Ok(Verdict::Merge);
+    }
     let now = shared.runtime.wall().as_secs();
     let live = merge::contenders(history, shared.device, now);
     let has_strays = live.is_some() && !shared.own_strays(history)?.is_empty();
@@ -202,7 +205,9 @@ fn flag_survivor(
     report: &mut Report,
 ) -> Result<()> {
     if let Some(kept) = merge::survivor(history, shared.device, arrived)
+        && !merge::belated(history, shared.device).contains(&kept.version)
         && let Some(path) = kept.path.clone()
+        && !(database_of(&path).is_some() && shared.is_in_database(kept.version)?)
         && shared.state.lock().holdings.revived.insert(path.clone())
     {
         shared.index.set_revived(&path, Some(kept.version))?;

@@ -8,7 +8,9 @@ use cranny_format::{DocPath, Hash};
 use crate::{
     Result, Selection, SkipReason, WaitReason,
     adoption::{self, Likenesses},
+    database::{Database, Log},
     disk::{FileSource, Local, Stamp, Tree, Trouble},
+    doubles::Holder,
     folder::Shared,
     ignores::Ignores,
     index::{Edit, Record},
@@ -43,8 +45,12 @@ pub struct Case {
     pub trusted: bool,
     /// Whether the path has conflict copies, or a file saved there would become one.
     pub has_rivals: bool,
-    /// The main file of the database that it is part of. Those parts go in one job.
-    pub database: Option<DocPath>,
+    /// Where the disk still has the version that is to arrive here.
+    pub holder: Option<Holder>,
+    /// The database that it is part of. Those parts go in one job.
+    pub database: Option<Database>,
+    /// If it is a database's main file, the logs that go wherever it goes.
+    pub logs: Vec<Log>,
     /// Paths that the same change may concern, each with whether the user wants it.
     pub related: Vec<(DocPath, bool)>,
     /// The rules under which the step was picked.
@@ -103,24 +109,18 @@ impl Examiner<'_> {
             wish,
         };
         let is_ruled_out = self.ignores.covers(path.as_str(), facts.is_folder());
-        // The sides of a conflict are shown wherever its file is, and nowhere else.
-        let origin = facts.entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
-        let origin = origin.or(facts.record.as_ref().and_then(|it| it.conflict_of.as_ref()));
-        let is_origin_out = origin.map(|origin| self.ignores.covers(origin.as_str(), false));
-        facts.ignored = match is_origin_out {
-            Some(true) => is_ruled_out || facts.local == Local::Absent,
-            Some(false) => false,
-            None => is_ruled_out,
-        };
+        facts.ignored = self.is_left_out(is_ruled_out, &facts.local, &facts.entry, &facts.record);
         let database = self.database(path, &facts)?;
-        if let Some(reason) = database.as_ref().and_then(|database| database.holds_back()) {
-            let reason = if self.writable { reason } else { WaitReason::Open };
-            return Ok(Finding::Trouble(path.clone(), reason.into()));
+        let main = database.as_ref().map(|it| &it.main).filter(|main| *main != path);
+        if let Some(main) = main {
+            facts.ignored = self.is_ignored(main)?;
         }
+        let is_in_use = database.as_ref().is_some_and(|database| database.is_in_use);
+        let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;
         let likenesses = self.likenesses_at(path, &facts);
         facts.outdated = likenesses.iter().any(|one| one.file.is_none());
         let (mut trusted, mut deserved) = (true, self.shelved(path, &facts)?);
-        if let Some(stamp) = facts.stamp().filter(|_| !facts.is_as_stamped() && !facts.ignored) {
+        if let Some(stamp) = facts.stamp().filter(|_| is_read) {
             trusted = stamp.wait_until_telling();
             if facts.needs_hash() || !likenesses.is_empty() {
                 match self.hash(path, stamp) {
@@ -154,10 +154,18 @@ impl Examiner<'_> {
             {
                 Step::Skip(doubt)
             }
-            Step::Save if is_ruled_out => Step::Rest,
-            Step::Fetch if self.shared.is_copy_of_departed(self.tree, &facts)? => Step::Rest,
+            Step::Save if is_ruled_out && main.is_none() => Step::Rest,
+            Step::Save | Step::Fetch | Step::SetAside | Step::Skip(SkipReason::ReadOnly)
+                if self.is_index_of_log(path) =>
+            {
+                Step::Rest
+            }
             // A rename beats a deletion, and another rename leaves both names.
-            Step::Forget if self.shared.state.lock().shuffles.was_renamed(&facts) => Step::Vanish,
+            Step::Forget
+                if main.is_none() && self.shared.state.lock().shuffles.was_renamed(&facts) =>
+            {
+                Step::Vanish
+            }
             step => step,
         };
         let is_shown = |it: &Record| facts.entry.as_ref().is_some_and(|one| it.is_shown_by(one));
@@ -168,13 +176,14 @@ impl Examiner<'_> {
         {
             step = Step::Skip(SkipReason::Outdated);
         }
-        if let Some(database) = database.as_ref().filter(|_| !matches!(step, Step::Recognise(_))) {
-            step = database.adjust(&facts, step);
-        }
-        if step.displaces() && facts.stamp().is_some() && self.tree.is_being_written(path) {
+        let is_in_the_way = step.displaces() && facts.stamp().is_some() && database.is_none();
+        if is_in_the_way && self.tree.is_being_written(path) {
             step = Step::Wait(WaitReason::Open);
         }
-        if step == Step::Fetch && self.is_kept_open_elsewhere(&facts)? {
+        let may_arrive = main.is_none() && (step == Step::Fetch || database.is_some());
+        let holder = if may_arrive { self.shared.holder(self.tree, path, &facts)? } else { None };
+        if step == Step::Fetch && holder.iter().any(|(other, _)| self.tree.is_being_written(other))
+        {
             step = Step::Wait(WaitReason::Open);
         }
         if step == Step::Save && facts.stamp().is_none() && self.is_emptied_by_job(path) {
@@ -185,21 +194,38 @@ impl Examiner<'_> {
         let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
         let has_rivals = !related.is_empty() || is_new_file && lookup.has_children(path);
         related.extend(self.affected(path, &facts, &step)?);
-        let parts = database.iter().flat_map(|one| one.log.iter().chain([&one.main]));
-        related.extend(parts.filter(|part| *part != path).map(|part| (part.clone(), false)));
-        let (path, database) = (path.clone(), database.map(|database| database.main));
-        let rules = self.ignores.clone();
-        let case = Case { path, facts, step, trusted, has_rivals, database, related, rules };
+        related.extend(holder.iter().map(|(other, _)| (other.clone(), false)));
+        // A version that waits for this path is found from the conflict's own.
+        let origin = facts.record.as_ref().and_then(|record| record.conflict_of.clone());
+        related.extend(origin.map(|origin| (origin, false)));
+        let (path, rules, logs) = (path.clone(), self.ignores.clone(), Vec::new());
+        let case =
+            Case { path, facts, step, trusted, has_rivals, holder, database, logs, related, rules };
         Ok(Finding::Case(Box::new(case)))
     }
 
-    /// Whether a conflict copy's version cannot leave its own path yet. If it showed under both
-    /// names, deleting either would delete both.
-    fn is_kept_open_elsewhere(&self, facts: &Facts) -> Result<bool> {
-        let copy = facts.entry.as_ref().and_then(|it| Some((it, it.conflict_of.as_ref()?)));
-        let Some((entry, origin)) = copy else { return Ok(false) };
-        let is_there = self.shared.index.record(origin)?.is_some_and(|it| it.is_shown_by(entry));
-        Ok(is_there && self.tree.is_being_written(origin))
+    /// The sides of a conflict are shown wherever its file is, and nowhere else.
+    fn is_left_out(
+        &self,
+        is_ruled_out: bool,
+        local: &Local,
+        entry: &Option<Entry>,
+        record: &Option<Record>,
+    ) -> bool {
+        let origin = entry.as_ref().and_then(|entry| entry.conflict_of.as_ref());
+        let origin = origin.or(record.as_ref().and_then(|it| it.conflict_of.as_ref()));
+        match origin.map(|origin| self.ignores.covers(origin.as_str(), false)) {
+            Some(true) => is_ruled_out || *local == Local::Absent,
+            Some(false) => false,
+            None => is_ruled_out,
+        }
+    }
+
+    /// The same for another file than the one that is examined.
+    fn is_ignored(&self, path: &DocPath) -> Result<bool> {
+        let (entry, record) = (self.shared.space.entry(path)?, self.shared.index.record(path)?);
+        let is_ruled_out = self.ignores.covers(path.as_str(), false);
+        Ok(self.is_left_out(is_ruled_out, &self.tree.look(path), &entry, &record))
     }
 
     /// Whether a folder was seen empty only because a job is filling or removing it.

@@ -9,13 +9,7 @@ use cranny_engine::{Change, LinkStage, Revision, Target, VersionRef};
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Folder, Result, content,
-    disk::{Local, Tree},
-    folder::Shared,
-    index::Record,
-    plan::Facts,
-    push::Outgoing,
-    sides,
+    Folder, Result, content, disk::Tree, folder::Shared, index::Record, push::Outgoing, sides,
 };
 
 impl Shared {
@@ -46,18 +40,6 @@ impl Shared {
             change.base.insert(0, first.offshoot());
         }
         Ok(change)
-    }
-
-    /// Whether a new conflict copy is the very file that the user has moved or deleted. The save of
-    /// that change ends it.
-    pub fn is_copy_of_departed(&self, tree: &Tree, facts: &Facts) -> Result<bool> {
-        let entry = facts.entry.as_ref().filter(|_| facts.record.is_none() && facts.wish.is_none());
-        let Some((entry, origin)) = entry.and_then(|it| Some((it, it.conflict_of.as_ref()?)))
-        else {
-            return Ok(false);
-        };
-        Ok(self.index.record(origin)?.is_some_and(|record| record.is_shown_by(entry))
-            && matches!(tree.look(origin), Local::Absent | Local::Folder { .. }))
     }
 
     fn has_copy_of(&self, path: &DocPath, record: &Record) -> Result<bool> {

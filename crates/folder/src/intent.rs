@@ -21,8 +21,18 @@ use crate::{
 pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     let staging = tree.inventory().map_err(|trouble| shared.disk_error(trouble))?;
     let witness = shared.index.witness(intent)?.filter(|witness| staging.bears_out(witness));
+    let intended = shared.index.intended(intent)?;
+    // A save may have taken the old file's place just before that was to leave, and left instead.
+    for Edit { path, old, new } in intended.iter().filter(|edit| !is_as_before(tree, edit)) {
+        let known = || [old, new].into_iter().filter_map(stamp_of);
+        let is_known =
+            |it: &Stamp| known().any(|one| it.is_same_file(&one) || has_looks_of(it, &one));
+        for name in stamp_of(old).iter().flat_map(|old| staging.taken_for(old)) {
+            tree.rescue(name, path, is_known).map_err(|trouble| shared.disk_error(trouble))?;
+        }
+    }
     let (removals, arrivals): (Vec<_>, Vec<_>) =
-        shared.index.intended(intent)?.into_iter().partition(|edit| edit.new.is_none());
+        intended.into_iter().partition(|edit| edit.new.is_none());
     let holds = |path: &DocPath, record: &Option<Record>| {
         record.as_ref().is_some_and(|record| match (tree.look(path), record.file) {
             // A copy of the whole disk has other inodes.
@@ -56,6 +66,17 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     let (docs, hashes): (HashSet<_>, HashSet<_>) =
         awaited.map(|new| (new.version.doc, new.file.map(|copy| copy.info.hash))).unzip();
     let (mut edits, mut returned) = (Vec::new(), Vec::new());
+    // A disk that cannot swap two files has the old one leave first.
+    for Edit { path, old, .. } in undone.iter().filter(|it| tree.look(&it.path) == Local::Absent) {
+        match stamp_of(old).and_then(|old| staging.displaced(path, &old)) {
+            Some(file) if tree.put_back(&file).is_ok() => {}
+            // Where inodes do not last, it cannot be found, and is fetched again.
+            _ if old.is_some() && !tree.is_on_local_disk() => {
+                edits.push(Edit { path: path.clone(), old: old.clone(), new: None });
+            }
+            _ => {}
+        }
+    }
     for edit in removals {
         let Some(old) = &edit.old else { continue };
         let is_needed = |copy: &LocalCopy| {
@@ -127,6 +148,10 @@ fn finish_retouching(tree: &Tree, Edit { path, new, .. }: &mut Edit) {
         let retouched = (now.attributes() != meant).then(|| tree.retouch(path, &now, meant).ok());
         copy.stamp = retouched.flatten().unwrap_or(now);
     }
+}
+
+fn is_as_before(tree: &Tree, edit: &Edit) -> bool {
+    stamp_of(&edit.old).is_none_or(|old| tree.look(&edit.path) == Local::File(old))
 }
 
 fn stamp_of(record: &Option<Record>) -> Option<Stamp> {

@@ -87,6 +87,20 @@ impl Work {
 }
 
 impl Report {
+    /// Adds what a later stage of the same job did to the folder.
+    pub fn absorb(&mut self, mut later: Self) {
+        self.edits.append(&mut later.edits);
+        self.events.append(&mut later.events);
+        self.settled.append(&mut later.settled);
+        self.again.append(&mut later.again);
+        self.troubles.append(&mut later.troubles);
+        later.failed.into_iter().for_each(|(paths, error)| self.fail(paths, error));
+        self.stranded = self.stranded.or(later.stranded);
+        if let Some((tree, files)) = later.displaced {
+            self.displaced.get_or_insert((tree, Vec::new())).1.extend(files);
+        }
+    }
+
     /// Notes that some paths failed for a reason that is not their own.
     pub fn fail(&mut self, paths: impl IntoIterator<Item = DocPath>, error: Error) {
         let (all, latest) = self.failed.get_or_insert_with(|| (Vec::new(), error.clone()));

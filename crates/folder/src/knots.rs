@@ -56,8 +56,3 @@ pub fn pack<T>(knots: Vec<Vec<T>>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64
     }
     jobs
 }
-
-/// [`pack`] for items that depend on no other.
-pub fn group<T>(items: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
-    pack(items.into_iter().map(|item| vec![item]).collect(), size)
-}

@@ -161,6 +161,26 @@ pub fn merge<'a>(
         .map(Merged::from))
 }
 
+/// The live merges by `device` that add nothing to a file which was deleted: somebody made the same
+/// merge, and a deletion followed that one.
+pub fn belated(history: &[Revision], device: DeviceId) -> Vec<VersionRef> {
+    let live = Vec::from_iter(history.iter().filter(|one| one.live));
+    let deletions = Vec::from_iter(live.iter().copied().filter(|one| one.path.is_none()));
+    let deleted = lineage(history, &deletions);
+    let is_belated = |merge: &&&Revision| {
+        let is_twin = |other: &Revision| {
+            other.version != merge.version
+                && shape(other) == shape(merge)
+                && merge.parents.iter().all(|id| lineage(history, &[other]).contains(id))
+        };
+        merge.author == device
+            && merge.file.is_some()
+            && merge.parents.len() > 1
+            && history.iter().any(|other| deleted.contains(&other.version.id) && is_twin(other))
+    };
+    live.iter().filter(is_belated).map(|one| one.version).collect()
+}
+
 /// The live version by `device` that a concurrent deletion left standing, if that is news: the
 /// deletion has just `arrived`, or the version is the first since.
 pub fn survivor<'a>(

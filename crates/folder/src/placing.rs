@@ -6,6 +6,8 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use cranny_format::DocPath;
+
 use crate::{
     Event, Result,
     disk::{Displaced, Staged, Stamp, Tree, Trouble, Witness},
@@ -34,6 +36,7 @@ struct Placing<'a> {
     shared: &'a Shared,
     tree: &'a Arc<Tree>,
     intent: u64,
+    coming: &'a [DocPath],
     report: &'a mut Report,
     gone: Vec<Displaced>,
 }
@@ -41,12 +44,14 @@ struct Placing<'a> {
 /// A path's new record, and the file that was pushed out.
 type Placed = (Option<Record>, Option<Displaced>);
 
-/// Makes changes, each with its download. `are_flushed` says whether those are durable already.
+/// Makes changes, each with its download. `are_flushed` says whether those are durable already, and
+/// the folders above what is `coming` later stay.
 pub fn apply(
     shared: &Shared,
     tree: &Arc<Tree>,
     all: Vec<(Incoming, Option<Arc<Staged>>)>,
     are_flushed: bool,
+    coming: &[DocPath],
     report: &mut Report,
 ) {
     if all.is_empty() {
@@ -59,7 +64,7 @@ pub fn apply(
     let folders = paths.iter().flat_map(ancestors).collect();
     shared.state.lock().unsettled_folders.insert(intent, folders);
 
-    let mut placing = Placing { shared, tree, intent, report, gone: Vec::new() };
+    let mut placing = Placing { shared, tree, intent, coming, report, gone: Vec::new() };
     let applied = placing.apply(items.collect(), are_flushed || downloads.is_empty());
     let gone = placing.gone;
     if let Err(error) = applied {
@@ -87,7 +92,8 @@ impl Placing<'_> {
         // Removals come first, since a file may take the place of a folder or of another spelling.
         items.retain_mut(|item| self.take_out(item));
         let fetches = items.iter().filter(|item| item.change.case.step == Step::Fetch);
-        let arriving = Vec::from_iter(fetches.map(|item| &item.change.case.path));
+        let arriving =
+            Vec::from_iter(fetches.map(|item| &item.change.case.path).chain(self.coming));
         let removals = Vec::from_iter(items.iter().filter_map(|item| item.change.removal()));
         let folders = removals.iter().filter(|case| case.facts.stamp().is_none());
         let left = removals.iter().map(|case| &case.path);
@@ -128,7 +134,7 @@ impl Placing<'_> {
         let witness = has_files.then(|| self.tree.witness()).flatten();
         self.shared.index.intend(self.intent, &edits, witness.as_ref())?;
         self.report.stranded = Some(self.intent);
-        self.shared.grow_older(self.tree)?;
+        self.shared.grow_older(self.tree, true)?;
         Ok(witness)
     }
 
@@ -138,7 +144,11 @@ impl Placing<'_> {
         else {
             return true;
         };
-        match self.tree.displace(&case.path, &stamp) {
+        let displaced = match case.has_new_log(self.tree) {
+            true => Err(Trouble::Changed),
+            false => self.tree.displace(&case.path, &stamp),
+        };
+        match displaced {
             Ok(file) => {
                 if change.is_reused {
                     *staged = Some(Staged::reuse(self.tree.clone(), &file).into());
@@ -162,7 +172,12 @@ impl Placing<'_> {
         let attributes = shown.map(|file| vetting::attributes(path, file.attributes));
         Ok(Some(match (&case.step, staged, old.zip(attributes)) {
             (Step::Remove | Step::Evict, ..) => return Ok(None),
-            (Step::SetAside, ..) => self.tree.set_aside(path).map(|()| (None, None))?,
+            (Step::SetAside, ..) => {
+                let files = case.with_logs().filter(|case| case.facts.stamp().is_some());
+                self.tree.set_aside(path, &Vec::from_iter(files.map(|case| &case.path)))?;
+                (None, None)
+            }
+            (Step::Fetch, ..) if case.has_new_log(self.tree) => return Err(Trouble::Changed),
             (Step::Retouch, _, Some((old, attributes))) => {
                 let stamp = self.tree.retouch(path, &old, attributes)?;
                 // A write just before the new time was set would leave no trace in the stamp.
@@ -203,6 +218,10 @@ impl Placing<'_> {
         let Some((record, displaced)) = placed else { return };
         let (report, path) = (&mut *self.report, change.case.path.clone());
         self.gone.extend(displaced);
+        for log in change.case.with_logs().skip(1) {
+            report.edits.extend(record.is_none().then(|| log.edit(None)));
+            report.again.push(log.path.clone());
+        }
         if let Some(record) = &record {
             let from = change.moved_from.as_ref().filter(|_| change.is_reused);
             let from = from.map(|case| case.path.clone());
@@ -220,6 +239,7 @@ impl Placing<'_> {
         self.report.edits.push(case.edit(None));
         self.report.events.push(Event::Removed(case.path.clone()));
         self.report.settled.push(case.path.clone());
+        self.report.again.extend(case.with_logs().skip(1).map(|log| log.path.clone()));
         if case.step == Step::Remove && case.facts.entry.is_some() {
             self.report.again.push(case.path.clone());
         }

@@ -74,6 +74,11 @@ pub enum Step {
 }
 
 impl Step {
+    /// Whether it only changes the record, for another look.
+    pub fn is_of_index(&self) -> bool {
+        matches!(self, Self::Forget | Self::Recognise(_))
+    }
+
     /// Whether it takes away the file that is at the path, if there is one.
     pub fn displaces(&self) -> bool {
         matches!(self, Self::Fetch | Self::Remove | Self::Evict | Self::SetAside)

@@ -10,8 +10,9 @@ use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Error, Folder, Result, SkipReason, WaitReason,
+    Error, Folder, Result, SkipReason, WaitReason, database,
     disk::{FileSource, Staged, Stamp, Tree, Trouble},
+    doubles,
     examine::{Case, ancestors},
     folder::Shared,
     job::{Meter, Report},
@@ -19,8 +20,8 @@ use crate::{
     limits::SINGLE_FLUSHES_MAX,
     loans::Loan,
     overruling::Planned,
-    placing,
     plan::Step,
+    respelling::respell_folders,
     vetting::{self, SETTINGS_BYTES_MAX},
     workers::offload,
 };
@@ -47,13 +48,20 @@ impl Incoming {
         is_reused: bool,
         similar: Option<(DocPath, Stamp, VersionRef)>,
     ) -> Self {
-        let loan = Loan::of(moved_from.as_deref().into_iter().chain([&*case]));
+        let cases = moved_from.as_deref().into_iter().chain([&*case]);
+        let loan = Loan::of(cases.flat_map(Case::with_logs));
         Self { case, moved_from, is_reused, similar, loan }
+    }
+
+    /// A change to one of its paths, which is lent with the others.
+    pub fn beside(&self, case: Box<Case>) -> Self {
+        Self { case, moved_from: None, is_reused: false, similar: None, loan: self.loan.clone() }
     }
 
     /// The paths that it changes.
     pub fn paths(&self) -> impl Iterator<Item = DocPath> {
-        [Some(&self.case), self.moved_from.as_ref()].into_iter().flatten().map(|c| c.path.clone())
+        let cases = std::iter::once(&self.case).chain(&self.moved_from);
+        cases.flat_map(|case| case.with_logs()).map(|case| case.path.clone())
     }
 
     /// The bytes to write.
@@ -147,7 +155,7 @@ pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
 
 /// Sorts out what has to change in one job: a database's files, the paths between which a document
 /// passes, and a file and a folder of which one is in the other's way.
-pub fn tie(all: Vec<Incoming>) -> Vec<Vec<Incoming>> {
+pub fn tie(tree: &Tree, all: Vec<Incoming>) -> Vec<Vec<Incoming>> {
     let mut leaving = HashMap::<DocId, Vec<_>>::new();
     for (version, one) in all.iter().filter_map(|one| Some((one.displaces()?, one))) {
         leaving.entry(version.doc).or_default().push(one.case.path.clone());
@@ -162,7 +170,14 @@ pub fn tie(all: Vec<Incoming>) -> Vec<Vec<Incoming>> {
         let above = one.paths().flat_map(|path| ancestors(&path)).filter(|it| files.contains(it));
         let passed = one.brings().and_then(|version| leaving.get(&version.doc));
         let passed = passed.into_iter().flatten().cloned();
-        one.paths().chain(above).chain(passed).chain(one.case.database.clone()).collect()
+        let holder = one.case.holder.as_ref().map(|(path, _)| path.clone());
+        one.paths()
+            .chain(above)
+            .chain(passed)
+            .chain(one.case.main().cloned())
+            .chain(holder)
+            .chain(one.respells(tree).map(|(old, _)| old))
+            .collect()
     })
 }
 
@@ -175,7 +190,7 @@ struct Stuck {
     /// The documents that do not arrive, and so must not be replaced where they are.
     missing: HashMap<DocId, Failed>,
     /// The main files of the databases that would be incomplete.
-    databases: HashSet<DocPath>,
+    databases: HashMap<DocPath, Failed>,
 }
 
 /// Why a change is not made.
@@ -189,7 +204,7 @@ impl Stuck {
     fn add(&mut self, shared: &Shared, change: &Incoming, failed: Failed, report: &mut Report) {
         self.staying.extend(change.displaces().map(|version| (version, failed.clone())));
         self.missing.extend(change.brings().map(|version| (version.doc, failed.clone())));
-        self.databases.insert(database(&change.case));
+        self.databases.entry(database(&change.case)).or_insert(failed.clone());
         match failed {
             Failed::Job(error) => report.fail(change.paths(), error),
             Failed::Path(trouble) => change.fail(shared, trouble, report),
@@ -208,14 +223,18 @@ impl Stuck {
                 Some(Failed::Path(SkipReason::Failed(PARTNER_MISSING.into()).into()))
             }
             Some(failed) => Some(failed.clone()),
-            None => (self.databases.contains(&database(&change.case)))
-                .then(|| Failed::Path(SkipReason::Failed(PART_MISSING.into()).into())),
+            None => self.databases.get(&database(&change.case)).map(|failed| match failed {
+                Failed::Path(Trouble::Skip(_)) => {
+                    Failed::Path(SkipReason::Failed(PART_MISSING.into()).into())
+                }
+                failed => failed.clone(),
+            }),
         }
     }
 }
 
 fn database(case: &Case) -> DocPath {
-    case.database.clone().unwrap_or_else(|| case.path.clone())
+    case.main().unwrap_or(&case.path).clone()
 }
 
 /// Fetches and places files.
@@ -260,10 +279,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         let mut stuck = Stuck::default();
         for ((mut change, staged), result) in downloads.into_iter().zip(results) {
             let failed = match (result, staged.trouble()) {
-                _ if change.loan.is_recalled() => {
-                    stuck.databases.insert(database(&change.case));
-                    continue;
-                }
+                _ if change.loan.is_recalled() => continue,
                 (Ok(()), _) if !may_arrive(&shared, &tree, &change.case, &*staged) => {
                     report.troubles.push((change.case.path.clone(), SkipReason::WouldRun.into()));
                     // It is not coming, so nothing waits for it.
@@ -296,8 +312,15 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
                 let failed = stuck.stops(change);
                 failed.map(|failed| stuck.add(&shared, change, failed, &mut report)).is_none()
             });
+            let doubles = doubles::take_doubles(&tree, &mut items, |(change, _)| change);
+            let given_up: HashSet<_> = doubles.iter().flat_map(|(it, _)| it.paths()).collect();
+            items.retain(|(change, _)| !given_up.contains(&change.case.path));
+            report.again.extend(given_up);
         }
-        placing::apply(&shared, &tree, items, flush_singly, &mut report);
+        let mut respelled = Report::default();
+        respell_folders(&shared, &tree, &mut items, |(change, _)| change, &mut respelled)?;
+        database::place(&shared, &tree, items, flush_singly, &mut report);
+        report.absorb(respelled);
         remember_failures(&shared, wanted, &report);
         Ok(report)
     })

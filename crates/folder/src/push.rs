@@ -26,11 +26,13 @@ pub struct Outgoing {
     pub moved_from: Option<Box<Case>>,
     /// Whether the document that the path held is moved or deleted by another change of the job.
     pub is_newcomer: bool,
+    /// The time that it is saved with, if it is one of a database's several files.
+    pub bond: Option<i64>,
 }
 
 impl Outgoing {
     pub fn new(case: Box<Case>, moved_from: Option<Box<Case>>) -> Self {
-        Self { case, moved_from, is_newcomer: false }
+        Self { case, moved_from, is_newcomer: false, bond: None }
     }
 
     /// The paths that it changes.
@@ -40,7 +42,7 @@ impl Outgoing {
 
     /// The paths whose changes have to be saved with it, or not at all.
     pub fn ties(&self) -> Vec<DocPath> {
-        self.paths().chain(self.case.database.clone()).collect()
+        self.paths().chain(self.case.main().cloned()).collect()
     }
 
     /// The bytes to read.
@@ -69,6 +71,7 @@ impl Outgoing {
             None => Target::Folder(path),
             Some((source, stamp)) => {
                 let mut attributes = stamp.attributes();
+                attributes.modified_ns = self.bond.unwrap_or(attributes.modified_ns);
                 // A disk that keeps no permissions must not wipe them for everyone.
                 if let Some(copy) = before.copy().filter(|copy| copy.stamp.mode == stamp.mode) {
                     attributes.mode = copy.info.attributes.mode;
@@ -110,7 +113,7 @@ impl Outgoing {
                 (record, entry) => record.is_none() && entry.is_none(),
             };
             let replaced = case.step == Step::Vanish && case.facts.local != Local::Absent;
-            agreed && !replaced && !case.has_rivals && !self.is_newcomer
+            agreed && !replaced && !case.has_rivals && !self.is_newcomer && case.database.is_none()
         })
     }
 }

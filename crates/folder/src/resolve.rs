@@ -21,12 +21,19 @@ const READ_BYTES_MAX: usize = 64 << 20;
 /// that waited for it are looked at again either way, and then show the outcome or the conflict.
 pub async fn run(shared: &Shared, tree: Arc<Tree>, doc: DocId) -> Result<Report> {
     let (history, now) = (Arc::new(shared.space.history(doc)?), shared.runtime.wall().as_secs());
+    let belated = merge::belated(&history, shared.device);
+    if !belated.is_empty() {
+        shared.save_unrecorded(vec![Change { base: belated, target: Target::Deleted }]).await?;
+        return Ok(Report::default());
+    }
     let live = merge::contenders(&history, shared.device, now);
     let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else {
         return Ok(Report::default());
     };
     let strays = shared.own_strays(&history)?;
-    let planned = match !strays.is_empty() && shared.shows_conflict(doc, &live) {
+    // A merge would take one of a database's files away from the other.
+    let has_log = live.iter().any(|one| shared.is_in_database(one.version) != Ok(false));
+    let planned = match has_log || !strays.is_empty() && shared.shows_conflict(doc, &live) {
         true => Ok(None),
         false => plan(shared, &tree, doc, &history, now).await,
     };

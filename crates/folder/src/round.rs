@@ -1,7 +1,7 @@
 //! Turning marked paths into jobs. One round runs at a time, and it touches no store.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -9,8 +9,9 @@ use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
     Event, Result, SkipReason, WaitReason,
+    database::{self, Database},
     disk::{Local, Tree},
-    disputes,
+    disputes, doubles,
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
@@ -91,6 +92,12 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let _ = shared.store_brakes();
 }
 
+/// Gives cases of their own to the logs of the databases that stay as they are.
+#[allow(clippy::vec_box)]
+fn release_logs(cases: Vec<Box<Case>>) -> impl Iterator<Item = Box<Case>> {
+    cases.into_iter().flat_map(|mut case| case.release_logs().into_iter().chain([case]))
+}
+
 // Cases are large, and move from list to list.
 #[allow(clippy::vec_box)]
 impl Round<'_> {
@@ -98,7 +105,7 @@ impl Round<'_> {
     fn examine_all(&mut self, mut paths: Vec<DocPath>) -> Result<Vec<Box<Case>>> {
         let mut all = Vec::new();
         while !paths.is_empty() {
-            let mut cases = self.examine(&std::mem::take(&mut paths))?;
+            let mut cases = self.examine(&std::mem::take(&mut paths), false)?;
             let mut state = self.shared.state.lock();
             let partners = cases.iter().flat_map(|case| state.shuffles.partners(case));
             let mut related: Vec<_> = partners.map(|path| (path.clone(), false)).collect();
@@ -125,9 +132,26 @@ impl Round<'_> {
         Ok(all)
     }
 
-    fn examine(&mut self, paths: &[DocPath]) -> Result<Vec<Box<Case>>> {
+    /// Examines paths, each database's as one. `is_repeat` says that they may have had a look already.
+    fn examine(&mut self, paths: &[DocPath], is_repeat: bool) -> Result<Vec<Box<Case>>> {
+        let mut findings = self.examiner.examine(paths)?;
+        let databases = findings.iter().filter_map(|finding| match finding {
+            Finding::Case(case) => case.database.as_ref(),
+            _ => None,
+        });
+        let mut parts: BTreeSet<_> = databases.flat_map(Database::paths).cloned().collect();
+        paths.iter().for_each(|path| _ = parts.remove(path));
+        parts.retain(|path| match self.claimed.contains(path) {
+            true => is_repeat,
+            false => {
+                self.shared.state.lock().queue.claim(path) && self.claimed.insert(path.clone())
+            }
+        });
+        findings.extend(self.examiner.examine(&Vec::from_iter(parts))?);
+        let (findings, again) = self.examiner.unite(findings)?;
+        self.report.again.extend(again);
         let mut cases = Vec::new();
-        for finding in self.examiner.examine(paths)? {
+        for finding in findings {
             match finding {
                 Finding::Case(case) => cases.push(case),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
@@ -145,7 +169,10 @@ impl Round<'_> {
 
     fn count(&mut self, cases: Vec<Box<Case>>, is_last: bool) {
         let (mut behind, has_cases) = (0, !cases.is_empty());
-        for case in cases {
+        for case in release_logs(cases) {
+            if case.step.displaces() {
+                self.report.settled.extend(case.logs.iter().map(|log| log.case.path.clone()));
+            }
             match &case.step {
                 Step::Vanish => self.note_vanished(&case),
                 Step::Save => self.shared.state.lock().queue_change(&case),
@@ -190,7 +217,7 @@ impl Round<'_> {
         self.expect_arrivals(&cases);
         let (cases, shuffled) = self.untangle(cases);
         let (mut saves, mut pulls) = (Vec::new(), Vec::new());
-        for case in cases {
+        for case in release_logs(cases) {
             match &case.step {
                 Step::Rest => self.report.settled.push(case.path),
                 Step::Forget => self.forget(&case)?,
@@ -209,19 +236,18 @@ impl Round<'_> {
         }
         {
             let mut state = self.shared.state.lock();
-            for path in
-                saves.iter().chain(&pulls).map(|case| &case.path).chain(&self.report.settled)
-            {
+            let acting = saves.iter().chain(&pulls).flat_map(|case| case.with_logs());
+            for path in acting.map(|case| &case.path).chain(&self.report.settled) {
                 state.vanished.remove(path);
             }
-            for case in &pulls {
+            for case in pulls.iter().flat_map(|case| case.with_logs()) {
                 state.queued.remove(&case.path);
             }
             // Asking a lender again takes seconds, in which the file still waits for one.
             let asks_again =
                 |case: &&Case| state.waiting.get(&case.path) == Some(&WaitReason::Lender);
             let going = Vec::from_iter(pulls.iter().map(|it| &**it).filter(|it| !asks_again(it)));
-            for case in saves.iter().map(|it| &**it).chain(going) {
+            for case in saves.iter().map(|it| &**it).chain(going).flat_map(Case::with_logs) {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));
@@ -244,6 +270,9 @@ impl Round<'_> {
         for later in pushes.iter_mut().flat_map(shuffles::shorten) {
             self.report.again.extend(later.paths());
         }
+        for knot in &mut pushes {
+            self.report.settled.extend(database::add_outgoing_logs(knot, self.shared.device));
+        }
         for (changes, bytes) in knots::pack(pushes, Outgoing::size) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
@@ -253,9 +282,13 @@ impl Round<'_> {
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         let mut pulls = pull::pair_up(pulls);
         self.postpone_dependents(&mut pulls, is_last);
+        // They come up again with their holders.
+        doubles::take_doubles(self.examiner.tree, &mut pulls, |one| one);
+        database::add_incoming_logs(&mut pulls);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
         let needs_loan = |knot: &Vec<Incoming>| knot.iter().any(|one| one.needs_loan(self.shared));
-        let (lent, common): (Vec<_>, _) = pull::tie(pulls).into_iter().partition(needs_loan);
+        let (lent, common): (Vec<_>, _) =
+            pull::tie(self.examiner.tree, pulls).into_iter().partition(needs_loan);
         let group = |knots| knots::pack(knots, Incoming::size);
         for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
@@ -331,7 +364,7 @@ impl Round<'_> {
             self.shared.index.shelve(&case.path, record)?;
         }
         self.report.edits.push(case.edit(None));
-        self.report.again.push(case.path.clone());
+        self.report.again.extend(case.with_logs().map(|case| case.path.clone()));
         Ok(())
     }
 
@@ -420,13 +453,14 @@ impl Round<'_> {
         });
         drop(state);
 
-        let gone = self.examine(&gone)?;
+        let due: HashSet<_> = gone.iter().cloned().collect();
+        let gone = self.examine(&gone, true)?;
         if !gone.is_empty() {
             // The files may be gone because the whole folder has gone since the round began.
             self.shared.open_tree()?;
         }
         for case in gone {
-            if case.step != Step::Vanish {
+            if case.step != Step::Vanish || !due.contains(&case.path) {
                 self.report.again.push(case.path);
             } else if let Some(to) = moves.remove(&case.path) {
                 // Ransomware renames what it encrypts. As a deletion, that meets the other brake.

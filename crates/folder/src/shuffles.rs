@@ -129,7 +129,9 @@ impl Shuffles {
             if from.is_some() || has_left && present(case).is_some() {
                 let moved_from = from.map(|from| cases[*from].taking(Step::Vanish));
                 let case = case.taking(Step::Save);
-                sorted.moves.push(Outgoing { case, moved_from, is_newcomer: has_left });
+                sorted
+                    .moves
+                    .push(Outgoing { is_newcomer: has_left, ..Outgoing::new(case, moved_from) });
             }
         }
         for (at, case) in cases.into_iter().enumerate() {

@@ -413,6 +413,10 @@ impl State {
             if new.is_none() {
                 self.holdings.clashes.settle(path);
             }
+            if new.as_ref().is_none_or(|new| new.conflict_of != old.conflict_of) {
+                // Its version may have waited to take another name.
+                self.queue.mark(old.conflict_of.clone());
+            }
             if old.conflict_of.is_some() && new.is_none() {
                 self.merges.forget_copy(path);
             }

@@ -1,15 +1,16 @@
 //! Turns live versions into a tree, with conflict names that every device computes alike.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
-    DocPath, VersionId,
+    DocPath, Hash, VersionId,
     limits::{PATH_BYTES_MAX, PATH_PART_BYTES_MAX},
 };
 
 use super::catalogue::{PathRow, version_of};
 use crate::{
     Db, Entry, Result, Row, VersionRef,
+    databases::{self, Part, database_of, is_bond, is_paged, logs_of},
     tables::{self, Key, Table},
 };
 
@@ -73,9 +74,11 @@ fn entries(
             }
             // Anything below the path sorts right after the names that extend it.
             let extends = |next: &Claim| next.path.as_str().starts_with(path.as_str());
-            let may_be_folder =
-                exact || claims.peek().is_some_and(|c| c.as_ref().is_ok_and(extends));
-            resolve(&*db, group, may_be_folder && tables::any(&*db, &below(&path))?)
+            let is_extended = exact || claims.peek().is_some_and(|c| c.as_ref().is_ok_and(extends));
+            match database_of(&path) {
+                Some((main, ending)) => resolve_logs(&db, &path, group, &main, ending),
+                None => resolve_mains(&db, &path, group, is_extended),
+            }
         }))
     });
     groups.flat_map(|group| match group {
@@ -84,20 +87,119 @@ fn entries(
     })
 }
 
-/// Settles the claims on one path. A folder beats a file, equal contents collapse, and among files
-/// the highest generation keeps the name.
-fn resolve(db: &dyn Db, mut claims: Vec<Claim>, has_children: bool) -> Result<Vec<Entry>> {
-    claims.sort_by_key(|claim| {
-        (claim.row.file.is_some(), Reverse(claim.row.generation), claim.version)
-    });
+/// The versions that one at this path forms a database with.
+pub(crate) fn partners(
+    db: &Arc<dyn Db>,
+    path: &DocPath,
+    version: VersionRef,
+) -> Result<Vec<VersionRef>> {
+    let main = database_of(path).map_or_else(|| path.clone(), |(main, _)| main);
+    let other = |((main, _), (log, _))| match version {
+        _ if version == main => Some(log),
+        _ => (version == log).then_some(main),
+    };
+    Ok(pairs(db, &main, &claims_at(db, &main)?)?.into_iter().filter_map(other).collect())
+}
+
+fn claims_at(db: &Arc<dyn Db>, path: &DocPath) -> Result<Vec<Claim>> {
+    tables::rows(db, Table::Path.key(path)).map(|row| Claim::parse(&row?)).collect()
+}
+
+/// Those of the claims on a path that are databases, each with a log of its own.
+fn pairs(db: &Arc<dyn Db>, path: &DocPath, claims: &[Claim]) -> Result<Vec<(Part, Part)>> {
+    let parts = |claims: &[Claim]| {
+        Vec::from_iter(claims.iter().filter_map(|it| Some((it.version, it.row.file?))))
+    };
+    let mut pairs = Vec::new();
+    if claims.iter().any(Claim::is_paged) && database_of(path).is_none() {
+        for log in logs_of(path) {
+            pairs.extend(databases::pairs(&**db, &parts(claims), &parts(&claims_at(db, &log)?))?);
+        }
+    }
+    Ok(pairs)
+}
+
+/// [`resolve`] for a path that is not named like a log. Unless `is_extended`, no other begins with it.
+fn resolve_mains(
+    db: &Arc<dyn Db>,
+    path: &DocPath,
+    claims: Vec<Claim>,
+    is_extended: bool,
+) -> Result<Vec<Entry>> {
+    let pairs = if claims.len() > 1 { pairs(db, path, &claims)? } else { Vec::new() };
+    resolve(&**db, claims, &pairs, is_extended && tables::any(&**db, &below(path))?, false)
+}
+
+/// Shows each log beside its own version of the database, under whatever name that has. What is
+/// left keeps the path only if it is free, and not if it has a bond with some other version.
+fn resolve_logs(
+    db: &Arc<dyn Db>,
+    path: &DocPath,
+    mut claims: Vec<Claim>,
+    main: &DocPath,
+    ending: &str,
+) -> Result<Vec<Entry>> {
+    let (mains, mut entries) = (claims_at(db, main)?, Vec::new());
+    let (pairs, has_database) = (pairs(db, main, &mains)?, mains.iter().any(Claim::is_paged));
+    let mut is_taken = tables::any(&**db, &below(path))?;
+    let has_children = is_taken;
+    let is_file = |claim: &Claim| claim.row.file.is_some();
+    if !pairs.is_empty() && !has_children && claims.iter().all(is_file) {
+        claims.sort_by_key(Claim::rank);
+        for shown in resolve_mains(db, main, mains, true)? {
+            let Ok(name) = DocPath::new(&format!("{}{ending}", shown.path)) else { continue };
+            let is_shown = |version| shown.version == version || shown.twins.contains(&version);
+            let belongs = |claim: &&Claim| {
+                pairs.iter().any(|(main, log)| is_shown(main.0) && log.0 == claim.version)
+            };
+            let mut own = claims.iter().filter(belongs);
+            let Some(Claim { version, row, .. }) = own.next() else { continue };
+            let twins = own.filter(|it| it.hash() == row.file.map(|file| file.hash));
+            is_taken |= name == *path;
+            entries.push(Entry {
+                conflict_of: (name != *path).then(|| path.clone()),
+                path: name,
+                version: *version,
+                twins: twins.map(|it| it.version).collect(),
+                file: row.file,
+                author: row.author,
+            });
+        }
+    }
+    let is_shown = |it: &Entry, version| it.version == version || it.twins.contains(&version);
+    claims.retain(|claim| !entries.iter().any(|it| is_shown(it, claim.version)));
+    let has_bond = |it: &Claim| it.row.file.is_some_and(|it| is_bond(it.attributes.modified_ns));
+    is_taken |= has_database && claims.iter().any(has_bond);
+    entries.extend(resolve(&**db, claims, &[], has_children, is_taken)?);
+    entries.sort_by_key(|entry| entry.conflict_of.is_some());
+    Ok(entries)
+}
+
+/// Settles the claims on one path. A folder beats a file, equal contents with equal logs collapse,
+/// and among files the highest generation keeps the name, unless that `is_taken`.
+fn resolve(
+    db: &dyn Db,
+    mut claims: Vec<Claim>,
+    pairs: &[(Part, Part)],
+    has_children: bool,
+    is_taken: bool,
+) -> Result<Vec<Entry>> {
+    claims.sort_by_key(Claim::rank);
+    let logs = |version: VersionRef| {
+        let own = pairs.iter().filter(|(main, _)| main.0 == version);
+        BTreeSet::from_iter(own.map(|(_, (_, log))| log.hash))
+    };
     let mut entries: Vec<Entry> = Vec::with_capacity(1);
     for Claim { path, version, row: PathRow { file, author, .. } } in claims {
         let hash = file.map(|file| file.hash);
-        if let Some(twin) = entries.iter_mut().find(|e| e.file.map(|file| file.hash) == hash) {
+        let is_twin = |it: &&mut Entry| {
+            it.file.map(|file| file.hash) == hash && logs(it.version) == logs(version)
+        };
+        if let Some(twin) = entries.iter_mut().find(is_twin) {
             twin.twins.push(version);
             continue;
         }
-        let wins = entries.is_empty() && (file.is_none() || !has_children);
+        let wins = entries.is_empty() && (file.is_none() || !has_children && !is_taken);
         let (path, conflict_of) =
             if wins { (path, None) } else { (conflict_path(db, &path, version)?, Some(path)) };
         entries.push(Entry { path, version, twins: Vec::new(), file, author, conflict_of });
@@ -136,6 +238,18 @@ fn marked(path: &DocPath, mark: &str) -> DocPath {
 }
 
 impl Claim {
+    fn rank(&self) -> (bool, Reverse<u32>, VersionRef) {
+        (self.row.file.is_some(), Reverse(self.row.generation), self.version)
+    }
+
+    fn hash(&self) -> Option<Hash> {
+        self.row.file.map(|file| file.hash)
+    }
+
+    fn is_paged(&self) -> bool {
+        self.row.file.is_some_and(|file| is_paged(file.size))
+    }
+
     fn parse((key, value): &Row) -> Result<Self> {
         let path = String::from_utf8_lossy(&key[1..key.len() - KEY_TAIL_BYTES]);
         Ok(Self {

@@ -6,7 +6,7 @@ use cranny_format::DocPath;
 use cranny_platform::directory::{Directory, Kind};
 use serde::{Deserialize, Serialize};
 
-use super::{Displaced, Stamp, Tree, Trouble};
+use super::{Displaced, Stamp, Tree, Trouble, staging::describe_displaced};
 
 /// An empty file that is made once a job's files are staged. While it is there, nobody has cleared
 /// or copied the directory, so a staged file that is not there has been placed.
@@ -26,6 +26,12 @@ impl Inventory {
 
     pub fn bears_out(&self, witness: &Witness) -> bool {
         self.name_of(&witness.stamp) == Some(&witness.name)
+    }
+
+    /// What lies here under a name that was made for taking a file away, and may be another.
+    pub fn taken_for<'a>(&'a self, stamp: &Stamp) -> impl Iterator<Item = &'a str> + use<'a> {
+        let description = describe_displaced(stamp);
+        self.0.values().map(String::as_str).filter(move |name| name.ends_with(&description))
     }
 
     /// The file that was at a path, if it lies here.

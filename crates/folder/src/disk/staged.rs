@@ -12,7 +12,7 @@ use std::{
 use cranny_engine::{Sink, Source};
 use cranny_format::{DocId, DocPath, document::Attributes};
 use cranny_platform::{
-    directory::{Kind, Node, exchange, rename_new},
+    directory::{Kind, Node, exchange, give_name},
     files,
 };
 use parking_lot::Mutex;
@@ -140,36 +140,48 @@ impl Staged {
         let name = slot.clone().ok_or(Trouble::Changed)?;
         let parent = tree.descend(path.parent().as_ref(), true)?;
         let (ours, theirs) = ((&tree.staging, &*name), (&*parent, path.file_name()));
-        if let Some(old) = replaces {
-            expect(parent.stat(theirs.1), old)?;
-            exchange(ours, theirs)?;
-            *slot = None;
-            if let Err(trouble) = tree.check_unused(&name, old) {
-                exchange(ours, theirs)?;
-                // The user may by now have replaced ours as well, so it too is checked.
-                let stamp = self.stamp().unwrap_or_default();
-                match tree.check_unused(&name, &stamp) {
-                    Ok(()) => *slot = Some(name),
-                    Err(_) => tree.discard(&Displaced { name, path: path.clone(), stamp }),
+        let take_free_name = || match give_name(ours, theirs) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                match tree.find(&parent, theirs.1) {
+                    Ok(node) if node.kind != Kind::Directory => Err(Trouble::Changed),
+                    Ok(_) if tree.remove_folder(path) => Ok(give_name(ours, theirs)?),
+                    Ok(_) => Err(SkipReason::InTheWay.into()),
+                    Err(_) => Err(SkipReason::NameClash.into()),
                 }
-                return Err(trouble);
             }
-        } else {
-            match rename_new(ours, theirs) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    match tree.find(&parent, theirs.1) {
-                        Ok(node) if node.kind != Kind::Directory => return Err(Trouble::Changed),
-                        Ok(_) if tree.remove_folder(path) => rename_new(ours, theirs)?,
-                        Ok(_) => return Err(SkipReason::InTheWay.into()),
-                        Err(_) => return Err(SkipReason::NameClash.into()),
+            named => Ok(named?),
+        };
+        replaces.map(|old| expect(parent.stat(theirs.1), old)).transpose()?;
+        let displaced = match replaces {
+            None => take_free_name().map(|()| None)?,
+            Some(old) if exchange(ours, theirs)? => {
+                *slot = None;
+                if let Err(trouble) = tree.check_unused(&name, old) {
+                    exchange(ours, theirs)?;
+                    // The user may by now have replaced ours as well, so it too is checked.
+                    let stamp = self.stamp().unwrap_or_default();
+                    match tree.check_unused(&name, &stamp) {
+                        Ok(()) => *slot = Some(name),
+                        Err(_) => tree.discard(&Displaced { name, path: path.clone(), stamp }),
                     }
+                    return Err(trouble);
                 }
-                renamed => renamed?,
+                Some(Displaced { name, path: path.clone(), stamp: *old })
             }
-            *slot = None;
-        }
-        let stamp = parent.stat(theirs.1).map(Stamp::from).unwrap_or_default();
-        Ok((stamp, replaces.map(|old| Displaced { name, path: path.clone(), stamp: *old })))
+            // The path is empty for a moment. A rename over it would destroy a save of that moment.
+            Some(old) => {
+                let displaced = tree.displace(path, old)?;
+                if let Err(trouble) = take_free_name() {
+                    if tree.put_back(&displaced).is_err() {
+                        tree.discard(&displaced);
+                    }
+                    return Err(trouble);
+                }
+                Some(displaced)
+            }
+        };
+        *slot = None;
+        Ok((parent.stat(theirs.1).map(Stamp::from).unwrap_or_default(), displaced))
     }
 
     fn open(&self) -> Result<Arc<File>, Trouble> {

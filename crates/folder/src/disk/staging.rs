@@ -68,6 +68,21 @@ impl Tree {
         Ok(rename_new((&self.staging, &file.name), (&parent, file.path.file_name()))?)
     }
 
+    /// Returns a staged file to a path, or beside it, unless it `is_expected` where it lies.
+    pub fn rescue(
+        &self,
+        name: &str,
+        path: &DocPath,
+        is_expected: impl Fn(&Stamp) -> bool,
+    ) -> Result<(), Trouble> {
+        match self.staging.stat(name).map(Stamp::from) {
+            Ok(stamp) if !is_expected(&stamp) => self
+                .put_back(&Displaced { name: name.into(), path: path.clone(), stamp })
+                .or_else(|_| self.set_aside_from((&self.staging, name), path)),
+            _ => Ok(()),
+        }
+    }
+
     /// Clears out what earlier runs left in the staging directory.
     pub fn discard_leftovers(&self) -> Result<(), Trouble> {
         for entry in self.staging.entries()? {
@@ -101,8 +116,20 @@ impl Tree {
     }
 
     /// Renames a file to a free name beside it.
-    pub fn set_aside(&self, path: &DocPath) -> Result<(), Trouble> {
-        self.set_aside_from((&*self.parent(path)?, path.file_name()), path)
+    ///
+    /// `files` are what is to move: that one, or those whose names add to its name, which they keep doing.
+    pub fn set_aside(&self, path: &DocPath, files: &[&DocPath]) -> Result<(), Trouble> {
+        let (parent, name) = (self.parent(path)?, path.file_name());
+        let aside =
+            |file: &DocPath, number| aside_name(name, number) + &file.file_name()[name.len()..];
+        let is_free = |number: &u32| {
+            files.iter().chain([&path]).all(|file| parent.stat(&aside(file, *number)).is_err())
+        };
+        let number = (1..ASIDE_NAMES_MAX).find(is_free).ok_or(SkipReason::InTheWay)?;
+        for file in files {
+            rename_new((&parent, file.file_name()), (&parent, &aside(file, number)))?;
+        }
+        Ok(())
     }
 
     /// Gives a file new attributes, and returns its new stamp.
@@ -171,7 +198,7 @@ impl Tree {
     }
 }
 
-fn describe_displaced(stamp: &Stamp) -> String {
+pub(super) fn describe_displaced(stamp: &Stamp) -> String {
     format!("-{:x}-{:x}.{:x}", stamp.inode, stamp.size, stamp.modified_ns)
 }
 

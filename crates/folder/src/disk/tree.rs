@@ -272,7 +272,8 @@ impl Tree {
         if !self.spelling.is_exact(directory, name)? {
             return Err(Trouble::Changed);
         }
-        if entered.node()?.device != self.device {
+        let node = entered.node()?;
+        if node.device != self.device || node.is_mount {
             return Err(SkipReason::OtherDisk.into());
         }
         Ok(entered)
@@ -287,6 +288,7 @@ pub(super) fn expect(found: io::Result<Node>, stamp: &Stamp) -> Result<(), Troub
 /// Describes anything but a directory.
 pub(super) fn describe(node: Node) -> Local {
     match node.kind {
+        Kind::File if node.is_mount => Local::Blocked(SkipReason::OtherDisk),
         Kind::File => Local::File(node.into()),
         Kind::Link => Local::Blocked(SkipReason::Link),
         Kind::Directory | Kind::Other => Local::Blocked(SkipReason::Special),

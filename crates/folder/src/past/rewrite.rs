@@ -1,13 +1,16 @@
 //! Saving earlier states as new versions.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use cranny_engine::{Change, Revision, Target, VersionRef};
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Folder, Result, SkipReason, Skipped, Tampered, content, knots::group, limits::ROUND_PATHS_MAX,
+    Folder, Result, SkipReason, Skipped, Tampered, content,
+    knots::{pack, tie},
+    limits::ROUND_PATHS_MAX,
+    workers::offload,
 };
 
 /// What going back did.
@@ -53,10 +56,17 @@ impl Folder {
         let size = |one: &Rewrite| {
             one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)
         };
-        let groups = group(all, size);
+        let space = self.0.space.clone();
+        let all = offload(&*self.0.runtime, move || Rewrite::with_logs(&space, all)).await?;
+        let groups = pack(tie(all, |one| vec![one.knot()]), size);
         for batch in groups.iter().flat_map(|(group, _)| group.chunks(ROUND_PATHS_MAX)) {
             let files = batch.iter().flat_map(|one| &one.like).filter(|like| like.file.is_some());
             let sources = content::sources(&self.0, &tree, &files.collect::<Vec<_>>()).await?;
+            let wanted = batch.iter().filter(|one| one.like.iter().any(|it| it.file.is_some()));
+            let lacking =
+                wanted.zip(&sources).filter_map(|(one, it)| Some((one, it.as_ref().err()?)));
+            let broken: HashMap<_, _> =
+                lacking.map(|(one, error)| (one.knot(), error.clone())).collect();
             let mut sources = sources.into_iter();
             let (mut changes, mut attempted) = (Vec::new(), Vec::new());
             let mut fail = |one: &Rewrite, error: crate::Error| {
@@ -79,6 +89,10 @@ impl Folder {
                         }
                     },
                 };
+                if let Some(error) = broken.get(&one.knot()) {
+                    fail(one, error.clone());
+                    continue;
+                }
                 changes.push(Change { base: one.base.clone(), target });
                 attempted.push((one, self.names_of(&one.base)?));
             }

@@ -96,6 +96,29 @@ fn a_file_that_is_opened_during_the_download_stays() {
 }
 
 #[test]
+fn a_kill_on_a_disk_that_cannot_swap_files_publishes_no_deletion() {
+    for acts in 0..30 {
+        with_two(async |a, b| {
+            a.write("story", "1");
+            sync_all(&[a, b]).await;
+            a.write("story", "2");
+            a.sync().await;
+            SERVED.set(true);
+            let drive = drive::Drive::of(b);
+            drive.kill_after(Some(acts));
+            b.process.run(b.folder.sync()).await;
+            b.machine.crash();
+            drive.kill_after(None);
+            b.world.sleep(Duration::from_secs(1)).await;
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            SERVED.set(false);
+            assert_eq!((b.contents(), a.versions()), (vec!["2".into()], 2), "after {acts} acts");
+        });
+    }
+}
+
+#[test]
 fn a_database_in_use_is_named_and_is_saved_whole_once_closed() {
     with_two(async |a, b| {
         drop(add_row(a, "1"));

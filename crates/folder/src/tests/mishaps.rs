@@ -17,6 +17,31 @@ const BULK: usize = 24;
 /// Each file's content and permissions.
 type Files = BTreeMap<String, (String, u32)>;
 
+/// Seed 22080 of the random test.
+#[test]
+fn a_folder_that_goes_back_after_a_power_cut_publishes_no_deleted_file() {
+    for acts in 0..30 {
+        with_two(async |a, b| {
+            a.write("story", "1");
+            sync_all(&[a, b]).await;
+            let (backup, drive) = (scratch(), Drive::of(b));
+            copy(&b.at(""), &backup.path().join("folder"));
+            a.remove("story");
+            a.sync().await;
+            drive.kill_after(Some(acts));
+            b.process.run(b.folder.sync()).await;
+            b.machine.crash();
+            drive.kill_after(None);
+            b.world.sleep(Duration::from_secs(1)).await;
+            b.remove("");
+            copy(&backup.path().join("folder"), &b.place.path().join("folder"));
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            assert_eq!([a.names(), b.names()], [[""; 0]; 2], "after {acts} acts");
+        });
+    }
+}
+
 #[test]
 fn random_mishaps_change_nothing_that_the_users_did_not() {
     random::seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
@@ -88,7 +113,7 @@ async fn work(world: &World, seed: u64) {
 async fn settle(seats: &[&Seat; 2], expected: &Files, at: &str) {
     sync_all(&seats.map(|seat| &seat.desk)).await;
     for seat in seats {
-        assert_eq!(seat.files(), *expected, "{at}: {}", seat.versions());
+        assert_eq!(seat.files(), *expected, "{at}: {}", seat.desk.chronicle());
         assert!(seat.desk.status().is_in_sync(), "{at}: {:?}", seat.desk.status());
     }
 }
@@ -136,19 +161,6 @@ impl Seat {
         let mode = |name: &str| self.desk.at(name).metadata().unwrap().permissions().mode();
         let tree = self.desk.tree().into_iter();
         tree.map(|(name, content)| (name.clone(), (content, mode(&name) & 0o777))).collect()
-    }
-
-    /// Who saved what, for a failure's message.
-    fn versions(&self) -> String {
-        let mut all = Vec::from_iter(self.desk.space().revisions().map(Result::unwrap));
-        all.sort_by_key(|one| (one.time, one.sequence));
-        let line = |one: &cranny_engine::Revision| {
-            let (doc, file) = (one.version.doc, one.file.map(|it| it.hash.to_string()));
-            let path = one.path.as_ref().map_or("-", DocPath::as_str);
-            let (time, author, file) = (one.time, one.author, file.unwrap_or_default());
-            format!("\n{time} {author:.4} {doc} {path} {file:.4}")
-        };
-        all.iter().map(line).collect()
     }
 
     fn change(&self, rng: &mut SimRng, stamp: &str) {

@@ -6,6 +6,7 @@ mod basics;
 mod brakes;
 mod choices;
 mod contests;
+mod databases;
 mod drive;
 mod halves;
 mod in_use;
@@ -180,6 +181,20 @@ impl Desk {
     /// How many versions the space holds.
     fn versions(&self) -> usize {
         self.space().revisions().count()
+    }
+
+    /// Who saved what, for a failure's message.
+    fn chronicle(&self) -> String {
+        let mut all = Vec::from_iter(self.space().revisions().map(Result::unwrap));
+        all.sort_by_key(|one| (one.time, one.sequence));
+        let line = |one: &cranny_engine::Revision| {
+            let file = one.file.map(|it| it.hash.to_string()).unwrap_or_default();
+            let path = one.path.as_ref().map_or("-", DocPath::as_str);
+            let (time, author, doc, id) = (one.time, one.author, one.version.doc, one.version.id);
+            let parents = String::from_iter(one.parents.iter().map(|id| format!(" {id:.4}")));
+            format!("\n{time} {author:.4} {doc} {id:.4} {path} {file:.4} after{parents}")
+        };
+        all.iter().map(line).collect()
     }
 
     fn skipped(&self) -> Vec<(String, SkipReason)> {

@@ -33,6 +33,22 @@ fn a_change_of_case_reaches_a_disk_that_ignores_case() {
 }
 
 #[test]
+fn a_folder_that_holds_an_ignored_file_gets_its_new_case_too() {
+    with_two(async |a, b| {
+        ["Desk/notes", "Desk/old/plan"].iter().for_each(|name| a.write(name, name));
+        sync_all(&[a, b]).await;
+        b.write("Desk/Thumbs.db", "b's");
+        a.rename("Desk", "desk");
+        a.write("desk/notes", "edited");
+        a.sync().await;
+        sync_folding(b).await;
+        assert_eq!(b.names(), ["desk/Thumbs.db", "desk/notes", "desk/old/plan"]);
+        assert!(b.status().is_in_sync() && b.read("desk/notes") == a.read("desk/notes"));
+        assert_eq!(b.versions(), 4);
+    });
+}
+
+#[test]
 fn names_that_a_disk_confuses_are_reported_and_both_kept() {
     for (one, other) in [("Notes", "notes"), ("caf\u{e9}", "cafe\u{301}"), ("A/x", "a/y")] {
         with_two(async |a, b| {

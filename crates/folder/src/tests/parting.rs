@@ -73,6 +73,53 @@ fn overwriting_a_file_that_was_renamed_while_it_lost_its_name_spares_the_copy() 
     });
 }
 
+/// Seeds 30015 and 30581 of the random test.
+#[test]
+fn a_copy_that_is_moved_as_it_wins_the_name_does_not_also_come_back_there() {
+    for is_overwritten in [true, false] {
+        with_two(async |a, b| {
+            let copy = clash(a, b).await;
+            a.remove("story");
+            a.sync().await;
+            b.rename(&copy, "kept");
+            b.start(Watch::Nudges);
+            for _ in 0..100 {
+                b.world.sleep(Duration::from_millis(20)).await;
+                let shown = b.contents().into_iter().filter(|text| text == "\0b's").count();
+                assert_eq!(shown, 1, "{:?}", b.tree());
+            }
+            if is_overwritten {
+                b.write("story", "\0new");
+            }
+            expect_kept(b, a).await;
+        });
+    }
+}
+
+/// Seed 21165 of the random test.
+#[test]
+fn a_file_that_loses_its_name_as_it_is_saved_is_never_under_both() {
+    for wait_ms in (0..400).step_by(20) {
+        with_two(async |a, b| {
+            b.start(Watch::Nudges);
+            b.world.sleep(Duration::from_secs(5)).await;
+            b.machine.set_online(false);
+            for text in ["\0a's draft", "\0a's"] {
+                a.write("story", text);
+                a.sync().await;
+            }
+            b.write("story", "\0b's");
+            b.machine.set_online(true);
+            b.world.sleep(Duration::from_millis(wait_ms)).await;
+            b.rescan();
+            while b.contents() != ["\0a's", "\0b's"] {
+                assert_eq!(b.contents(), ["\0b's"], "after {wait_ms} ms");
+                b.world.sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn a_copy_that_is_renamed_or_edited_is_a_document_of_its_own_with_its_history() {
     for is_renamed in [true, false] {

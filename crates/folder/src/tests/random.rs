@@ -51,7 +51,12 @@ async fn work(world: &World, seed: u64) {
                 Ok(())
             }
         };
-        ledger.note(&before, &desk.tree());
+        let (device, after) = (desk.space().device(), desk.tree());
+        println!(
+            "{step} at {:?}: {device:.4} {name} {other}: {before:?} to {after:?}",
+            world.now()
+        );
+        ledger.note(&before, &after);
         [name, other].iter().for_each(|name| desk.touch(&path(name.split('/').next().unwrap())));
         world.sleep(Duration::from_millis(rng.random_range(0..1500))).await;
     }
@@ -75,7 +80,7 @@ async fn work(world: &World, seed: u64) {
     }
     let kept = desks[0].contents();
     let lost: Vec<_> = ledger.precious().filter(|content| !kept.contains(content)).collect();
-    assert!(lost.is_empty(), "seed {seed} lost {lost:?}");
+    assert!(lost.is_empty(), "seed {seed} lost {lost:?}: {}", desks[0].chronicle());
 }
 
 /// What users did to each content. Two concurrent renames make two copies, and the content must

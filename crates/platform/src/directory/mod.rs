@@ -25,7 +25,7 @@ use rustix::{
 pub use self::{
     names::as_text,
     node::{Kind, Node},
-    renaming::{Spot, exchange, rename_new},
+    renaming::{Spot, exchange, give_name, rename_new},
     writers::Writers,
 };
 use crate::quirks::{Act, before, found_as};
@@ -132,6 +132,12 @@ impl Directory {
     /// Makes a directory that only this user can enter.
     pub fn make_private_directory(&self, name: &str) -> io::Result<()> {
         Ok(fs::mkdirat(&self.0, name, Mode::RWXU)?)
+    }
+
+    /// Gives a name another spelling that the disk takes for the same.
+    pub fn respell(&self, old: &str, new: &str) -> io::Result<()> {
+        before(Act::Change, &self.0)?;
+        Ok(fs::renameat(&self.0, &*self.spelled(old), &self.0, &*self.spelled(new))?)
     }
 
     /// Removes anything but a directory.

@@ -11,6 +11,8 @@ pub struct Node {
     pub kind: Kind,
     /// The file system that it is on.
     pub device: u64,
+    /// Whether something is mounted here, which may be another part of the same file system.
+    pub is_mount: bool,
     /// Its number there, which may be given out again once it is deleted.
     pub inode: u64,
     /// When it was made, or 0 if the disk does not say.
@@ -61,7 +63,7 @@ impl Kind {
 /// Describes `name` in `directory` without following a link. An empty name means the descriptor.
 #[cfg(target_os = "linux")]
 pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
-    use fs::{StatxFlags, StatxTimestamp};
+    use fs::{StatxAttributes, StatxFlags, StatxTimestamp};
 
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT;
     let found = fs::statx(directory, name, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?;
@@ -70,6 +72,7 @@ pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
     Ok(Node {
         kind: Kind::of(FileType::from_raw_mode(found.stx_mode.into())),
         device: fs::makedev(found.stx_dev_major, found.stx_dev_minor),
+        is_mount: found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
         inode: found.stx_ino,
         born_ns: if has_birth { time(found.stx_btime) } else { 0 },
         size: found.stx_size,
@@ -90,6 +93,7 @@ pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
     Ok(Node {
         kind: Kind::of(FileType::from_raw_mode(found.st_mode)),
         device: found.st_dev as u64,
+        is_mount: false,
         inode: found.st_ino as u64,
         born_ns: 0,
         size: found.st_size as u64,

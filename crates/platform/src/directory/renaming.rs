@@ -8,7 +8,7 @@ use rustix::{
 };
 
 use super::Directory;
-use crate::quirks::{Act, before, found_as};
+use crate::quirks::{Act, before, found_as, is_served};
 
 /// A name in an open directory.
 pub type Spot<'a> = (&'a Directory, &'a str);
@@ -25,19 +25,28 @@ pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
     }
 }
 
-/// Swaps two files: at once where the disk can, or else by way of a third name beside `ours`.
-pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> io::Result<()> {
+/// [`rename_new`] for a file that no other program knows. It is safe on more disks, since a link
+/// takes no name that is in use.
+pub fn give_name(ours: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
+    before(Act::Change, &ours.0.0)?;
+    let to = (to.0, &*found_as(to.0, to.1));
+    match rename_with(ours, to, RenameFlags::NOREPLACE) {
+        Err(errno) if is_unsupported(errno) => match link(ours, to) {
+            // If this fails, the next run finds the name among the leftovers.
+            Ok(()) => ours.0.remove_file(ours.1).or(Ok(())),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(error),
+            Err(_) => rename_new(ours, to),
+        },
+        renamed => Ok(renamed?),
+    }
+}
+
+/// Swaps two files in one step, and says whether the disk can.
+pub fn exchange(ours: Spot<'_>, theirs: Spot<'_>) -> io::Result<bool> {
     before(Act::Change, &ours.0.0)?;
     match rename_with(ours, theirs, RenameFlags::EXCHANGE) {
-        Err(errno) if is_unsupported(errno) => {
-            let name = format!("spare{}", ours.1);
-            let spare = (ours.0, name.as_str());
-            // A second link keeps the path filled throughout. Not every disk has links.
-            link(theirs, spare).or_else(|_| rename(theirs, spare))?;
-            rename(ours, theirs).inspect_err(|_| drop(rename_new(spare, theirs)))?;
-            rename(spare, ours)
-        }
-        exchanged => Ok(exchanged?),
+        Err(errno) if is_unsupported(errno) => Ok(false),
+        exchanged => Ok(exchanged.map(|()| true)?),
     }
 }
 
@@ -46,6 +55,9 @@ fn rename((from, old): Spot<'_>, (to, new): Spot<'_>) -> io::Result<()> {
 }
 
 fn rename_with((from, old): Spot<'_>, (to, new): Spot<'_>, how: RenameFlags) -> Result<(), Errno> {
+    if is_served() {
+        return Err(Errno::INVAL);
+    }
     fs::renameat_with(&from.0, &*from.spelled(old), &to.0, &*to.spelled(new), how)
 }
 

@@ -1,0 +1,54 @@
+//! Keeping a version under one name on the disk, while it gains or loses its place in a conflict.
+//!
+//! If it showed under two, its user could move, edit or delete one file and count on the other. That
+//! change would supersede the version, and so take both. A version therefore gets its new name only
+//! in the job that takes it from its old one.
+
+use std::collections::HashSet;
+
+use cranny_format::DocPath;
+
+use crate::{
+    Result,
+    disk::{Local, Tree},
+    folder::Shared,
+    plan::Facts,
+    pull::Incoming,
+};
+
+/// Where the index has the version that another path is to show, and what the disk has there.
+pub type Holder = (DocPath, Local);
+
+impl Shared {
+    /// The holder of the version that the space shows at a path, if it has one.
+    pub fn holder(&self, tree: &Tree, path: &DocPath, facts: &Facts) -> Result<Option<Holder>> {
+        let Some(entry) = facts.entry.as_ref().filter(|_| facts.wish.is_none()) else {
+            return Ok(None);
+        };
+        let origin = entry.conflict_of.as_ref();
+        let copies = self.state.lock().holdings.copies_of(origin.unwrap_or(path));
+        for other in copies.into_iter().chain(origin.cloned()).filter(|other| other != path) {
+            if self.index.record(&other)?.is_some_and(|record| record.is_shown_by(entry)) {
+                let local = tree.look(&other);
+                return Ok((!matches!(local, Local::Blocked(_))).then_some((other, local)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Takes out the fetches whose holder is not cleared by another of these changes, or has changed.
+pub fn take_doubles<T>(tree: &Tree, all: &mut Vec<T>, change: impl Fn(&T) -> &Incoming) -> Vec<T> {
+    let mut taken = Vec::new();
+    while all.iter().any(|one| change(one).case.holder.is_some()) {
+        let clearing = all.iter().map(&change).filter(|one| one.case.step.displaces());
+        let (cleared, before) =
+            (HashSet::<_>::from_iter(clearing.flat_map(Incoming::paths)), taken.len());
+        let stays = |(path, local): &Holder| !cleared.contains(path) || tree.look(path) != *local;
+        taken.extend(all.extract_if(.., |one| change(one).case.holder.as_ref().is_some_and(stays)));
+        if taken.len() == before {
+            break;
+        }
+    }
+    taken
+}
