@@ -23,6 +23,7 @@ use crate::{
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
     logins::Logins,
     pacing::{Pacer, Slot, jitter},
+    silence::Silence,
     trouble::{timed_out, too_large, unreachable},
     witness::Witness,
 };
@@ -63,6 +64,7 @@ pub(crate) struct Client {
     pacer: Pacer,
     logins: Logins,
     witness: Witness,
+    pub silence: Silence,
     /// Whether the store was last seen to answer "forbidden" for a name that has no object.
     forbids_absent: AtomicBool,
     settle: Option<Duration>,
@@ -85,6 +87,7 @@ impl Client {
             pacer: Pacer::new(allowance),
             logins: Logins::new(matches!(address.location, Location::WebDav(_))),
             witness: Witness::default(),
+            silence: Silence::default(),
             forbids_absent: AtomicBool::new(false),
             settle: address.settle,
             get_times: Default::default(),
@@ -235,10 +238,14 @@ impl Client {
         let slot =
             self.pacer.admit(traffic, sent + wanted, patience).await.map_err(Failure::last)?;
         let sent_at = self.logins.admit().map_err(Failure::last)?;
+        let asking = self.silence.ask(traffic);
         let outcome = match verb {
             Verb::Put(_, lease) => self.send_put(key, verb, lease, &slot, traffic).await,
             _ => self.backend.send(key, verb, traffic).await,
         };
+        if !outcome.as_ref().is_err_and(|it| it.error.kind == StoreErrorKind::Unreachable) {
+            asking.note_answer();
+        }
         self.logins.note(sent_at, outcome.as_ref().err());
         match &outcome {
             Ok(answer) => {

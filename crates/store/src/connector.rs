@@ -69,6 +69,19 @@ impl Connector {
         Self { label: Some(label.into()), ..self }
     }
 
+    /// For how long the store at this URL has answered nothing, if it is being asked something small.
+    pub fn silence(&self, url: &str) -> Duration {
+        let clients = self.clients.lock();
+        let of_it = clients.iter().filter(|((known, ..), _)| known == url);
+        of_it.map(|(_, client)| client.silence.length()).max().unwrap_or_default()
+    }
+
+    /// Whether any store has answered in the last `span`.
+    pub fn has_heard_within(&self, span: Duration) -> bool {
+        let clients = self.clients.lock();
+        clients.values().filter_map(|it| it.silence.answered_at()).any(|at| at.elapsed() < span)
+    }
+
     fn with(dialer: Dialer) -> Self {
         Self {
             dialer: Arc::new(dialer),

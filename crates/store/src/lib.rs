@@ -37,6 +37,7 @@ mod directory;
 mod http;
 mod logins;
 mod pacing;
+mod silence;
 mod spec;
 mod trouble;
 mod witness;

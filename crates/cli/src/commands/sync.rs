@@ -103,7 +103,8 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
         cx.device().hand_over_requests(session).await?;
         session.sync().await
     };
-    cx.showing(|| progress(session), cx.retry(attempt)).await.map_err(|failure| {
+    let slot = cx.device().slot_of(session.root()).ok();
+    cx.showing(|| progress(session), cx.retry_in(slot.as_ref(), attempt)).await.map_err(|failure| {
         let staleness = session.staleness();
         if cx.timeout().is_none_or(|timeout| timeout > staleness) {
             return failure;

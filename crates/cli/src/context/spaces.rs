@@ -78,14 +78,14 @@ impl Context {
     pub async fn open(&self, slot: &Slot) -> Result<Session, Failure> {
         match slot.is_joining() && self.timeout().is_none() {
             true => self.glance(slot, Duration::ZERO).await,
-            false => self.retry(|| self.device().session(slot.id)).await,
+            false => self.retry_in(Some(slot), || self.device().session(slot.id)).await,
         }
     }
 
     /// Opens the space that holds a typed path.
     pub async fn session(&self, typed: &Path) -> Result<Session> {
         let slot = self.device().slot_of(&self.path(typed))?;
-        Ok(self.retry(|| self.device().session(slot.id)).await?)
+        Ok(self.retry_in(Some(&slot), || self.device().session(slot.id)).await?)
     }
 
     /// Makes one brief attempt to open a space, for a command that must also answer offline.
@@ -128,7 +128,8 @@ impl Context {
     /// may lack the last few seconds' changes.
     pub async fn catch_up(&self, session: &Session) -> Result<()> {
         if !self.is_running() || !session.space.is_caught_up() {
-            let refreshed = self.retry(|| session.space.read_news());
+            let slot = self.device().slot_of(session.root()).ok();
+            let refreshed = self.retry_in(slot.as_ref(), || session.space.read_news());
             self.showing(|| "Catching up".to_owned(), refreshed).await?;
         }
         Ok(())

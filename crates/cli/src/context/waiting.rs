@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use cranny_device::Error;
+use cranny_device::{Error, Slot};
+use cranny_engine::{StoreError, StoreErrorKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Context;
@@ -20,6 +21,55 @@ const RETRY_EVERY: Duration = Duration::from_millis(500);
 impl Context {
     /// Repeats an attempt through transient failures, until the timeout or the end of patience.
     pub async fn retry<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T, Failure> {
+        self.retry_in(None, attempt).await
+    }
+
+    /// [`Self::retry`], for work that may need only one space's stores. Silence is then noticed even
+    /// while other spaces' stores answer.
+    pub async fn retry_in<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        slot: Option<&Slot>,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T, Failure> {
+        tokio::select! {
+            biased;
+            outcome = self.repeat(attempt) => outcome,
+            silent = self.silent_home(slot), if self.deadline.is_none() => {
+                let message = format!("it has not answered for {}", words::span(OUTAGE_PATIENCE));
+                let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
+                Err((&cranny_engine::Error::Unavailable { url: silent, cause }).into())
+            }
+        }
+    }
+
+    /// Finishes once most home stores of a space, or else of every space, have been silent for all of
+    /// a command's patience, and names one. An attempt would take several times as long to fail.
+    async fn silent_home(&self, slot: Option<&Slot>) -> String {
+        let connector = &self.shared.connector;
+        let silent_home = |slot: &Slot| {
+            let homes = &slot.anchor()?.homes;
+            let is_silent = |url: &&String| connector.silence(url) >= OUTAGE_PATIENCE;
+            let silent = Vec::from_iter(homes.iter().map(|home| &home.url).filter(is_silent));
+            (2 * silent.len() > homes.len()).then(|| silent[0].clone())
+        };
+        sleep(OUTAGE_PATIENCE).await;
+        loop {
+            let found = match slot {
+                Some(slot) => silent_home(slot),
+                None if connector.has_heard_within(OUTAGE_PATIENCE) => None,
+                None => self.device().slots().unwrap_or_default().iter().find_map(silent_home),
+            };
+            match found {
+                Some(url) => return url,
+                None => sleep(RETRY_EVERY).await,
+            }
+        }
+    }
+
+    async fn repeat<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
         &self,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T, Failure> {

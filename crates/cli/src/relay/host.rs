@@ -9,6 +9,7 @@ use std::{
 use clap::Parser;
 use cranny_device::Device;
 use cranny_platform::{memory::Swap, socket};
+use cranny_store::Connector;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
     sync::{Notify, mpsc, watch},
@@ -41,6 +42,8 @@ const STAYING_NOTICE: Duration = Duration::from_secs(1);
 pub struct Shared {
     /// The device.
     pub device: Device,
+    /// Its way to the stores.
+    pub connector: Arc<Connector>,
     /// Whether the keys in this process may be swapped out.
     pub swap: Swap,
     /// Held by `cranny run`.
@@ -102,9 +105,14 @@ impl Drop for Stay {
 
 impl Host {
     /// Starts listening for other processes' commands.
-    pub fn start(device: Device, swap: Swap, restart: Option<Arc<Notify>>) -> Self {
+    pub fn start(
+        device: Device,
+        connector: Arc<Connector>,
+        swap: Swap,
+        restart: Option<Arc<Notify>>,
+    ) -> Self {
         let (daemon, sleep_trouble) = Default::default();
-        let shared = Arc::new(Shared { device, swap, daemon, restart, sleep_trouble });
+        let shared = Arc::new(Shared { device, connector, swap, daemon, restart, sleep_trouble });
         let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));

@@ -54,7 +54,7 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
         let mut client = Client::new(globals, manner);
         let (limit, mut host) = (client.time_limit(), None);
         let restart = Arc::new(Notify::new());
-        let start = |device| Host::start(device, swap, (manner == Manner::Daemon).then(|| restart.clone()));
+        let start = |device, connector| Host::start(device, connector, swap, (manner == Manner::Daemon).then(|| restart.clone()));
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, vigil, start) => outcome,
             () = restart.notified() => {
@@ -97,11 +97,11 @@ async fn converse(
     home: &Path,
     own_host: &mut Option<Host>,
     vigil: Vigil,
-    start: impl Fn(Device) -> Host,
+    start: impl Fn(Device, Arc<Connector>) -> Host,
 ) -> Result<(), Failure> {
     let connector =
         Arc::new(if client.is_daemon() { Connector::new() } else { Connector::hurried() });
-    let options = Options::new(Arc::new(SystemRuntime::new()), connector);
+    let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
     let mut unanswered = 0;
     loop {
         match Device::open(home, options.clone()) {
@@ -110,7 +110,7 @@ async fn converse(
                 if client.is_daemon() && Latch::any_is_set(home) {
                     device.home().lock();
                 }
-                let host = own_host.insert(start(device));
+                let host = own_host.insert(start(device, connector));
                 let crashed =
                     || Err(Failure::error("the command stopped on a bug in this program"));
                 return client

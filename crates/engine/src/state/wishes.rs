@@ -222,7 +222,7 @@ fn rebase(wish: &StoreSpec, before: Option<&StoreSpec>, now: &StoreSpec) -> Stor
         (false, false) => wish.staleness.max(now.staleness),
     };
     // What a credential can do was found of that very one.
-    if now.credential != before.credential && wish.credential == before.credential {
+    if now.credential != before.credential {
         return StoreSpec { state, staleness, ..now.clone() };
     }
     let power = |of: fn(&StoreSpec) -> bool| if of(now) == of(before) { of(wish) } else { of(now) };

@@ -97,6 +97,14 @@ fn concurrent_replacements_and_restarts_forget_no_credential() {
         scene.share(0, "left");
         scene.share(1, "right");
         scene.wait().await;
+        // The one that came second was based on a credential that is gone, and has to be asked anew.
+        assert_eq!(epoch(&scene.admins[0]).depth, before.depth + 1);
+        assert!(scene.admins.iter().all(|admin| admin.space().planned_stores().is_empty()));
+        match scene.admins[0].space().stores().iter().any(|it| it.credential == "left") {
+            true => scene.share(1, "right"),
+            false => scene.share(0, "left"),
+        }
+        scene.wait().await;
         assert_eq!(epoch(&scene.admins[0]).depth, before.depth + 2);
         scene.revoke().await;
         scene.share(0, "last");

@@ -9,7 +9,7 @@ use cranny_format::epoch::StoreSpec;
 use cranny_store::probe::{cancellation_step, replacement};
 use serde_json::json;
 
-use super::{carry_out, locate, place, quoted, restate, try_store, typed_store};
+use super::{carry_out, locate, place, quoted, restate, take_back, try_store, typed_store};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -71,6 +71,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
     };
     let url = words::safe(&old.url);
     if new == old {
+        take_back(&session, &old)?;
         carry_out(&session, cx).await?;
         cx.say(
             json!({"url": old.url, "replaced": false}),

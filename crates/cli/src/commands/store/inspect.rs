@@ -52,6 +52,7 @@ async fn check_space(
 ) -> Result<Vec<Failure>> {
     let session = cx.session(folder).await?;
     cx.catch_up(&session).await?;
+    cx.look_around(&session).await?;
     let own = cx.device().own_credentials()?;
     let mut stores = session.space.stores();
     stores.retain(|store| store.state == StoreState::Active);
@@ -91,7 +92,9 @@ async fn check_space(
 pub async fn list(args: List, cx: &Context) -> Result<()> {
     let own = cx.device().own_credentials()?;
     for slot in cx.slots(args.folder.as_deref())?.iter().filter(|slot| slot.anchor().is_some()) {
-        let space = cx.glance(slot, Duration::ZERO).await?.space;
+        let session = cx.glance(slot, Duration::ZERO).await?;
+        cx.look_around(&session).await?;
+        let space = session.space;
         let (folder, in_use) = (words::path(slot.folder()), space.status().stores);
         cx.explain(format!("{folder}:"));
         for store in space.stores() {

@@ -49,11 +49,18 @@ pub struct Destroyed {
 pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let session = cx.session(&args.folder).await?;
     let spec = typed_store_for(session.root(), &args.url, cx)?;
+    cx.look_around(&session).await?;
     let staleness_before = session.staleness();
     match session.space.stores().into_iter().find(|store| store.id == spec.id) {
         None => restate(&session, try_store(spec.clone(), args.staleness, cx).await?, cx).await?,
         // An earlier run may have been interrupted.
-        Some(known) if known.state == StoreState::Active => carry_out(&session, cx).await?,
+        Some(known) if known.state == StoreState::Active => {
+            let is_leaving = |it: &StoreSpec| it.id == known.id && it.state != known.state;
+            match session.space.planned_stores().iter().any(is_leaving) {
+                true => restate(&session, known, cx).await?,
+                false => carry_out(&session, cx).await?,
+            }
+        }
         Some(_) => {
             let failure = Failure::error("that store was removed from this space for good");
             return Err(failure.hint("Add another path on the same server.").into());

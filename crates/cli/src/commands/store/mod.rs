@@ -9,7 +9,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Session, resolve};
-use cranny_format::epoch::StoreSpec;
+use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{self, Report};
 use futures::future::join_all;
 use serde_json::json;
@@ -20,6 +20,8 @@ use crate::{
     failure::{Failure, Kind},
     words,
 };
+
+const REMEMBERED: &str = "The change is remembered. `cranny sync` or `cranny run` will finish it.";
 
 /// Try, list, add and remove stores, and manage their credentials
 #[derive(clap::Args)]
@@ -78,7 +80,10 @@ pub fn typed_store_for(folder: &Path, url: &str, cx: &Context) -> Result<StoreSp
 async fn locate(folder: &Path, url: &str, cx: &Context) -> Result<(Session, StoreSpec)> {
     let id = cranny_store::id_of(url).map_err(|error| Failure::new(Kind::Usage, error))?;
     let session = cx.session(folder).await?;
-    let find = || session.space.stores().into_iter().find(|store| store.id == id);
+    cx.look_around(&session).await?;
+    // One that is still to be added can be taken back.
+    let stores = || session.space.stores().into_iter().chain(session.space.planned_stores());
+    let find = || stores().find(|store| store.id == id);
     if find().is_none() {
         cx.catch_up(&session).await?;
     }
@@ -125,8 +130,39 @@ async fn try_store(
 
 /// Gives the space a new description of a store, and waits until the other devices can see it.
 async fn restate(session: &Session, spec: StoreSpec, cx: &Context) -> Result<()> {
-    session.space.set_store(spec)?;
-    carry_out(session, cx).await
+    let before = session.space.stores().into_iter().find(|store| store.id == spec.id);
+    session.space.set_store(spec.clone())?;
+    carry_out(session, cx).await?;
+    let has_credential = |now: &StoreSpec| {
+        now.credential == spec.credential
+            || before.as_ref().is_some_and(|before| before.credential == spec.credential)
+    };
+    let has_state = |now: &StoreSpec| match spec.state {
+        StoreState::Active => now.state == spec.state,
+        state => now.state >= state,
+    };
+    let is_met = |now: &StoreSpec| now.id == spec.id && has_state(now) && has_credential(now);
+    if session.space.stores().iter().any(is_met) {
+        return Ok(());
+    }
+    Err(match session.space.planned_stores().iter().any(|it| it.id == spec.id) {
+        true => Failure::unfinished("the other devices have not been told yet").hint(REMEMBERED),
+        false => Failure::error(format!(
+            "another admin's change came first, so {} stays as it is",
+            spec.url
+        ))
+        .hint("`cranny store list` shows the stores, and `cranny devices` this device's role."),
+    }
+    .into())
+}
+
+/// Takes back what this device's user has asked of a store's use or credential, if that still waits.
+fn take_back(session: &Session, store: &StoreSpec) -> Result<()> {
+    let differs = |it: &StoreSpec| (it.state, &it.credential) != (store.state, &store.credential);
+    if session.space.planned_stores().iter().any(|it| it.id == store.id && differs(it)) {
+        session.space.set_store(store.clone())?;
+    }
+    Ok(())
 }
 
 /// Changes the keys, and moves whatever that calls for.
@@ -136,10 +172,13 @@ async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
         None => "Telling the other devices".to_owned(),
     };
     let tended = cx.showing(progress, cx.retry(|| session.space.tend())).await;
+    if tended.is_ok() {
+        // The first entries of a new epoch may have passed a new home by. `status` tells of any left.
+        let _ = cx.within(session.space.replenish()).await;
+    }
     // The change may hold already, even if data is still moving.
     super::signpost::show_if_owed(session, cx).await?;
-    let remembered = "The change is remembered. `cranny sync` or `cranny run` will finish it.";
-    Ok(tended.map_err(|failure| failure.hint(remembered))?)
+    Ok(tended.map_err(|failure| failure.hint(REMEMBERED))?)
 }
 
 /// A space and its store, as a command line names them.
