@@ -38,8 +38,11 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let text = cx.read_text(&args.kit_file).await?;
-    let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
+    let [kit, last] = Kit::read_both(&text).map_err(|error| codes::refusal("kit", &text, error))?;
     cx.check_proxy()?;
+    let is_latest = kit.signpost == last.signpost
+        || matches!(cx.within(cx.device().try_kit(&kit)).await, Some(Ok(_)));
+    let kit = if is_latest { kit } else { last };
     let Some(folder) = args.folder else { return check(&kit, cx).await };
     let folder = cx.path(&folder);
     cx.confirm_adoption(&folder, kit.signpost.space).await?;

@@ -59,6 +59,7 @@ impl Backend for WebDav {
         }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
+            (Verb::Put(..), 201) if web::is_notice(&reply) => Ok(Answer::DOUBTFUL),
             (Verb::Put(..), 201) | (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
             (_, 200) if !is_page(&reply.headers) => Ok(Answer::DOUBTFUL),
