@@ -13,3 +13,4 @@ store.
 fail and be made again.
 
 **Tests.** In `tests/cases`: `gateways-200-to-a-put-is-saved`. Also `gateway-answers-wrongly-once`.
+In `crates/store/tests`: `a_put_that_is_answered_created_with_a_notice_counts_only_if_it_is_there`.

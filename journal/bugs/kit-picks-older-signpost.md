@@ -11,4 +11,4 @@ and the last is used if that fails.
 
 **Cost.** Signposts of different admins must be kept in order, as the manual says.
 
-**Tests.** In `tests/cases`: `kit-picks-older-signpost`.
+**Tests.** In `tests/cases`: `kit-picks-older-signpost`, `kit-picks-signpost-from-before-upgrade`.

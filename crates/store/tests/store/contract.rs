@@ -45,6 +45,20 @@ async fn a_gateway_with_nothing_behind_it_proves_no_absence() {
 }
 
 #[tokio::test]
+async fn a_put_that_is_answered_created_with_a_notice_counts_only_if_it_is_there() {
+    for is_kept in [false, true] {
+        let gateway = Scripted::start(move |_, head| match head {
+            _ if head.starts_with("PUT") => reply(201, "content-type: application/json\r\n", "{}"),
+            _ if head.contains("/cranny-store ") => reply(200, "", KNOWN),
+            _ if is_kept => reply(200, "", "x"),
+            _ => reply(404, "", ""),
+        });
+        let put = gateway.await.client(WEBDAV).put(NAME, "x".into(), Control).await;
+        assert_eq!(put.is_ok(), is_kept);
+    }
+}
+
+#[tokio::test]
 async fn access_denied_means_absent_only_while_the_key_works() {
     let amazon = Scripted::start(move |number, head| match head.contains("/cranny-store?") {
         true if number < 2 => reply(200, "", KNOWN),
