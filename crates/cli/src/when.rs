@@ -20,9 +20,6 @@ const BARE_SECONDS_MIN: i64 = 1_000_000_000;
 /// A shorter lease would be spent on renewing it.
 const LEASE_MIN: Duration = Duration::from_millis(100);
 
-/// A time that was read off another clock may be this far ahead of this one's.
-const CLOCK_SLACK: Duration = Duration::from_secs(300);
-
 tokio::task_local! {
     /// The time zone of the user whose command this task runs. Its host may have another, and clap
     /// hands a parser nothing but the text.
@@ -104,28 +101,27 @@ fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {
     if text.eq_ignore_ascii_case("now") {
         return Ok(When::Now);
     }
-    let latest = now.timestamp() + CLOCK_SLACK;
     let moment = (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
         .and_then(|seconds| Timestamp::from_second(seconds).ok())
         .or_else(|| text.parse().ok())
-        .or_else(|| local_moment(&text.to_lowercase(), now, latest))
+        .or_else(|| local_moment(&text.to_lowercase(), now))
         .or_else(|| now.timestamp().checked_sub(time_ago(text)?).ok())
         .ok_or("say now, 3h (ago), 14:30, \"yesterday 2pm\" or \"2027-01-31 14:30\"")?;
     // Nothing has happened since then, so a report would wrongly come out clean.
-    if moment > latest {
+    if moment > now.timestamp() {
         return Err(format!("that is in the future: here it is {}", now.strftime("%F %R")));
     }
     Ok(When::At(moment.as_second().try_into().unwrap_or(0)))
 }
 
 /// A day means its start, and a time of day alone means the last time that it came round.
-fn local_moment(text: &str, now: &Zoned, latest: Timestamp) -> Option<Timestamp> {
+fn local_moment(text: &str, now: &Zoned) -> Option<Timestamp> {
     let at = |date: Date, time| {
         Some(date.to_datetime(time).to_zoned(now.time_zone().clone()).ok()?.timestamp())
     };
     let (today, yesterday) = (now.date(), now.date().yesterday().ok()?);
     if let Some(time) = time_of_day(text) {
-        return at(today, time).filter(|moment| *moment <= latest).or(at(yesterday, time));
+        return at(today, time).filter(|moment| *moment <= now.timestamp()).or(at(yesterday, time));
     }
     if let Ok(both) = text.parse::<DateTime>() {
         return at(both.date(), both.time());
@@ -185,6 +181,8 @@ mod tests {
         assert_eq!(ago("1800000000"), Ok(0));
         assert_eq!(ago("23:00"), Ok(9 * 3600));
         assert_eq!(ago("1M").map(|seconds| seconds / 86_400), Ok(30));
+        assert_eq!(ago("08:01"), Ok(86_400 - 60));
+        assert!(ago("today 08:01").unwrap_err().contains("future"));
         assert!(ago("today 23:00").unwrap_err().contains("future"));
         assert!(ago("2072-01-15").unwrap_err().contains("future"));
     }

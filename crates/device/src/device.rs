@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use crate::{
     Error, Home, Result, Session, Slot, SlotDisk, SlotId, device_file::Leaving, naming::Naming,
-    resolve,
+    neighbours::Neighbours, resolve,
 };
 
 /// Sees each space right after it opens, before anything runs on it.
@@ -183,6 +183,12 @@ impl Device {
         self.0.berths.lock().values().filter_map(|berth| berth.session.lock().clone()).collect()
     }
 
+    /// A way back to this device that does not keep it alive.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let shared = Arc::downgrade(&self.0);
+        move || shared.upgrade().map(Self)
+    }
+
     pub(crate) fn ties_turn(&self) -> &tokio::sync::Mutex<()> {
         &self.0.ties_turn
     }
@@ -215,6 +221,7 @@ impl Device {
         let mut env = Env::new(runtime, connector, disk.clone());
         // A locked device has none, and opens no space either.
         env.own_credentials = self.own_credentials().unwrap_or_default();
+        env.other_spaces = Some(Arc::new(Neighbours::new(self, slot.id)));
         env.whereabouts = self.home().whereabouts();
         (env, disk)
     }

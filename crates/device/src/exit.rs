@@ -28,6 +28,7 @@ impl Device {
             let destroyed = self.in_turn(id, destroying).await;
             disk.close();
             earlier = destroyed?;
+            self.decline_offers(id, anchor.space).await?;
             self.withdraw_offers(anchor.space).await?;
         }
         self.abandon(id).await?;

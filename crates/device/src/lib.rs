@@ -12,6 +12,7 @@ mod exit;
 mod garbage;
 mod home;
 mod naming;
+mod neighbours;
 mod notices;
 mod old_copies;
 pub mod pairing;

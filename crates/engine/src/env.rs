@@ -26,6 +26,8 @@ pub struct Env {
     pub own_credentials: BTreeMap<String, String>,
     /// Differs whenever the disk may have been copied, moved or restored since it was last used.
     pub whereabouts: Hash,
+    /// The device's other spaces, if it can have any.
+    pub other_spaces: Option<Arc<dyn crate::OtherSpaces>>,
     /// As a lender, the most that it lets one member have on loan without a receipt.
     pub loan_bytes: u64,
     /// A safeguard to leave out, so that a test can show that a checker notices.
@@ -46,6 +48,7 @@ impl Env {
             disk,
             own_credentials: BTreeMap::new(),
             whereabouts: Hash::default(),
+            other_spaces: None,
             loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
             #[cfg(feature = "sabotage")]
             sabotage: None,

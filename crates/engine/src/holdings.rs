@@ -3,7 +3,7 @@
 //! The statements only accumulate, so a thief cannot take one back. Each is saved before the
 //! first byte that it covers is fetched, so a device that is lost a moment later has left its word.
 
-use cranny_format::{DeviceId, DocPath, encode, manifest::Fact};
+use cranny_format::{DeviceId, DocId, DocPath, Hash, encode, manifest::Fact};
 
 use crate::{
     Batch, Error, Fetch, Result, Space,
@@ -96,6 +96,17 @@ impl Space {
         tables::values(&self.db, Table::Holding.key(device)).collect()
     }
 
+    /// Whether a version of a document that has been dropped here lay at or below one of these paths.
+    pub fn once_lay_in(&self, doc: DocId, places: &[Option<DocPath>]) -> Result<bool> {
+        for row in tables::values::<Vec<Hash>>(&self.db, Table::FormerPlace.key(doc)) {
+            let former = row?;
+            if places.iter().any(|place| former.contains(&disguise(place))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// States what this device has noted, with no wait for its next manifest.
     pub async fn publish_holdings(&self) -> Result<()> {
         if self.has_unstated_holdings()? { self.publish_view().await } else { Ok(()) }
@@ -121,6 +132,18 @@ impl Space {
 /// Records one device's statement.
 pub(crate) fn apply(update: &mut Update, device: DeviceId, paths: &[Option<DocPath>]) {
     paths.iter().for_each(|path| update.tx.put(stated(device, path), path));
+}
+
+/// Remembers where a version lay as it is dropped. A device that followed that place may still have it.
+pub(crate) fn note_former_place(update: &mut Update, doc: DocId, path: &DocPath) {
+    let path = Some(path.clone());
+    let places = Vec::from_iter(lineage(&path).map(|place| disguise(&place)));
+    update.tx.put(Table::FormerPlace.key((doc, disguise(&path))), &places);
+}
+
+/// Titles go with their history, so only a hash is kept.
+fn disguise(place: &Option<DocPath>) -> Hash {
+    Hash::of(&encode(place))
 }
 
 fn stated(device: DeviceId, path: &Option<DocPath>) -> Key {

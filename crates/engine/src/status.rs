@@ -81,7 +81,7 @@ impl Space {
 
     /// Every device ever enrolled.
     pub fn devices(&self) -> Vec<DeviceInfo> {
-        let state = self.state.lock();
+        let (wall, state) = (self.wall(), self.state.lock());
         let describe = |(id, device): (&DeviceId, &Device)| {
             let chain = state.chains.get(*id);
             DeviceInfo {
@@ -90,7 +90,7 @@ impl Space {
                 member: device.member,
                 role: state.role(*id),
                 sponsor: device.sponsor,
-                enrolled_at: device.seen_at,
+                enrolled_at: state.roster.enrolled_at(*id, wall),
                 active_at: (chain.head.sequence > 0).then_some(chain.seen_at),
                 sequence: chain.head.sequence,
                 revoked: state.standing.revoked.contains(id)

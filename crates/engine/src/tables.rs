@@ -150,6 +150,12 @@ pub enum Table {
     GrantPut,
     /// No key: how often this admin has found grants gone that may have led the kit here.
     KitDoubts,
+    /// Request name: what was known of revocations when that invite was made.
+    Gate = 0x68,
+    /// Device: the device, and the date that its sponsor gave its enrolment.
+    EnrolmentDate = 0x69,
+    /// Document, hash of a path that a dropped version had: the hashes of that path and its folders.
+    FormerPlace = 0x6a,
     /// 0: what the changes that wait for a rotation were based on. 1: how far this device's requests
     /// to revoke have come into its log.
     Wishes = 0x6c,

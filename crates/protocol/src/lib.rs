@@ -9,6 +9,7 @@
 //! | [`proven`] | a chain whose signatures have been checked |
 //! | [`letter`] | what admins send each other |
 //! | [`roster`] | what follows from the records, and which are refused |
+//! | [`lineage`] | who goes along with a revoked device |
 //! | [`chain`] | a line of records; which of several to follow; ending a fork |
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
@@ -18,6 +19,7 @@
 pub mod agreement;
 pub mod chain;
 pub mod letter;
+pub mod lineage;
 pub mod mailbox;
 pub mod proven;
 pub mod revocation;

@@ -31,8 +31,8 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let session = cx.whole_session(&args.folder).await?;
-    // The invite rests on this device's role, and carries the home stores' credentials.
-    cx.look_around(&session).await?;
+    // An invite ends with any revocation of its user that this device does not know of by now.
+    cx.showing(|| "Catching up".to_owned(), cx.within(cx.device().read_spaces(None))).await;
     let role = match args {
         Args { admin: true, .. } => Role::Admin,
         Args { read_only: true, .. } => Role::ReadOnly,

@@ -140,7 +140,9 @@ impl Meeting {
         if tag == self.device.profile()?.tag {
             return Err(Error::Invalid("that is this device, or a copy of its disk".to_owned()));
         }
-        if let Some(session) = sessions.iter().find(|session| session.has_revoked(tag)) {
+        // One with no space left starts afresh. Any other was taken out of some on purpose.
+        let revoked_from = sessions.iter().find(|session| session.has_revoked(tag));
+        if let Some(session) = revoked_from.filter(|_| !caller.spaces.is_empty()) {
             return Err(Error::Invalid(format!(
                 "that device was revoked from {:?}",
                 session.root()

@@ -11,7 +11,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{Landing, Offer, Offers, mailbox::Mailbox};
-use crate::{Device, Error, Result, Session, entry::fingerprint, session::Note};
+use crate::{Device, Error, Result, Session, Slot, SlotId, entry::fingerprint, session::Note};
 
 /// The other device may be off for a holiday. An offer that expires is made again.
 const OFFER_VALID_FOR: Duration = Duration::from_secs(30 * 86_400);
@@ -78,7 +78,11 @@ impl Device {
         for carrier in &sessions {
             for tie in ties(carrier)? {
                 let mailbox = Mailbox::new(self, &self.homes(carrier)?);
-                if sessions.iter().any(|session| session.has_revoked(tie.peer)) {
+                // Its owner may be pairing it again.
+                let is_out = |it: &Session| {
+                    it.has_revoked(tie.peer) && it.space.awaits(tie.peer) != Ok(true)
+                };
+                if sessions.iter().any(is_out) {
                     self.end_tie(carrier, &tie, &mailbox).await?;
                     continue;
                 }
@@ -154,13 +158,29 @@ impl Device {
                 anchor.space == space
                     && anchor.joining.as_ref().is_none_or(|asked| asked.expires > now)
             });
-            if !has_it
-                && offer.invite.expires > now
-                && !tie.taken.contains(&fingerprint(&offer.invite))
-            {
+            if offer.invite.expires <= now || tie.taken.contains(&fingerprint(&offer.invite)) {
+                continue;
+            }
+            // An offer of a space that came another way must not bring it back after a journey.
+            if !has_it {
                 self.accept(&offer, &tie.landing).await?;
-                tie.taken.push(fingerprint(&offer.invite));
-                replace(carrier, tie.peer, Some(&tie))?;
+            }
+            tie.taken.push(fingerprint(&offer.invite));
+            replace(carrier, tie.peer, Some(&tie))?;
+        }
+        self.drop_refused(&tie).await
+    }
+
+    /// Removes what taking up an offer has made, if the offer turns out to have ended.
+    async fn drop_refused(&self, tie: &Tie) -> Result<()> {
+        let is_offered = |slot: &Slot| slot.invite.is_some_and(|it| tie.taken.contains(&it));
+        for slot in self.slots()?.iter().filter(|slot| slot.is_joining() && is_offered(slot)) {
+            if let Err(Error::Engine(cranny_engine::Error::Invalid(_))) =
+                self.session(slot.id).await
+            {
+                self.forget(slot.id).await?;
+                // It stays if the user has put anything there.
+                let _ = std::fs::remove_dir(slot.folder());
             }
         }
         Ok(())
@@ -169,17 +189,6 @@ impl Device {
     async fn end_tie(&self, carrier: &Session, tie: &Tie, mailbox: &Mailbox) -> Result<()> {
         for session in self.open_sessions() {
             session.space.withdraw_invites(tie.peer).await?;
-            // It may have taken up an offer that the revoker could not know of.
-            let mut entered = session.space.devices();
-            entered.retain(|device| {
-                let by_me = device.sponsor == Some(session.space.device());
-                by_me && device.profile.tag == tie.peer && !device.revoked
-            });
-            if tie.offers.contains_key(&session.space.id()) && !entered.is_empty() {
-                session
-                    .space
-                    .revoke(&Vec::from_iter(entered.iter().map(|device| device.id)), Some(0))?;
-            }
         }
         self.give_up_offers(carrier, tie, mailbox).await?;
         mailbox.delete(&tie.outbox()).await?;
@@ -223,6 +232,22 @@ impl Device {
         Ok(())
     }
 
+    /// Turns down the offers of a space that are waiting, as far as the other spaces can be reached.
+    /// The offering device refuses any that this misses.
+    pub(crate) async fn decline_offers(&self, slot: SlotId, space: SpaceId) -> Result<()> {
+        let (carriers, _) = self.read_spaces(Some(slot)).await;
+        let _turn = self.ties_turn().lock().await;
+        for carrier in &carriers {
+            for mut tie in ties(carrier)? {
+                let mailbox = Mailbox::new(self, &self.homes(carrier)?);
+                let offers = tie.read_offers(carrier, &mailbox).await.unwrap_or_default();
+                tie.taken.extend(offers.get(&space).map(|offer| fingerprint(&offer.invite)));
+                replace(carrier, tie.peer, Some(&tie))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes a space's name and invite out of what this device keeps for its peers.
     pub(crate) async fn withdraw_offers(&self, space: SpaceId) -> Result<()> {
         let _turn = self.ties_turn().lock().await;
@@ -256,6 +281,11 @@ pub(super) fn set_gift(carrier: &Session, peer: DeviceTag, role: Option<Role>) -
 
 fn gifts(carrier: &Session) -> Result<BTreeMap<DeviceTag, Role>> {
     Ok(carrier.note(Note::Gifts)?.unwrap_or_default())
+}
+
+/// The paired devices whose ties a space carries.
+pub(crate) fn peers(session: &Session) -> Result<Vec<DeviceTag>> {
+    Ok(ties(session)?.iter().map(|tie| tie.peer).collect())
 }
 
 fn ties(session: &Session) -> Result<Vec<Tie>> {

@@ -140,6 +140,11 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
         reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?.values;
     match answers.into_iter().max_by_key(|answer| answer.welcome.len()) {
         Some(answer) if answer.admitted == keys.id() => Ok(Some(answer)),
+        Some(answer) if answer.admitted == invite.sponsor => Err(Error::Invalid(
+            "this invite has ended: since it was made, this device was revoked or let in by another, \
+             or the inviter ceased to be an admin; ask for a new one"
+                .into(),
+        )),
         Some(_) => {
             Err(Error::Invalid("another device has used this invite; ask for a new one".into()))
         }

@@ -2,6 +2,7 @@
 //! it leaves one.
 
 mod create;
+mod gate;
 mod join;
 mod leave;
 mod parity;
@@ -9,5 +10,6 @@ mod pickup;
 mod recover;
 mod sponsor;
 
+pub use gate::{Elsewhere, OtherSpaces};
 pub use leave::{EarlierPickups, Hindrance};
 pub(crate) use sponsor::Sponsor;

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use cranny_format::{
-    DeviceTag, Signed, StoreId,
+    DeviceId, DeviceTag, Signed, StoreId,
     code::Invite,
     enrolment::{Answer, Profile, Request, Role, Welcome},
     envelope::wrap,
@@ -13,11 +13,14 @@ use cranny_format::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::create::enrolment;
+use super::{
+    create::enrolment,
+    gate::{Caller, Elsewhere, Gate, Passage},
+};
 use crate::{
-    Error, InviteTerms, Result, Space, Traffic,
+    DeviceInfo, Error, InviteTerms, Result, Space, Traffic,
     logs::Draft,
-    reach::Need,
+    reach::{Cover, Need},
     state::{State, Update, authority::Authority},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
@@ -135,24 +138,62 @@ impl Space {
     /// Whether an invite made for the device with this tag has yet to be answered.
     pub fn awaits(&self, tag: DeviceTag) -> Result<bool> {
         let wall = self.wall();
-        Ok(self.offered()?.iter().any(|offered| offered.awaits(tag, wall)))
+        // An invite's stage and the roster change together, so both are read under one lock.
+        self.with(|state| {
+            for offered in self.offered()?.iter().filter(|offered| offered.awaits(tag, wall)) {
+                if !self.is_withdrawn(state, offered)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 
-    /// Ends the invites made for the device with this tag, unless they have been answered.
+    /// Ends the invites made for the device with this tag, unless it has used them.
     pub async fn withdraw_invites(&self, tag: DeviceTag) -> Result<()> {
-        let _alone = self.sponsor.admitting.lock().await;
-        let (invites, wall) = (self.offered()?, self.wall());
+        let wall = self.wall();
+        self.close_invites(tag, |offered| offered.only == Some(tag) && offered.is_open(wall))
+    }
+
+    /// Ends every way in that the device with this tag has begun: it can use none of the invites that
+    /// this one has made so far, and its entries that wait for an admin are revoked. Returns those.
+    pub fn shut_out(&self, tag: DeviceTag) -> Result<Vec<DeviceId>> {
+        self.close_invites(tag, |offered| offered.only.is_none_or(|only| only == tag))?;
+        let waiting = self.waiting()?.into_iter().filter(|it| it.profile.tag == tag);
+        let mut waiting = Vec::from_iter(waiting.map(|it| it.id));
+        waiting.retain(|id| self.check_revocable(*id).is_ok());
+        self.revoke(&waiting, Some(0))?;
+        Ok(waiting)
+    }
+
+    fn close_invites(&self, tag: DeviceTag, those: impl Fn(&Offered) -> bool) -> Result<()> {
+        let mut invites = self.offered()?;
+        invites.retain(|offered| !matches!(offered.stage, Stage::Answered) && those(offered));
         self.update(|_, update| {
-            for offered in invites.into_iter().filter(|offered| offered.awaits(tag, wall)) {
-                update.tx.put(offered.key(), &Offered { stage: Stage::Answered, ..offered });
+            for Offered { invite, .. } in &invites {
+                let mut gate = Gate::load(&*self.db, invite)?;
+                if gate.closed_to.insert(tag) {
+                    update.tx.put(Gate::key(invite), &gate);
+                }
             }
             Ok(())
         })
     }
 
+    /// Whether an invite is closed to the one device that it was made for.
+    fn is_withdrawn(&self, state: &State, offered: &Offered) -> Result<bool> {
+        let Some(tag) = offered.only else { return Ok(false) };
+        let entry = match &offered.stage {
+            Stage::Enrolled(request) => Some(request.identity.id()),
+            _ => None,
+        };
+        Ok(Gate::load(&*self.db, &offered.invite)?.is_closed(state, tag, entry))
+    }
+
     fn offer(&self, terms: InviteTerms, only: Option<DeviceTag>) -> Result<Invite> {
         self.with(State::check_upgraded)?;
         let mut rng = self.rng();
+        let elsewhere = self.reach.env.other_spaces.as_ref().map(|it| it.known_revoked());
         let invite = self.update(|state, update| {
             let role = state.role(self.me);
             if terms.role > role {
@@ -186,6 +227,9 @@ impl Space {
                 stage: Stage::Open,
             };
             update.tx.put(offered.key(), &offered);
+            update
+                .tx
+                .put(Gate::key(&invite), &Gate::new(state, only, elsewhere.unwrap_or_default()));
             Ok(invite)
         })?;
         let mut rest = self.sponsor.rest.lock();
@@ -240,10 +284,12 @@ impl Space {
 
     /// The devices that have asked to join, and that no admin has let in yet.
     pub fn joiners(&self) -> Result<Vec<Profile>> {
-        let due = self.with(State::admissions_due).into_iter();
-        let papers =
-            due.filter_map(|it| State::papers(&*self.db, it.device, it.papers).transpose());
-        papers.map(|papers| Ok(papers?.profile)).collect()
+        Ok(self.waiting()?.into_iter().filter(|it| !it.revoked).map(|it| it.profile).collect())
+    }
+
+    /// The entries that wait for an admin. [`Self::revoke`] takes their ids too.
+    pub fn waiting(&self) -> Result<Vec<DeviceInfo>> {
+        self.with(|state| state.waiting(&*self.db))
     }
 
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
@@ -258,14 +304,20 @@ impl Space {
         self.forget_expired(&open, wall)?;
         open.retain(|offered| offered.is_open(wall));
         let youngest = open.iter().map(|offered| wall.saturating_sub(offered.made_at)).min();
+        let mut withdrawn = Vec::new();
+        for offered in std::mem::take(&mut open) {
+            let is_withdrawn = self.with(|state| self.is_withdrawn(state, &offered))?;
+            if is_withdrawn { &mut withdrawn } else { &mut open }.push(offered);
+        }
+        try_concurrently(INVITES_AT_ONCE, withdrawn.into_iter().map(|it| self.refuse(it))).await?;
         let reads = open.into_iter().map(|offered| self.read_request(offered));
         let requests: Vec<_> =
             try_concurrently(INVITES_AT_ONCE, reads).await?.into_iter().flatten().collect();
-        for batch in requests.chunks(4 * INVITES_AT_ONCE) {
+        for batch in self.pass_gate(requests).await?.chunks(4 * INVITES_AT_ONCE) {
             self.enrol(batch).await?;
         }
-        self.answer_enrolled().await?;
-        let Some(age) = youngest else { return Ok(Next::Idle) };
+        let is_held = self.answer_enrolled().await?;
+        let Some(age) = youngest.or(is_held.then_some(0)) else { return Ok(Next::Idle) };
         Ok(Next::After(if age < FRESH_SECONDS { POLL_FRESH } else { POLL_STALE }))
     }
 
@@ -291,6 +343,7 @@ impl Space {
         self.update(|_, update| {
             for offered in invites.iter().filter(expired) {
                 update.tx.remove(offered.key());
+                update.tx.remove(Gate::key(&offered.invite));
                 for place in [offered.invite.request(), offered.invite.answer()] {
                     Litter { name: place.name, stores: offered.homes(), when: When::Saved(0) }
                         .record(update);
@@ -318,17 +371,79 @@ impl Space {
         Ok(found.values.into_iter().next().map(|request| (offered, request)))
     }
 
-    async fn enrol(&self, requests: &[(Offered, Request)]) -> Result<()> {
-        self.catch_up_once().await?;
+    fn judge(
+        &self,
+        state: &State,
+        (offered, request): &(Offered, Request),
+        elsewhere: Option<&Elsewhere>,
+    ) -> Result<Passage> {
+        let caller = Caller { request, owner: &offered.owner, is_expected: offered.only.is_some() };
+        Ok(Gate::load(&*self.db, &offered.invite)?.judge(state, &caller, elsewhere))
+    }
 
+    /// Returns the joiners that may go on now, and refuses those that never may.
+    async fn pass_gate(&self, all: Vec<(Offered, Request)>) -> Result<Vec<(Offered, Request)>> {
+        if all.is_empty() {
+            return Ok(all);
+        }
+        self.catch_up_once().await?;
+        let elsewhere = match &self.reach.env.other_spaces {
+            Some(others) => others.consult().await,
+            None => Some(Elsewhere::default()),
+        };
+        self.sort_out(all, elsewhere.as_ref(), Passage::Open).await
+    }
+
+    /// Refuses whom the gate refuses, and returns those of whom it says `wanted`.
+    async fn sort_out(
+        &self,
+        all: Vec<(Offered, Request)>,
+        elsewhere: Option<&Elsewhere>,
+        wanted: Passage,
+    ) -> Result<Vec<(Offered, Request)>> {
+        let (mut kept, mut refused) = (Vec::new(), Vec::new());
+        for joiner in all {
+            match self.with(|state| self.judge(state, &joiner, elsewhere))? {
+                Passage::Refused => refused.push(self.refuse(joiner.0)),
+                passage => kept.extend((passage == wanted).then_some(joiner)),
+            }
+        }
+        try_concurrently(INVITES_AT_ONCE, refused).await?;
+        Ok(kept)
+    }
+
+    /// Spends an invite on nobody, which an answer that admits the sponsor itself tells the joiner.
+    /// If its papers are out already, the admins are told too.
+    async fn refuse(&self, offered: Offered) -> Result<()> {
+        if let Stage::Enrolled(request) = &offered.stage {
+            let id = request.identity.id();
+            let is_in = self.with(|state| !state.standing.revoked.contains(&id));
+            if is_in && self.check_revocable(id).is_ok() {
+                self.revoke(&[id], Some(0))?;
+            }
+        }
+        let (place, sponsor) = (offered.invite.answer(), self.keys.identity());
+        let answer = Answer { sponsor, admitted: self.me, welcome: bytes::Bytes::new() };
+        let sealed = place.seal(&answer, &mut self.rng());
+        self.reach.put_quorum(&Cover::READ_LEASE, &offered.homes(), place.name, sealed).await?;
+        self.update(|_, update| {
+            update.tx.put(offered.key(), &Offered { stage: Stage::Answered, ..offered });
+            Ok(())
+        })
+    }
+
+    async fn enrol(&self, requests: &[(Offered, Request)]) -> Result<()> {
         self.hold_clean_epoch().await?;
         let draft = |state: &State| {
             state.check_writable()?;
             let (mut rng, role) = (self.rng(), state.role(self.me));
-            let entitled = |(offered, _): &&(Offered, Request)| {
-                role == Role::Admin || offered.owner == state.local.member_key
-            };
-            let enrolments = requests.iter().filter(entitled).map(|(offered, request)| {
+            // The gate may have shut since. Such a request is refused at the next look.
+            for joiner in requests {
+                if self.judge(state, joiner, Some(&Elsewhere::default()))? != Passage::Open {
+                    return Err(Error::Waiting("a joiner's invite has just ended"));
+                }
+            }
+            let enrolments = requests.iter().map(|(offered, request)| {
                 let entry = enrolment(
                     request.clone(),
                     offered.role.min(role),
@@ -358,31 +473,39 @@ impl Space {
     }
 
     /// Hands over the keys. The enrolment is saved first, so that no closing can miss the joiner.
-    async fn answer_enrolled(&self) -> Result<()> {
-        let mut enrolled = self.offered()?;
-        enrolled.retain(|offered| matches!(offered.stage, Stage::Enrolled(_)));
+    ///
+    /// Returns whether the gate holds back a joiner that the admins have let in.
+    async fn answer_enrolled(&self) -> Result<bool> {
+        let with_request = |offered: Offered| match offered.stage.clone() {
+            Stage::Enrolled(request) => Some((offered, *request)),
+            _ => None,
+        };
+        let enrolled = Vec::from_iter(self.offered()?.into_iter().filter_map(with_request));
+        // Until the other spaces are consulted, the gate lets nobody through.
+        let mut enrolled = self.sort_out(enrolled, None, Passage::Later).await?;
         if enrolled.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         self.flush().await?;
-        let waits =
-            || self.with(|state| enrolled.iter().any(|offered| !offered.is_admitted(state)));
+        let waits = || self.with(|state| enrolled.iter().any(|(it, _)| !it.is_admitted(state)));
         while waits() && self.owes_decision() {
             self.advance_chain(None).await?;
         }
         self.flush().await?;
         self.hold_clean_epoch().await?;
-        self.with(|state| {
-            enrolled.retain(|offered| offered.is_admitted(state) && state.standing.is_clean())
-        });
+        self.with(|state| enrolled.retain(|(it, _)| it.is_admitted(state)));
+        let admitted = enrolled.len();
+        let mut enrolled = self.pass_gate(enrolled).await?;
+        let is_held = enrolled.len() < admitted;
+        self.with(|state| enrolled.retain(|_| state.standing.is_clean()));
         let answers =
-            concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|offered| self.answer(offered)))
+            concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|(it, _)| self.answer(it)))
                 .await;
         self.update(|_, update| {
             answers.iter().flatten().for_each(|offered| update.tx.put(offered.key(), offered));
             Ok(())
         })?;
-        answers.into_iter().try_for_each(|answer| answer.map(drop))
+        answers.into_iter().try_for_each(|answer| answer.map(drop)).map(|()| is_held)
     }
 
     async fn answer(&self, mut offered: Offered) -> Result<Offered> {

@@ -121,7 +121,9 @@ impl Space {
                     let records: Vec<Record> = decode(&page)?;
                     records.iter().for_each(|record| comparison.observe(record));
                     self.update(|state, update| {
-                        records.iter().try_for_each(|record| state.apply_record(update, record))
+                        records
+                            .iter()
+                            .try_for_each(|record| state.apply_record(update, layer, record))
                     })?;
                 }
             }

@@ -13,8 +13,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use crate::{
     Error, Power, Result, Safeguard, Space, Traffic, Urgency,
     reach::{Cover, Need},
-    state::{State, local::Cut, roster::Papers},
-    tables::{self, Table},
+    state::{State, local::Cut},
     tasks::{concurrently, try_concurrently},
     trace,
     upkeep::{Duty, Next},
@@ -68,12 +67,8 @@ impl State {
 
     /// Whether this device can open another's tickets.
     pub fn can_cut(&self, device: DeviceId) -> bool {
-        let is_mine = self
-            .roster
-            .devices
-            .get(&device)
-            .is_some_and(|d| d.member == self.local.member_key.id());
-        is_mine || self.local.warden.is_some() && self.roster.devices.contains_key(&device)
+        let owner = self.roster.owner(device);
+        owner.is_some_and(|it| it == self.local.member_key.id() || self.local.warden.is_some())
     }
 }
 
@@ -180,7 +175,8 @@ impl Space {
             self.reach.rare("a device was cut off with no notice");
             look_for_announcements().await?;
         }
-        if self.with(|state| state.roster.devices[&device].pickups) > count {
+        if self.with(|state| state.roster.devices.get(&device).is_some_and(|it| it.pickups > count))
+        {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
         self.update(|state, update| {
@@ -201,7 +197,7 @@ impl Space {
 
     /// How many pickups a device has announced, and those of their tickets that open.
     pub(crate) fn tickets(&self, device: DeviceId) -> Result<(usize, Vec<Ticket>)> {
-        let Some(papers) = tables::get::<Papers>(&*self.db, &Table::Enrolment.key(device))? else {
+        let Some(papers) = self.with(|state| state.papers_with_tickets(&*self.db, device))? else {
             return Ok((0, Vec::new()));
         };
         let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);

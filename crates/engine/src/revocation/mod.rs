@@ -1,5 +1,6 @@
 //! Revocation, layer by layer: the request, the cut-off, the rotation, the drain and the move.
 
+mod along;
 mod clear;
 mod crew;
 mod cut_off;

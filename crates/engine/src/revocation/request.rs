@@ -2,28 +2,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{
-    DeviceId,
-    enrolment::Role,
-    epoch::{Revocations, Stratum},
-    manifest::Fact,
-};
+use cranny_format::{DeviceId, enrolment::Role, epoch::Stratum, manifest::Fact};
 
 use crate::{
     Error, Result, Space,
     logs::Draft,
     reach::Need,
-    state::{
-        State, Update,
-        local::Intent,
-        roster::{Device, accumulate},
-    },
+    state::{State, Update, local::Intent, roster::accumulate},
     status::PROMISE,
     upkeep::Next,
 };
-
-/// An enrolment this young may be a thief's, so the user is asked about it.
-const RECENT_SECONDS: u64 = 14 * 24 * 3600;
 
 impl Space {
     /// Records durably that these devices are to be revoked. [`Self::run`] or [`Self::tend`]
@@ -32,6 +20,7 @@ impl Space {
     /// Devices that they enrolled at or after `since`, in seconds from 1970, go with them.
     /// Any later time than the present means now, and `None` that the user has not said.
     pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
+        let since = since.map(|it| self.reckon(it));
         self.update(|state, update| {
             devices.iter().try_for_each(|device| state.check_revocable(*device))?;
             let asked_at = update.wall;
@@ -50,25 +39,6 @@ impl Space {
                 });
             }
             Ok(())
-        })
-    }
-
-    /// The other devices that go, or went, with `lost` if it is revoked with this `since`.
-    pub fn revoked_along(&self, lost: DeviceId, since: Option<u64>) -> BTreeSet<DeviceId> {
-        self.with(|state| {
-            let asked = state.local.intents.get(&lost).and_then(|intent| intent.since);
-            let since = since.into_iter().chain(asked).min();
-            let spared = state.spared(lost, &Intent { since, asked_at: 0, stated: false });
-            let goes = |id: &DeviceId| {
-                let is_unspared = |pair: &[_]| pair[1] == lost && !spared.contains(&pair[0]);
-                state.forebears(*id).windows(2).any(is_unspared)
-                    && state.check_revocable(*id).is_ok()
-            };
-            let new = state.active().filter(goes);
-            let last_epoch = |id| state.authority.roster().epochs_held_by(id).max();
-            let went_before = |id| last_epoch(id).is_some_and(|it| Some(it) < last_epoch(lost));
-            let along = state.revoked_with(lost).into_iter().filter(|id| !went_before(*id));
-            new.chain(along).filter(|id| *id != lost).collect()
         })
     }
 
@@ -124,8 +94,7 @@ impl Space {
         )
         .await?;
         let draft = |state: &State| {
-            let revocations: Revocations =
-                intents.iter().map(|(id, intent)| (*id, state.spared(*id, intent))).collect();
+            let (revocations, takes_more) = state.request_for(&intents);
             // Another device's request is void once that device is revoked, so it is no substitute.
             let (top, is_admin) = (&state.standing.top, state.role(self.me) == Role::Admin);
             let mut settled = state.standing.revocations.clone();
@@ -143,7 +112,8 @@ impl Space {
             }
             let mut all = settled.clone();
             accumulate(&mut all, &revocations);
-            let is_news = all != settled || revocations.keys().any(|id| state.must_decide(*id));
+            let is_news =
+                all != settled || takes_more || revocations.keys().any(|id| state.must_decide(*id));
             Ok(Draft::from(Vec::from_iter(is_news.then_some(Fact::Revoke(revocations)))))
         };
         let going = intents.iter().flat_map(|(id, _)| self.revoked_along(*id, None));
@@ -190,7 +160,7 @@ impl State {
     }
 
     fn check_revocable(&self, device: DeviceId) -> Result<()> {
-        if !self.roster.devices.contains_key(&device) {
+        if self.roster.owner(device).is_none() {
             Err(Error::Invalid(format!("this space has no device {device}")))
         } else if device == self.me {
             Err(Error::Forbidden("a device cannot revoke itself; use another device"))
@@ -199,72 +169,5 @@ impl State {
         } else {
             Ok(())
         }
-    }
-
-    /// The devices that `lost` enrolled and that stay in.
-    pub(super) fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
-        let forebears = self.forebears(self.me);
-        let stays = |(id, device): &(DeviceId, &Device)| {
-            intent.since.is_none_or(|since| device.seen_at < since) || forebears.contains(id)
-        };
-        // A device that has seen only the reset which took a root in takes its signer for the sponsor.
-        let is_taken_in = |(id, device): &(&DeviceId, &Device)| {
-            let admitted = self.authority.roster().devices().get(id);
-            device.sponsor.is_none() && admitted.is_some_and(|it| it.signer == lost)
-        };
-        let roots = self.roster.devices.iter().filter(is_taken_in).map(|(id, _)| *id);
-        self.children(lost).filter(stays).map(|(id, _)| id).chain(roots).collect()
-    }
-
-    /// Other people's devices that `lost` enrolled after it went missing, by its owner's word. Only
-    /// an admin can say whether they stay.
-    pub fn strangers(&self, lost: DeviceId) -> Vec<DeviceId> {
-        let met = self.standing.descendants.get(&lost).into_iter().flat_map(|it| &it.strangers);
-        met.filter(|id| !self.standing.revoked.contains(id)).copied().collect()
-    }
-
-    fn must_decide(&self, lost: DeviceId) -> bool {
-        self.role(self.me) == Role::Admin && !self.strangers(lost).is_empty()
-    }
-
-    /// The devices that `lost` enrolled lately, and that the user has said nothing about.
-    pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
-        if self.must_decide(lost) && !self.local.intents.contains_key(&lost) {
-            return self.strangers(lost);
-        }
-        let Some(intent) = self.local.intents.get(&lost).filter(|intent| intent.since.is_none())
-        else {
-            return Vec::new();
-        };
-        let forebears = self.forebears(self.me);
-        let recent = self
-            .children(lost)
-            .filter(|(_, device)| device.seen_at + RECENT_SECONDS >= intent.asked_at);
-        recent
-            .map(|(id, _)| id)
-            .filter(|id| !self.standing.revoked.contains(id) && !forebears.contains(id))
-            .collect()
-    }
-
-    /// A device, its sponsor, that one's sponsor, and so on.
-    pub fn forebears(&self, device: DeviceId) -> Vec<DeviceId> {
-        let sponsor = |id: &DeviceId| self.roster.devices.get(id)?.sponsor;
-        std::iter::successors(Some(device), sponsor).take(self.roster.devices.len()).collect()
-    }
-
-    /// `lost`, and the devices that its revocation puts out, whether or not they are named as well.
-    pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
-        let standing = &self.standing;
-        let is_unspared = |pair: &[DeviceId]| {
-            pair[1] == lost
-                && standing.revocations.get(&lost).is_some_and(|it| !it.contains(&pair[0]))
-        };
-        let is_implied = |id: &DeviceId| {
-            !standing.revocations.contains_key(id)
-                || self.forebears(*id).windows(2).any(is_unspared)
-                || standing.descendants.get(&lost).is_some_and(|it| it.named.contains(id))
-        };
-        let implied = standing.revoked.iter().copied().filter(|id| *id != lost && is_implied(id));
-        [lost].into_iter().chain(implied.filter(|id| self.forebears(*id).contains(&lost))).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use cranny_format::{
     DeviceId, Hash, Signed,
-    checkpoint::{Closing, Head, Record},
+    checkpoint::{Closing, Head, Layer, Record},
     document::UploadId,
     epoch::EpochId,
     keys::Identity,
@@ -150,8 +150,13 @@ impl State {
         self.standing.open.contains(&epoch) && !self.archive.unread.values().any(closes)
     }
 
-    /// Applies one archived manifest.
-    pub fn apply_record(&mut self, update: &mut Update, record: &Record) -> Result<()> {
+    /// Applies one archived manifest of a layer.
+    pub fn apply_record(
+        &mut self,
+        update: &mut Update,
+        layer: &Layer,
+        record: &Record,
+    ) -> Result<()> {
         let Record { author, head, time, seen_at, .. } = *record;
         let origin =
             Origin { author, sequence: head.sequence, time, seen_at: seen_at.min(update.wall) };
@@ -181,7 +186,10 @@ impl State {
                 self.apply_signed(update, (recent, *epoch), fact)?;
             }
         }
-        vouched.try_for_each(|fact| self.apply(update, origin, fact))?;
+        // An admin that archives its own changes is no witness of when it made them.
+        let is_own_word = layer.uploads.iter().any(|upload| upload.id.names(author));
+        let witnessed = if is_own_word { recent } else { origin };
+        vouched.try_for_each(|fact| self.apply(update, witnessed, fact))?;
         let brought_news = self.extent(update) != known;
         self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {

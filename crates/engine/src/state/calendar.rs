@@ -76,6 +76,13 @@ impl Reading {
     }
 }
 
+impl Gap {
+    /// The most time that passed in it, if the clock is believed whenever it was not seen to jump.
+    fn unless_jumped(&self) -> u64 {
+        if self.cause == Cause::Off { u64::MAX } else { 0 }
+    }
+}
+
 impl Calendar {
     pub fn load(db: &dyn Db) -> Result<Self> {
         if let Some(calendar) = tables::get(db, &Table::Calendar.key(()))? {
@@ -108,11 +115,16 @@ impl Calendar {
             times_off += u64::from(gap.cause == Cause::Off);
             if gap.cause == Cause::Off && times_off > 1 { period / PARTS_OF_A_PERIOD } else { 0 }
         });
-        let believed = current.count_back(now.wall, period, |gap| match gap.cause {
-            Cause::Off => u64::MAX,
-            Cause::Jump => 0,
-        });
+        let believed = current.count_back(now.wall, period, Gap::unless_jumped);
         alone.max(believed.min(self.witnessed.saturating_sub(period)))
+    }
+
+    /// The date that the clock showed as long ago as it now says that `moment` is.
+    pub fn reckon(&self, now: Reading, moment: u64) -> u64 {
+        let mut current = Self { gaps: self.gaps.clone(), ..*self };
+        current.observe(now);
+        let ago = now.wall.saturating_sub(moment);
+        if ago == 0 { moment } else { current.count_back(now.wall, ago, Gap::unless_jumped) }
     }
 
     /// The date `period` before `wall`, if each gap lasted no longer than `credit` says.
@@ -251,6 +263,14 @@ mod tests {
             calendar.cutoff(reading(1, 40 * DAY, TODAY + 40 * DAY), MONTH),
             TODAY + 10 * DAY
         );
+    }
+
+    #[test]
+    fn an_hour_ago_is_reckoned_across_a_jump_and_not_across_a_night_off() {
+        let (calendar, later) = (after([reading(1, 0, TODAY)]), TODAY + DAY + 60);
+        assert_eq!(calendar.reckon(reading(1, 60, later), later - 3600), TODAY + 60 - 3600);
+        assert_eq!(calendar.reckon(reading(2, 60, later), later - 3600), later - 3600);
+        assert_eq!(calendar.reckon(reading(1, 60, later), u64::MAX), u64::MAX);
     }
 
     #[test]

@@ -138,6 +138,9 @@ pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<(
     if row.is_live() {
         unlist(update, version, &row);
     }
+    if let Some(path) = row.path() {
+        crate::holdings::note_former_place(update, version.doc, path);
+    }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
     Ok(())

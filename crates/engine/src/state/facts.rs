@@ -90,6 +90,7 @@ impl State {
             | Fact::Copied { .. }
             | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
             Fact::Enrol(enrolment) => {
+                self.roster.note_date(&mut update.tx, enrolment.identity.id(), origin.time);
                 self.note_papers(update, enrolment, Some(author), origin.seen_at)?;
                 if self.doubts.loose_papers.contains_key(&enrolment.identity.id()) {
                     self.doubts.edit(update, |it| it.loose_papers.remove(&enrolment.identity.id()));

@@ -4,19 +4,21 @@ mod applicants;
 mod requests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
 
 use cranny_format::{
-    DeviceId, MemberId, VersionId,
+    DeviceId, DeviceTag, MemberId, VersionId,
     enrolment::{Enrolment, Profile, Role},
-    epoch::{EpochId, Revocations, Stratum},
+    epoch::{EpochId, Stratum},
     keys::Identity,
     limits::LEASE_MAX,
     pickup::SealedTicket,
 };
+use cranny_protocol::lineage::Lineage;
+pub(crate) use cranny_protocol::lineage::accumulate;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::requests::{Descendants, Requests};
@@ -31,6 +33,8 @@ pub(crate) struct Roster {
     pub devices: BTreeMap<DeviceId, Device>,
     pub requests: Requests,
     applicants: applicants::Applicants,
+    /// When each was enrolled, by its sponsor's clock.
+    dates: BTreeMap<DeviceId, u64>,
 }
 
 /// The part of an enrolment that is kept in memory.
@@ -62,6 +66,7 @@ impl Roster {
         let mut roster = Self {
             requests: Requests::load(db)?,
             applicants: applicants::load(db)?,
+            dates: tables::values(db, Table::EnrolmentDate.key(())).collect::<Result<_>>()?,
             ..Self::default()
         };
         for row in tables::values(db, Table::Device.key(())) {
@@ -146,30 +151,48 @@ impl Roster {
     /// An admin may revoke any device, and a member any of their own.
     pub fn may_revoke(&self, author: DeviceId, target: DeviceId, epoch: &Stratum) -> bool {
         self.role(author, epoch) == Some(Role::Admin)
-            || self.member(author).is_some_and(|owner| self.member(target) == Some(owner))
+            || self.member(author).is_some_and(|owner| self.owner(target) == Some(owner))
     }
 
     fn member(&self, device: DeviceId) -> Option<MemberId> {
         self.devices.get(&device).map(|device| device.member)
     }
 
-    /// The devices that these revocations put out: those named, those that they enrolled and do not
-    /// spare, and all that those enrolled. More revocations never put out fewer.
-    pub fn revoked_by(&self, revocations: &Revocations) -> BTreeSet<DeviceId> {
-        let mut revoked: BTreeSet<_> = revocations.keys().copied().collect();
-        let mut sponsors = revoked.clone();
-        while !sponsors.is_empty() {
-            let is_unspared = |child: &DeviceId, sponsor: DeviceId| {
-                sponsors.contains(&sponsor)
-                    && revocations.get(&sponsor).is_none_or(|spared| !spared.contains(child))
-            };
-            let children = self
-                .devices
-                .iter()
-                .filter(|(id, it)| it.sponsor.is_some_and(|by| is_unspared(id, by)));
-            sponsors = children.map(|(id, _)| *id).filter(|id| revoked.insert(*id)).collect();
+    /// The owner of a device that is enrolled or waits to be.
+    pub fn owner(&self, device: DeviceId) -> Option<MemberId> {
+        self.member(device).or_else(|| Some(self.applicant(device)?.1.member))
+    }
+
+    /// The entries of one device, with those that wait for an admin.
+    pub fn with_tag(&self, tag: DeviceTag) -> impl Iterator<Item = DeviceId> {
+        let seated = self.devices.iter().filter(move |(_, it)| it.profile.tag == tag);
+        let waiting = self.applicants.values().filter(move |it| it.tag == tag);
+        seated.map(|(id, _)| *id).chain(waiting.map(|it| it.device))
+    }
+
+    /// Who let whom in.
+    pub fn lineage(&self) -> Lineage {
+        self.devices.iter().map(|(id, it)| (*id, it.member, it.sponsor)).collect()
+    }
+
+    /// Records the date on the manifest that enrols a device.
+    pub fn note_date(&mut self, tx: &mut Tx, device: DeviceId, date: u64) {
+        if let Entry::Vacant(unknown) = self.dates.entry(device) {
+            unknown.insert(date);
+            tx.put(Table::EnrolmentDate.key(device), &(device, date));
         }
-        revoked
+    }
+
+    /// When a device was enrolled: the later of when that was first seen, and its own date as far as
+    /// `now` allows. So neither clock alone can make it look old.
+    pub fn enrolled_at(&self, device: DeviceId, now: u64) -> u64 {
+        let seen_at = self.devices.get(&device).map_or(0, |it| it.seen_at);
+        self.own_date(device).map_or(seen_at, |date| seen_at.max(now.min(date)))
+    }
+
+    /// When a device's sponsor says that it enrolled it. Older programs kept no note of that.
+    pub fn own_date(&self, device: DeviceId) -> Option<u64> {
+        self.dates.get(&device).copied()
     }
 
     /// Whether a version's id names a device other than the one that signed it. Readers would keep
@@ -177,18 +200,6 @@ impl Roster {
     pub fn is_anothers(&self, version: VersionId, signer: DeviceId) -> bool {
         let authors = version.authors();
         !authors.contains(&signer) && self.devices.range(authors).next().is_some()
-    }
-}
-
-/// Adds revocations. They only accumulate: a device is spared only if every revoker spares it.
-pub(crate) fn accumulate<'a>(
-    all: &mut Revocations,
-    more: impl IntoIterator<Item = (&'a DeviceId, &'a BTreeSet<DeviceId>)>,
-) {
-    for (device, spared) in more {
-        all.entry(*device)
-            .and_modify(|kept| kept.retain(|child| spared.contains(child)))
-            .or_insert_with(|| spared.clone());
     }
 }
 

@@ -13,6 +13,7 @@ use cranny_format::{
     epoch::{Epoch, EpochId, Revocations, StoreSpec},
     keys::Identity,
 };
+use cranny_protocol::lineage::{Lineage, accumulate};
 
 use super::{
     State,
@@ -101,8 +102,13 @@ impl Standing {
         let named = chain.devices().iter().filter_map(|(id, it)| Some((*id, it.revoked.as_ref()?)));
         let named = named.filter(|(_, terms)| terms.is_named);
         let mut revocations = Revocations::from_iter(named.map(|(id, it)| (id, it.spared.clone())));
-        let descendants = roster.count_requests(&mut revocations, (epochs, &top.stratum), &gone);
-        let revoked = &roster.revoked_by(&revocations) | &gone;
+        let family = match gone.is_empty() && roster.requests.targets().next().is_none() {
+            true => Lineage::default(),
+            false => roster.lineage(),
+        };
+        let (asked, descendants) = roster.count_requests(&family, (epochs, &top.stratum), &gone);
+        let revoked = &(&family.put_out_by_records(&revocations) | &family.put_out(&asked)) | &gone;
+        accumulate(&mut revocations, &asked);
         Self {
             is_clean: !authority.is_forked
                 && authority.former.as_ref().is_none_or(|former| former.tips().count() == 1)

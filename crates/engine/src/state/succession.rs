@@ -43,6 +43,7 @@ impl State {
             || self.awaits_upgrade()
             || self.wants_rotation()
             || self.has_unshared_cancellations()
+            || !self.unwelcome().is_empty()
             || self.admissions_due().iter().any(|admission| admission.role == Role::Admin)
     }
 
@@ -88,6 +89,7 @@ impl State {
         rng: &mut impl CryptoRng,
     ) -> Result<Option<Motion>> {
         let mut admit = self.admissions_due();
+        admit.extend(self.unwelcome().into_values().filter(|_| rotates));
         let mut papers = Vec::new();
         for admission in &admit {
             papers.extend(Self::papers(db, admission.device, admission.papers)?);
@@ -147,6 +149,7 @@ impl State {
         let mut wish =
             Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
         (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.local.role_changes.clone());
+        self.vet_admissions(&mut wish);
         let extend = |change| {
             sides[0].chain.chain().with(self.me, change).map_err(|why| {
                 Error::Invalid(format!("the keys cannot be changed as asked: {why}"))
@@ -232,7 +235,8 @@ impl State {
         let admins = admins.map(|id| named.get(&id).copied().or_else(|| self.identity(id)));
         let admins: Option<Vec<Identity>> = admins.collect();
         let is_root = |it: &&Enrolment| {
-            roster.devices()[&it.identity.id()].sponsors.contains(&settings.kit.0.id())
+            let admitted = roster.devices().get(&it.identity.id());
+            admitted.is_some_and(|it| it.sponsors.contains(&settings.kit.0.id()))
         };
         let roots = earlier.iter().flat_map(|it| &it.roots).chain(papers).filter(is_root);
         let roots = BTreeMap::from_iter(roots.map(|root| (root.identity, root.clone())));

@@ -103,7 +103,7 @@ impl Former {
         revoke.retain(|id, _| is_known(id));
         let lineage = self.tips().flat_map(|tip| epochs.ancestors(tip).into_iter().chain([tip]));
         let lineage = Vec::from_iter(BTreeSet::from_iter(lineage));
-        let held = roster.revoked_by(&revoke).into_iter().map(|device| {
+        let held = roster.lineage().put_out_by_records(&revoke).into_iter().map(|device| {
             let last = lineage.iter().rposition(|id| !epochs.strata[id].excluded.contains(&device));
             (device, last.map_or(0, |at| at + 1))
         });

@@ -31,20 +31,20 @@ pub(super) struct Doubts {
 impl Doubts {
     pub fn of(space: &Space, suspects: &Suspects, enrolled: &BTreeSet<DeviceId>) -> Result<Self> {
         let (device, since, me) = (suspects.device, suspects.since, space.device());
-        let devices = space.devices();
-        let is_new = devices.iter().any(|one| one.id == me && one.enrolled_at >= since);
+        let (devices, since_here) = (space.devices(), space.reckon(since));
+        let is_new = devices.iter().any(|one| one.id == me && one.enrolled_at >= since_here);
         let others = || devices.iter().filter(|one| one.id != me && one.id != device);
         let invitees = others().filter(|one| is_new && !one.revoked && enrolled.contains(&one.id));
         let invitees = invitees.map(|one| one.id).collect();
         let has_witnesses = is_new || others().any(|one| one.sequence > 0);
         let enrolment = devices.iter().find(|one| one.id == device).map(|one| one.enrolled_at);
         let (mut read_at, mut awake_at) =
-            (enrolment.filter(|at| *at < since).unwrap_or(0), u64::MAX);
+            (enrolment.filter(|at| *at < since_here).unwrap_or(0), u64::MAX);
         each_history(space, |history| {
             for one in history {
-                if one.author == device && one.seen_at < since {
+                if one.author == device && one.seen_at < since_here {
                     read_at = read_at.max(one.seen_at);
-                } else if one.author == me && one.seen_at >= since {
+                } else if one.author == me && one.seen_at >= since_here {
                     awake_at = awake_at.min(one.seen_at);
                 }
             }

@@ -1,6 +1,6 @@
 //! What a lost device could have held, what it changed, and undoing that.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::collections::BTreeSet;
 
 use cranny_engine::{Revision, Space};
 use cranny_format::{DeviceId, DocPath, manifest::Vector};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     doubts::Doubts,
-    horizon::horizon,
+    horizon::furthest,
     lineage::{ancestors, each_history, is_withdrawal, last_sound, made_at, shape},
     rewrite::{Restored, Rewrite},
 };
@@ -116,12 +116,15 @@ impl Suspects {
     }
 
     fn weigh(&self, space: &Space, spares_doubts: bool) -> Result<(Exposure, Vec<Rewrite>)> {
-        let enrolled = self.enrolled(space);
+        let enrolled = space.let_in_since(self.device, self.since, self.trust_its_clock);
+        let since_here = space.reckon(self.since);
         let is_theirs =
             |one: &Revision| one.author == self.device || enrolled.contains(&one.author);
         let may_be_suspect = |one: &Revision| {
-            let at = if self.trust_its_clock { one.time } else { one.seen_at };
-            is_theirs(one) && (at >= self.since || one.author != self.device)
+            // Either clock may have been behind.
+            let is_late =
+                one.time >= self.since || !self.trust_its_clock && one.seen_at >= since_here;
+            is_theirs(one) && (is_late || one.author != self.device)
         };
         let doubts =
             (spares_doubts && !self.trust_its_clock).then(|| Doubts::of(space, self, &enrolled));
@@ -139,8 +142,7 @@ impl Suspects {
         let mut exposure = Exposure { followed: places.roots(), ..Exposure::default() };
         let mut rewrites = Vec::new();
         // A device that it let in and that is still there can read on.
-        let is_out = |id: &DeviceId| space.revocation(*id).is_some();
-        let horizon = horizon(space, self.device)?.filter(|_| enrolled.iter().all(is_out));
+        let horizon = furthest(space, enrolled.iter().copied().chain([self.device]))?;
         let could_read = |one: &&Revision| {
             let last = |heads: &Vector| heads.get(&one.author).copied().unwrap_or(0);
             horizon.as_ref().is_none_or(|heads| one.sequence <= last(heads))
@@ -149,7 +151,10 @@ impl Suspects {
             let files = history.iter().filter(could_read);
             let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
             exposure.within_reach += u64::from(files.clone().next().is_some());
-            if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path)) {
+            let was_there = |one: &Revision| space.once_lay_in(one.version.doc, &exposure.followed);
+            if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path))
+                || history.first().is_some_and(|one| was_there(one).unwrap_or(true))
+            {
                 let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
                 exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
             }
@@ -177,21 +182,6 @@ impl Suspects {
             .changed
             .sort_by_key(|one| (one.after.is_none(), one.after.clone().or(one.before.clone())));
         Ok((exposure, rewrites))
-    }
-
-    fn enrolled(&self, space: &Space) -> BTreeSet<DeviceId> {
-        let (devices, mut found) = (space.devices(), BTreeSet::new());
-        // This device is in its owner's hands, and so were those that let it in. Revoking spares them.
-        let sponsor = |id: &DeviceId| devices.iter().find(|one| one.id == *id)?.sponsor;
-        let own: Vec<_> = successors(Some(space.device()), sponsor).take(devices.len()).collect();
-        let mut sponsors = vec![self.device];
-        while let Some(sponsor) = sponsors.pop() {
-            let joiners = devices.iter().filter(|one| one.sponsor == Some(sponsor));
-            let joiners =
-                joiners.filter(|one| one.enrolled_at >= self.since && !own.contains(&one.id));
-            sponsors.extend(joiners.map(|one| one.id).filter(|id| found.insert(*id)));
-        }
-        found
     }
 }
 

@@ -9,15 +9,15 @@ use cranny_format::{DeviceId, decode, encode, manifest::Vector};
 use crate::{Folder, Result, index::HORIZONS};
 
 impl Folder {
-    /// Notes how far the logs reach now, for each of this device's revocations that is newly done.
+    /// Notes how far the logs reach now, for each device whose revocation is newly done.
     /// The sooner after `done`, the less [`Self::exposure`] overstates.
     pub fn note_finished_revocations(&self) -> Result<()> {
         let space = &self.0.space;
         let mut batch = Batch::new();
-        for revocation in space.status().revocations {
-            let is_final = revocation.stage == Stage::Done && space.is_caught_up();
-            if is_final && horizon(space, revocation.device)?.is_none() {
-                batch.insert(key(revocation.device), Some(encode(&space.heads())));
+        for device in space.devices().iter().filter(|it| it.revoked && space.is_caught_up()) {
+            let is_done = || space.revocation(device.id).is_some_and(|it| it.stage == Stage::Done);
+            if horizon(space, device.id)?.is_none() && is_done() {
+                batch.insert(key(device.id), Some(encode(&space.heads())));
             }
         }
         if !batch.is_empty() {
@@ -27,8 +27,23 @@ impl Folder {
     }
 }
 
-/// Each author's last sequence that `device` could have read, if that is known.
-pub(super) fn horizon(space: &Space, device: DeviceId) -> cranny_engine::Result<Option<Vector>> {
+/// Each author's last sequence that any of these devices could have read, if that is known.
+pub(super) fn furthest(
+    space: &Space,
+    devices: impl IntoIterator<Item = DeviceId>,
+) -> cranny_engine::Result<Option<Vector>> {
+    let mut furthest = Vector::new();
+    for device in devices {
+        let Some(heads) = horizon(space, device)? else { return Ok(None) };
+        for (author, sequence) in heads {
+            let known = furthest.entry(author).or_default();
+            *known = sequence.max(*known);
+        }
+    }
+    Ok(Some(furthest))
+}
+
+fn horizon(space: &Space, device: DeviceId) -> cranny_engine::Result<Option<Vector>> {
     Ok(space.db().get(&key(device))?.map(|bytes| decode(&bytes)).transpose()?)
 }
 

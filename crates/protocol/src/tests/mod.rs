@@ -3,6 +3,7 @@
 mod agreement;
 mod chain;
 mod letter;
+mod lineage;
 mod mailbox;
 mod proven;
 mod roster;

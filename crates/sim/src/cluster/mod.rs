@@ -165,7 +165,7 @@ impl Cluster {
     }
 
     /// As [`Self::accept`], under the tag of an earlier device if one is given.
-    fn accept_as(&self, invite: Invite, tag: Option<DeviceTag>) -> Node {
+    pub fn accept_as(&self, invite: Invite, tag: Option<DeviceTag>) -> Node {
         let joiner = self.add_node();
         joiner.state().tag = tag;
         self.history().sponsors.insert(joiner.machine().id(), invite.sponsor);

@@ -30,6 +30,7 @@ mod news;
 mod one_shots;
 mod outages;
 mod overload;
+mod overtaken;
 mod pairing;
 mod races;
 mod rates;

@@ -2,17 +2,20 @@
 //!
 //! A sponsor puts them in its log, which asks the admins for entry. The chain names them by hash.
 
+mod unwelcome;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use cranny_format::{
-    DeviceId, Hash, MemberId,
+    DeviceId, DeviceTag, Hash, MemberId,
     chain::Admission,
     enrolment::{Enrolment, Role},
+    epoch::EpochId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Db, Result,
+    Db, DeviceInfo, Result,
     state::{State, Update},
     tables::{self, Table},
 };
@@ -22,8 +25,8 @@ pub(crate) type Applicants = BTreeMap<Hash, Applicant>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Applicant {
-    device: DeviceId,
-    member: MemberId,
+    pub(super) device: DeviceId,
+    pub(super) member: MemberId,
     role: Role,
     /// The device whose signed manifest held the papers, if one has been read.
     sponsor: Option<DeviceId>,
@@ -31,10 +34,29 @@ pub(crate) struct Applicant {
     /// The manifest of this device's own that must be saved first. Papers that are only on this disk
     /// can be lost with it, and the chain would then name a device that nobody can know.
     awaits_saving: u64,
+    /// These two are read from its papers.
+    #[serde(skip)]
+    pub(super) tag: DeviceTag,
+    #[serde(skip)]
+    epoch: EpochId,
 }
 
 pub(super) fn load(db: &Arc<dyn Db>) -> Result<Applicants> {
-    tables::values(db, Table::Applicant.key(())).collect()
+    let mut all: Applicants =
+        tables::values(db, Table::Applicant.key(())).collect::<Result<_>>()?;
+    for (hash, applicant) in &mut all {
+        if let Some(papers) = tables::get::<Enrolment>(&**db, &Table::Application.key(*hash))? {
+            (applicant.tag, applicant.epoch) = (papers.profile.tag, papers.epoch);
+        }
+    }
+    Ok(all)
+}
+
+impl super::Roster {
+    /// A device that waits for an admin, with the hash of its papers.
+    pub fn applicant(&self, device: DeviceId) -> Option<(Hash, &Applicant)> {
+        self.applicants.iter().find(|(_, it)| it.device == device).map(|(hash, it)| (*hash, it))
+    }
 }
 
 impl State {
@@ -53,13 +75,44 @@ impl State {
             return self.roster.enrol(&mut update.tx, papers, (member, role), sponsor, seen_at);
         }
         let device = papers.identity.id();
-        let applicant = Applicant { device, member, role, sponsor, seen_at, awaits_saving: 0 };
+        let (tag, epoch) = (papers.profile.tag, papers.epoch);
+        let applicant =
+            Applicant { device, member, role, sponsor, seen_at, awaits_saving: 0, tag, epoch };
+        let is_new = self.roster.owner(device).is_none();
         if sponsor.is_some() || !self.roster.applicants.contains_key(&hash) {
             update.tx.put(Table::Applicant.key(hash), &(hash, applicant));
             update.tx.put(Table::Application.key(hash), papers);
             self.roster.applicants.insert(hash, applicant);
         }
+        if is_new {
+            self.extend_revocation(update, &applicant);
+        }
         self.seat(update, hash)
+    }
+
+    /// Each device that waits for an admin, as it would be listed.
+    pub fn waiting(&self, db: &dyn Db) -> Result<Vec<DeviceInfo>> {
+        let mut waiting = Vec::new();
+        let unwelcome = self.unwelcome();
+        for admission in self.admissions_due().iter().chain(unwelcome.values()) {
+            let Admission { device: id, member, role, papers, .. } = *admission;
+            let Applicant { sponsor, seen_at: enrolled_at, .. } = self.roster.applicants[&papers];
+            let revoked = unwelcome.contains_key(&id) || self.local.intents.contains_key(&id);
+            waiting.extend(Self::papers(db, id, papers)?.map(|Enrolment { profile, .. }| {
+                DeviceInfo {
+                    id,
+                    profile,
+                    member,
+                    role,
+                    sponsor,
+                    enrolled_at,
+                    active_at: None,
+                    sequence: 0,
+                    revoked,
+                }
+            }));
+        }
+        Ok(waiting)
     }
 
     /// Notes which manifest of this device's own holds some papers.
@@ -78,17 +131,24 @@ impl State {
 
     /// The devices that wait for an admin, each with no more rights than its sponsor has now.
     pub fn admissions_due(&self) -> Vec<Admission> {
-        let admissible = |(papers, applicant): (&Hash, &Applicant)| {
-            let Applicant { device, member, role, .. } = *applicant;
-            let sponsor = applicant.sponsor.filter(|it| !self.standing.revoked.contains(it))?;
-            let by = self.authority.roster().devices().get(&sponsor)?;
-            let (role, sponsors) = (role.min(by.role), [sponsor].into());
-            let admission = Admission { device, member, role, sponsors, papers: *papers };
-            (by.role == Role::Admin || by.member == member).then_some((device, admission))
-        };
-        let saved =
-            self.roster.applicants.iter().filter(|(_, it)| it.awaits_saving <= self.chains.saved);
-        BTreeMap::from_iter(saved.filter_map(admissible)).into_values().collect()
+        let unwelcome = self.unwelcome();
+        let is_welcome = |id| !unwelcome.contains_key(id) && !self.local.intents.contains_key(id);
+        let welcome = self.saved_applicants().filter(|(_, it)| is_welcome(&it.device));
+        let due = welcome.filter_map(|(hash, it)| Some((it.device, self.admission(*hash, it)?)));
+        BTreeMap::from_iter(due).into_values().collect()
+    }
+
+    fn saved_applicants(&self) -> impl Iterator<Item = (&Hash, &Applicant)> {
+        self.roster.applicants.iter().filter(|(_, it)| it.awaits_saving <= self.chains.saved)
+    }
+
+    fn admission(&self, papers: Hash, applicant: &Applicant) -> Option<Admission> {
+        let Applicant { device, member, role, .. } = *applicant;
+        let sponsor = applicant.sponsor.filter(|it| !self.standing.revoked.contains(it))?;
+        let by = self.authority.roster().devices().get(&sponsor)?;
+        let (role, sponsors) = (role.min(by.role), [sponsor].into());
+        let admission = Admission { device, member, role, sponsors, papers };
+        (by.role == Role::Admin || by.member == member).then_some(admission)
     }
 
     /// Each device that waits for the chain, with the sponsor whose word has been read.
@@ -102,6 +162,19 @@ impl State {
         match seated.map(|papers| papers.enrolment).filter(|it| it.hash() == hash) {
             None => tables::get(db, &Table::Application.key(hash)),
             seated => Ok(seated),
+        }
+    }
+
+    /// Every ticket of a device that is enrolled or waits to be.
+    pub fn papers_with_tickets(
+        &self,
+        db: &dyn Db,
+        device: DeviceId,
+    ) -> Result<Option<super::Papers>> {
+        match (tables::get(db, &Table::Enrolment.key(device))?, self.roster.applicant(device)) {
+            (None, Some((hash, _))) => Ok(tables::get(db, &Table::Application.key(hash))?
+                .map(|enrolment| super::Papers { enrolment, later_tickets: Vec::new() })),
+            (seated, _) => Ok(seated),
         }
     }
 

@@ -9,10 +9,11 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, MemberId,
+    DeviceId,
     enrolment::Role,
     epoch::{EpochId, Revocations, Stratum},
 };
+use cranny_protocol::lineage::Lineage;
 
 use super::{Roster, accumulate};
 use crate::{
@@ -40,6 +41,10 @@ pub(crate) struct Descendants {
     pub named: BTreeSet<DeviceId>,
     /// Other people's. They stay, although a thief may have enrolled them.
     pub strangers: BTreeSet<DeviceId>,
+    /// The target and all that an admin's request would take along.
+    suspects: BTreeSet<DeviceId>,
+    /// Those of them that have said who stays. Only they believe it.
+    pub self_vouched: BTreeSet<DeviceId>,
 }
 
 impl Requests {
@@ -81,63 +86,45 @@ impl Roster {
         all.collect()
     }
 
-    /// Adds to `counted` what the requests put out, apart from those by `silenced` devices. Returns
-    /// the descendants that members' requests have met, by target.
+    /// What the requests come to, apart from those by `silenced` devices, and the descendants that
+    /// members' requests have met, by target.
     pub fn count_requests(
         &self,
-        counted: &mut Revocations,
+        lineage: &Lineage,
         (epochs, now): (&Epochs, &Stratum),
         silenced: &BTreeSet<DeviceId>,
-    ) -> BTreeMap<DeviceId, Descendants> {
+    ) -> (Revocations, BTreeMap<DeviceId, Descendants>) {
         let (mut met, asked) = (BTreeMap::<_, Descendants>::new(), self.asked(epochs, now));
+        let mut counted = Revocations::new();
         for Asked { author, revocations, as_admin } in &asked {
             let counts = !silenced.contains(author);
             if *as_admin && self.role(*author, now) == Some(Role::Admin) {
-                accumulate(counted, revocations.iter().filter(|_| counts));
+                accumulate(&mut counted, revocations.iter().filter(|_| counts));
                 continue;
             }
             let Some(owner) = self.member(*author) else { continue };
-            for (target, spared) in *revocations {
-                let is_met = counted.get(target).is_some_and(|stay| stay.is_subset(spared));
-                if !is_met && self.member(*target) == Some(owner) {
-                    let met = met.entry(*target).or_default();
-                    let confined = self.confine(owner, (*target, spared), met);
-                    accumulate(counted, confined.iter().filter(|_| counts));
+            let is_theirs = |(target, _): &(&DeviceId, _)| self.member(**target) == Some(owner);
+            for (target, spared) in revocations.iter().filter(is_theirs) {
+                let confined = lineage.confine(*target, spared);
+                accumulate(&mut counted, confined.revocations.iter().filter(|_| counts));
+                let met = met.entry(*target).or_default();
+                met.named.extend(confined.revocations.keys().filter(|id| *id != target));
+                met.strangers.extend(confined.strangers);
+                met.suspects.extend(lineage.put_out(&[(*target, spared.clone())].into()));
+            }
+        }
+        // An admin that names the same device has said who stays, unless it is in question itself.
+        for Asked { author, revocations, .. } in asked.iter().filter(|it| it.as_admin) {
+            for target in revocations.keys() {
+                match met.get_mut(target) {
+                    Some(met) if met.suspects.contains(author) => {
+                        _ = met.self_vouched.insert(*author)
+                    }
+                    Some(met) => met.strangers.clear(),
+                    None => {}
                 }
             }
         }
-        // An admin that names the same device has said who stays.
-        for target in asked.iter().filter(|it| it.as_admin).flat_map(|it| it.revocations.keys()) {
-            met.entry(*target).and_modify(|met| met.strangers.clear());
-        }
-        met
-    }
-
-    /// The revocations that put out `target` and its unspared descendants as far as they are `owner`'s.
-    fn confine(
-        &self,
-        owner: MemberId,
-        (target, spared): (DeviceId, &BTreeSet<DeviceId>),
-        met: &mut Descendants,
-    ) -> Revocations {
-        let mut confined = Revocations::from([(target, spared.clone())]);
-        let own_sponsor = |id: &DeviceId| {
-            let sponsor = self.devices.get(id).filter(|_| *id != target)?.sponsor?;
-            (self.member(sponsor) == Some(owner)).then_some(sponsor)
-        };
-        for (stranger, _) in self.devices.iter().filter(|(_, device)| device.member != owner) {
-            let line = std::iter::successors(Some(*stranger), own_sponsor);
-            let line = Vec::from_iter(line.take(self.devices.len()));
-            if !matches!(line[..], [.., child, last] if last == target && !spared.contains(&child))
-            {
-                continue;
-            }
-            met.strangers.insert(*stranger);
-            met.named.extend(&line[1..line.len() - 1]);
-            for pair in line.windows(2) {
-                confined.entry(pair[1]).or_default().insert(pair[0]);
-            }
-        }
-        confined
+        (counted, met)
     }
 }

@@ -69,6 +69,13 @@ fn a_members_phone_puts_out_only_that_members_devices() {
         assert_eq!(phone.stage(&founder), Some(Stage::CutOff));
         assert!(deputy.space().revocation(founder.id()).unwrap().undecided.contains(&writer.id()));
         revoke(&deputy, &founder).await;
+        // The deputy is one of them.
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(phone.stage(&founder), Some(Stage::CutOff));
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        recovered.sync().await.unwrap();
+        revoke(&recovered, &founder).await;
         phone.reach(&founder, Stage::Done).await;
         assert!(!is_revoked(&phone, &writer));
     });

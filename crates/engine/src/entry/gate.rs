@@ -1,0 +1,129 @@
+//! The one gate that a joiner passes, before it is enrolled and again before it gets the keys.
+//!
+//! An invite ends with any revocation of its user that its maker did not know of when it made it.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use cranny_format::{
+    DeviceId, DeviceTag,
+    code::Invite,
+    enrolment::{Request, Role},
+    keys::MemberKey,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Db, Result,
+    state::State,
+    tables::{self, Key, Table},
+};
+
+/// What a device's other spaces say of those who would join this one.
+#[async_trait]
+pub trait OtherSpaces: Send + Sync {
+    /// The devices that they have revoked, as far as is known without a request.
+    fn known_revoked(&self) -> BTreeSet<DeviceTag>;
+
+    /// Reads their news, within a bounded time. `None` says that nobody may be let in for now.
+    async fn consult(&self) -> Option<Elsewhere>;
+}
+
+/// What [`OtherSpaces::consult`] finds.
+#[derive(Clone, Debug, Default)]
+pub struct Elsewhere {
+    /// The devices that some other space has revoked. That ends invites made for them.
+    pub revoked: BTreeSet<DeviceTag>,
+    /// Those of them that another device revoked, which may have meant every space. That ends any
+    /// invite. This device's user says which spaces they mean, by [`crate::Space::shut_out`].
+    pub revoked_by_others: BTreeSet<DeviceTag>,
+    /// If some space could not be read, the paired devices whose ties lie in one that could.
+    pub only_vouches_for: Option<BTreeSet<DeviceTag>>,
+}
+
+/// What was known when an invite was made, and whom it has been closed to since.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Gate {
+    revoked: BTreeSet<DeviceId>,
+    revoked_elsewhere: BTreeSet<DeviceTag>,
+    /// For an invite that is meant for one device, the entries which that device had.
+    entries: Option<BTreeSet<DeviceId>>,
+    pub closed_to: BTreeSet<DeviceTag>,
+}
+
+/// What becomes of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Passage {
+    Open,
+    Later,
+    Refused,
+}
+
+/// A request, with the terms of its invite.
+pub(super) struct Caller<'a> {
+    pub request: &'a Request,
+    pub owner: &'a MemberKey,
+    /// Whether the invite was made for this very device.
+    pub is_expected: bool,
+}
+
+impl Gate {
+    pub fn new(state: &State, only: Option<DeviceTag>, elsewhere: BTreeSet<DeviceTag>) -> Self {
+        let revoked = state.standing.revoked.iter().chain(state.local.intents.keys());
+        Self {
+            revoked: revoked.copied().chain(state.unwelcome().into_keys()).collect(),
+            revoked_elsewhere: elsewhere,
+            entries: only.map(|tag| state.roster.with_tag(tag).collect()),
+            closed_to: BTreeSet::new(),
+        }
+    }
+
+    pub fn key(invite: &Invite) -> Key {
+        Table::Gate.key(invite.request().name)
+    }
+
+    /// An invite of an older program's has none, and is taken to be older than every revocation.
+    pub fn load(db: &dyn Db, invite: &Invite) -> Result<Self> {
+        Ok(tables::get(db, &Self::key(invite))?.unwrap_or_default())
+    }
+
+    /// Whether this space has closed the invite to a device, which may have used it for an entry.
+    pub fn is_closed(&self, state: &State, tag: DeviceTag, entry: Option<DeviceId>) -> bool {
+        let entries = BTreeSet::from_iter(state.roster.with_tag(tag));
+        let is_out = |id: &&DeviceId| {
+            state.standing.revoked.contains(id) || state.local.intents.contains_key(id)
+        };
+        // It has come in by another invite since, and may have left on purpose.
+        let is_spent = |before: &BTreeSet<_>| entry.is_none() && !entries.is_subset(before);
+        self.closed_to.contains(&tag)
+            || entries.iter().filter(is_out).any(|id| !self.revoked.contains(id))
+            || self.entries.as_ref().is_some_and(is_spent)
+    }
+
+    pub fn judge(&self, state: &State, caller: &Caller, elsewhere: Option<&Elsewhere>) -> Passage {
+        let (id, tag) = (caller.request.identity.id(), caller.request.profile.tag);
+        let entries = BTreeSet::from_iter(state.roster.with_tag(tag));
+        let is_asked_out = |id: &DeviceId| state.local.intents.contains_key(id);
+        let is_out_elsewhere = elsewhere.is_some_and(|it| match caller.is_expected {
+            true => it.revoked.contains(&tag),
+            false => it.revoked_by_others.contains(&tag),
+        });
+        let is_entitled = state.role(state.me) == Role::Admin
+            || *caller.owner == state.local.member_key
+            || state.authority.roster().is_in(id);
+        if self.is_closed(state, tag, entries.get(&id).copied())
+            || is_out_elsewhere && !self.revoked_elsewhere.contains(&tag)
+            || !is_entitled
+        {
+            return Passage::Refused;
+        }
+        let is_sure = elsewhere.is_some_and(|it| {
+            !caller.is_expected || it.only_vouches_for.as_ref().is_none_or(|it| it.contains(&tag))
+        });
+        // The admins tell by a joiner's epoch that it came after its device's revocation.
+        let (excluded, unwelcome) = (&state.standing.top.stratum.excluded, state.unwelcome());
+        let is_leaving =
+            |id| (is_asked_out(id) || unwelcome.contains_key(id)) && !excluded.contains(id);
+        if is_sure && !entries.iter().any(is_leaving) { Passage::Open } else { Passage::Later }
+    }
+}

@@ -1,0 +1,204 @@
+//! Who goes along with a lost device. [`cranny_protocol::lineage`] has the rule.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{DeviceId, enrolment::Role, epoch::Revocations};
+use cranny_protocol::lineage::{Lineage, accumulate};
+
+use crate::{
+    Space,
+    state::{State, calendar::Reading, local::Intent, roster::Device},
+};
+
+/// An enrolment this young may be a thief's, so the user is asked about it.
+const RECENT_SECONDS: u64 = 14 * 24 * 3600;
+
+impl Space {
+    /// The other devices that go, or went, with `lost` if it is revoked with this `since`.
+    pub fn revoked_along(&self, lost: DeviceId, since: Option<u64>) -> BTreeSet<DeviceId> {
+        let (since, asked_at) = (since.map(|it| self.reckon(it)), self.wall());
+        self.with(|state| {
+            let intent = state.local.intents.get(&lost);
+            let intent = Intent {
+                since: since.into_iter().chain(intent.and_then(|it| it.since)).min(),
+                asked_at: intent.map_or(asked_at, |it| it.asked_at),
+                stated: false,
+            };
+            let new = &state.put_out_by(lost, &intent) - &state.standing.revoked;
+            let last_epoch = |id| state.authority.roster().epochs_held_by(id).max();
+            let went_before = |id| last_epoch(id).is_some_and(|it| Some(it) < last_epoch(lost));
+            let along = state.revoked_with(lost).into_iter().filter(|id| !went_before(*id));
+            new.into_iter().chain(along).filter(|id| *id != lost).collect()
+        })
+    }
+
+    /// All that an admin would revoke with `lost` for this `since`, whether or not they are out. If its
+    /// clock is trusted, only its own dates count.
+    pub fn let_in_since(
+        &self,
+        lost: DeviceId,
+        since: u64,
+        trusts_its_clock: bool,
+    ) -> BTreeSet<DeviceId> {
+        let intent =
+            Intent { since: Some(self.reckon(since)), asked_at: self.wall(), stated: false };
+        self.with(|state| {
+            let mut spared = state.spared(lost, &intent);
+            let is_old = |id: &DeviceId| state.roster.own_date(*id).is_some_and(|it| it < since);
+            spared.extend(
+                state.children(lost).map(|(id, _)| id).filter(|id| trusts_its_clock && is_old(id)),
+            );
+            state.roster.lineage().taken_along(&[(lost, spared)].into())
+        })
+    }
+
+    /// The earliest date that this device may have given to what happened at `moment` or later. That
+    /// is `moment`, unless its clock has been set forward since.
+    pub fn reckon(&self, moment: u64) -> u64 {
+        self.with(|state| state.calendar.reckon(Reading::of(self.clock()), moment))
+    }
+
+    /// Whether this device's user has asked to revoke a device.
+    pub fn has_asked_to_revoke(&self, device: DeviceId) -> bool {
+        self.with(|state| state.local.intents.contains_key(&device))
+    }
+}
+
+impl State {
+    /// The devices that `lost` enrolled and that stay in.
+    pub(super) fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
+        let forebears = self.forebears(self.me);
+        let stays = |(id, _): &(DeviceId, &Device)| {
+            let enrolled_at = self.roster.enrolled_at(*id, intent.asked_at);
+            intent.since.is_none_or(|since| enrolled_at < since) || forebears.contains(id)
+        };
+        // A device that has seen only the reset which took a root in takes its signer for the sponsor.
+        let is_taken_in = |(id, device): &(&DeviceId, &Device)| {
+            let admitted = self.authority.roster().devices().get(id);
+            device.sponsor.is_none() && admitted.is_some_and(|it| it.signer == lost)
+        };
+        let roots = self.roster.devices.iter().filter(is_taken_in).map(|(id, _)| *id);
+        self.children(lost).filter(stays).map(|(id, _)| id).chain(roots).collect()
+    }
+
+    /// What this device states for these intents, and whether that takes along a device which neither
+    /// the chain nor its earlier requests have put out.
+    ///
+    /// Older programs let a named device spare its line even if it goes along itself. So such a one is
+    /// named again, sparing none.
+    pub(super) fn request_for(&self, intents: &[(DeviceId, Intent)]) -> (Revocations, bool) {
+        let mut request =
+            Revocations::from_iter(intents.iter().map(|(id, it)| (*id, self.spared(*id, it))));
+        let (lineage, mut own) = (self.roster.lineage(), Revocations::new());
+        for asked in self.roster.asked(&self.epochs, &self.standing.top.stratum) {
+            if asked.author == self.me && asked.as_admin == (self.role(self.me) == Role::Admin) {
+                accumulate(&mut own, asked.revocations);
+            }
+        }
+        let before = lineage.taken_along(&own);
+        accumulate(&mut own, &request);
+        for id in lineage.taken_along(&self.within_reach(&lineage, &own)) {
+            let spares = |named: &Revocations| named.get(&id).is_some_and(|it| !it.is_empty());
+            if spares(&own) || spares(&self.standing.revocations) {
+                request.insert(id, BTreeSet::new());
+            }
+        }
+        let more = &lineage.taken_along(&own) - &before;
+        (request, more.into_iter().any(|id| self.authority.roster().is_in(id)))
+    }
+
+    /// The devices that go once an intent is stated.
+    fn put_out_by(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
+        let (lineage, request) =
+            (self.roster.lineage(), [(lost, self.spared(lost, intent))].into());
+        lineage.put_out(&self.within_reach(&lineage, &request))
+    }
+
+    /// What a request comes to, given this device's role.
+    fn within_reach(&self, lineage: &Lineage, request: &Revocations) -> Revocations {
+        if self.role(self.me) == Role::Admin {
+            return request.clone();
+        }
+        let mut reached = Revocations::new();
+        for (target, spared) in request {
+            if self.roster.may_revoke(self.me, *target, &self.standing.top.stratum) {
+                accumulate(&mut reached, &lineage.confine(*target, spared).revocations);
+            }
+        }
+        reached
+    }
+
+    /// Other people's devices that `lost` enrolled after it went missing, by its owner's word. Only
+    /// an admin can say whether they stay.
+    pub fn strangers(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let met =
+            self.standing.descendants.get(&lost).filter(|it| !it.self_vouched.contains(&self.me));
+        let met = met.into_iter().flat_map(|it| &it.strangers);
+        met.filter(|id| !self.standing.revoked.contains(id)).copied().collect()
+    }
+
+    /// Whether this device is an admin whose word on some strangers is wanted.
+    pub(super) fn must_decide(&self, lost: DeviceId) -> bool {
+        self.role(self.me) == Role::Admin && !self.strangers(lost).is_empty()
+    }
+
+    /// The devices that `lost` enrolled lately, and that the user has said nothing about.
+    pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
+        if self.must_decide(lost) && !self.local.intents.contains_key(&lost) {
+            return self.strangers(lost);
+        }
+        let Some(intent) = self.local.intents.get(&lost).filter(|intent| intent.since.is_none())
+        else {
+            return Vec::new();
+        };
+        let forebears = self.forebears(self.me);
+        let is_recent = |id: &DeviceId| {
+            self.roster.enrolled_at(*id, intent.asked_at) + RECENT_SECONDS >= intent.asked_at
+        };
+        let recent = self.children(lost).map(|(id, _)| id).filter(is_recent);
+        recent.filter(|id| !self.standing.revoked.contains(id) && !forebears.contains(id)).collect()
+    }
+
+    /// A device, its sponsor, that one's sponsor, and so on.
+    pub fn forebears(&self, device: DeviceId) -> Vec<DeviceId> {
+        let sponsor = |id: &DeviceId| self.roster.devices.get(id)?.sponsor;
+        std::iter::successors(Some(device), sponsor).take(self.roster.devices.len()).collect()
+    }
+
+    /// `lost`, and the devices that its revocation puts out, whether or not they are named as well,
+    /// and whether or not this device has stated it yet.
+    pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let standing = &self.standing;
+        let is_unspared = |pair: &[DeviceId]| {
+            pair[1] == lost
+                && standing.revocations.get(&lost).is_some_and(|it| !it.contains(&pair[0]))
+        };
+        let is_implied = |id: &DeviceId| {
+            !standing.revocations.contains_key(id)
+                || self.forebears(*id).windows(2).any(is_unspared)
+                || standing.descendants.get(&lost).is_some_and(|it| it.named.contains(id))
+        };
+        let implied = standing.revoked.iter().copied().filter(is_implied);
+        let mut along =
+            BTreeSet::from_iter(implied.filter(|id| self.forebears(*id).contains(&lost)));
+        along.extend(self.sure_to_go_with(lost));
+        along.extend(self.other_ways_in(lost));
+        [lost].into_iter().chain(along.into_iter().filter(|id| *id != lost)).collect()
+    }
+
+    /// Those that an unstated intent takes along, whatever is still to be read. A device whose
+    /// sponsor's own word is unread may turn out to be another's.
+    fn sure_to_go_with(&self, lost: DeviceId) -> BTreeSet<DeviceId> {
+        let intent = self.local.intents.get(&lost).filter(|it| !it.stated && it.since.is_some());
+        let Some(intent) = intent.filter(|_| self.knows_roster()) else { return BTreeSet::new() };
+        let vouchers = self.vouchers();
+        let is_vouched = |device: &DeviceId| {
+            let line = self.forebears(*device);
+            let mut below = line.windows(2).take_while(|pair| pair[0] != lost);
+            below.all(|pair| vouchers.contains_key(&pair[0]))
+        };
+        let mut along = self.put_out_by(lost, intent);
+        along.retain(|id| is_vouched(id) && is_vouched(&self.me));
+        along
+    }
+}

@@ -1,0 +1,32 @@
+# The admission gate, and who goes along
+
+## The problem
+
+A revocation names entries. A device that has only begun to join has none, or has one that its revoker has not read.
+The stores' format had to stay, and programs of the second release may share the space.
+
+## Options for the gate
+
+| option | outcome |
+|---|---|
+| Bar a revoked tag for good | A device could never be invited back. |
+| Compare the invite's date with the revocation's | Two clocks, and one may be wrong. |
+| Revoke every entry with a revoked tag | A device states its own tag, so a member could put out an admin with a decoy. |
+| Name a joiner in a request, and never admit it | An older program holds its saves until every named device is in the chain as revoked, so it would never save again. |
+| Note with each invite what its maker knew; admit and revoke named joiners in one record | Chosen. |
+
+An admin needs no new field to tell old papers from new. A sponsor enrols only in a clean epoch, so papers from
+an epoch that the revoked entry never held were filed by a sponsor that knew of the revocation.
+
+## What the format cannot say
+
+A request cannot name a tag. So one way in stays open: the device has no entry and no saved papers in a space, its
+request waits at a sponsor other than the revoker, and that sponsor shares no space in which the device was revoked.
+Closing it needs a fact that revokes a tag as of an epoch. The gate would then treat that like any revoked entry.
+
+## Who goes along
+
+The first idea was to give the chain the strict rule too: an unspared device's whole line goes. That misreads chains
+which exist. A record spares only devices that stay, so a child that was honestly revoked years before is "unspared" in
+its sponsor's record, and its own children would all have gone on upgrade. Requests do list such a child. So the strict
+rule applies to requests, records keep their reading, and the next record names whoever the two differ on.
