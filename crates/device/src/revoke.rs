@@ -16,9 +16,10 @@ const UNREAD: cranny_engine::Error =
     cranny_engine::Error::Waiting("a space that may know that name cannot be read yet");
 
 impl Session {
-    /// Every enrolment that a name could stand for.
+    /// Every enrolment that a name could stand for, with those that wait for an admin.
     pub fn everyone(&self) -> Vec<DeviceInfo> {
-        self.space.devices()
+        // A database that cannot be read fails the revocation's next step.
+        [self.space.devices(), self.space.waiting().unwrap_or_default()].concat()
     }
 
     /// The other devices that go, or went, with these if they are revoked with this `since`.
@@ -61,9 +62,6 @@ impl Session {
         if entries.iter().any(|entry| entry.id == self.space.device()) {
             self.space.check_revocable(self.space.device())?;
         }
-        for tag in request.target.tags() {
-            self.space.withdraw_invites(tag).await?;
-        }
         let (mut allowed, mut refused) = self.revocable(entries);
         allowed.retain(|entry| !taken.contains(&entry.id));
         refused.retain(|(entry, _)| !taken.contains(&entry.id));
@@ -75,6 +73,11 @@ impl Session {
             let ids = Vec::from_iter(allowed.iter().map(|entry| entry.id));
             self.space.revoke(&ids, request.since)?;
             taken.extend(ids);
+        }
+        for tag in request.target.tags() {
+            let mut waiting = self.space.shut_out(tag)?;
+            waiting.retain(|id| !taken.contains(id));
+            taken.extend(waiting);
         }
         refused.pop().map_or(Ok(()), |(_, why)| Err(why.into()))
     }
