@@ -19,6 +19,7 @@ mod revoking;
 mod sleep;
 mod slips;
 mod stores;
+mod stories;
 mod terminal;
 mod trace;
 mod travel;
