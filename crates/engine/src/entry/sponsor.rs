@@ -371,7 +371,7 @@ impl Space {
         Ok(found.values.into_iter().next().map(|request| (offered, request)))
     }
 
-    fn judge(
+    fn passage(
         &self,
         state: &State,
         (offered, request): &(Offered, Request),
@@ -403,7 +403,7 @@ impl Space {
     ) -> Result<Vec<(Offered, Request)>> {
         let (mut kept, mut refused) = (Vec::new(), Vec::new());
         for joiner in all {
-            match self.with(|state| self.judge(state, &joiner, elsewhere))? {
+            match self.with(|state| self.passage(state, &joiner, elsewhere))? {
                 Passage::Refused => refused.push(self.refuse(joiner.0)),
                 passage => kept.extend((passage == wanted).then_some(joiner)),
             }
@@ -439,7 +439,7 @@ impl Space {
             let (mut rng, role) = (self.rng(), state.role(self.me));
             // The gate may have shut since. Such a request is refused at the next look.
             for joiner in requests {
-                if self.judge(state, joiner, Some(&Elsewhere::default()))? != Passage::Open {
+                if self.passage(state, joiner, Some(&Elsewhere::default()))? != Passage::Open {
                     return Err(Error::Waiting("a joiner's invite has just ended"));
                 }
             }
