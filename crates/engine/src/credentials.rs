@@ -10,16 +10,15 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Name, StoreId,
-    epoch::{StoreSpec, StoreState, StrongCredential},
+    DeviceId, StoreId,
+    epoch::{EpochId, StoreSpec, StoreState, StrongCredential},
 };
 use cranny_protocol::revocation::{Credential, Remedy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Power, Result, Space, Stage, StoreErrorKind, Traffic, state::State, tasks::concurrently,
-    upkeep::Next, waits::Wait,
+    Error, Result, Space, Stage, state::State, tasks::concurrently, upkeep::Next, waits::Wait,
 };
 
 /// The shortest and longest pause between tests of a replaced credential. Some servers punish
@@ -33,6 +32,8 @@ const TESTS_AT_ONCE: usize = 16;
 pub(crate) struct CredentialTests {
     /// When they may be tested again.
     due: Mutex<Duration>,
+    /// Credentials of removed stores that were seen not to reach another store, and in which epoch.
+    pub harmless: Mutex<BTreeSet<(EpochId, StoreId, String)>>,
 }
 
 /// What this device knows to be cancelled, ahead of any epoch that says so.
@@ -150,6 +151,21 @@ impl State {
         all
     }
 
+    /// The credentials of stores that are no longer used, each with its store. Every device has them.
+    pub fn leftover_credentials(&self) -> Vec<StoreSpec> {
+        let stores = &self.standing.stores;
+        let replaced = self.strong_credentials().into_iter().filter_map(|old| {
+            Some(StoreSpec { credential: old.secret, ..stores.get(&old.store)?.clone() })
+        });
+        let is_in_use = |secret: &str| {
+            stores.values().any(|it| it.state == StoreState::Active && it.credential == secret)
+        };
+        let all = stores.values().cloned().chain(replaced);
+        all.filter(|it| it.state != StoreState::Active)
+            .filter(|it| !it.credential.is_empty() && !is_in_use(&it.credential))
+            .collect()
+    }
+
     /// The strong credentials of the trusted epochs. Where they disagree, the worse case stands.
     fn recorded_credentials(&self) -> Vec<StrongCredential> {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
@@ -204,8 +220,11 @@ impl Space {
     /// Takes the user's word that a revoked device's own credential for a store is cancelled.
     ///
     /// It counts here at once, and an admin's next rotation tells the others. It is refused for a
-    /// shared credential, which can be tested instead.
-    pub fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
+    /// shared credential, which can be tested instead, and while anyone can list the store.
+    pub async fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
+        if let Some(store) = self.reach.spec(store) {
+            self.require_closed(&store).await?;
+        }
         self.update(|state, update| {
             let as_admin = state.is_acting_admin() && state.standing.revoked.contains(&device);
             if !as_admin && !state.local.intents.contains_key(&device) {
@@ -242,15 +261,8 @@ impl Space {
             return Ok(Next::After(wait));
         }
         let tests = suspects.into_iter().map(|Outstanding { store, credential, .. }| async move {
-            // A cancellation may reach a provider's servers one by one, as a put does.
-            if !self.is_refused(&store, &credential.secret).await {
-                return Ok(());
-            }
-            self.clock().sleep(store.staleness.max(TEST_PAUSES[0])).await;
-            // While anyone can list the store, so can a thief with no credential.
-            if self.is_refused(&store, &credential.secret).await
-                && self.grants(&store, Power::ListOpenly, Traffic::Control).await == Ok(false)
-            {
+            let pause = store.staleness.max(TEST_PAUSES[0]);
+            if self.is_cancelled(&store, &credential.secret, pause).await == Ok(true) {
                 self.edit_local(|l| l.cancellations.refused.insert((store.id, credential.secret)))?;
             }
             Ok(())
@@ -261,17 +273,6 @@ impl Space {
         let due = self.now() + pause;
         *self.credential_tests.due.lock() = due;
         Ok(Next::After(pause))
-    }
-
-    /// Whether a store refuses a credential. A proxy or a broken store may refuse everything, so
-    /// it must also accept the credential that is in use.
-    async fn is_refused(&self, store: &StoreSpec, secret: &str) -> bool {
-        let name = Name::random(&mut self.rng());
-        let old = StoreSpec { credential: secret.to_owned(), ..store.clone() };
-        let old = self.reach.env.connector.connect(&old);
-        let answer = self.reach.under_lease(async { Ok(old.get(name, 0, Traffic::Control).await) });
-        matches!(answer.await, Ok(Err(error)) if error.kind == StoreErrorKind::Refused)
-            && self.reach.holds(store.id, name, Traffic::Control).await.is_ok()
     }
 }
 

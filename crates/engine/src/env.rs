@@ -138,6 +138,16 @@ pub trait Runtime: Send + Sync {
 pub trait Connector: Send + Sync {
     /// A client for one store. It must not block: a bad URL fails each request instead.
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store>;
+
+    /// A client that remembers no earlier refusal, so that each one it gives is the store's own.
+    fn connect_afresh(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        self.connect(spec)
+    }
+
+    /// Whether two stores are on one server, so that the credential of one may be sent to the other.
+    fn share_logins(&self, _: &StoreSpec, _: &StoreSpec) -> bool {
+        false
+    }
 }
 
 /// A store that offers put, get and delete, and nothing more.

@@ -59,11 +59,28 @@ pub fn directory_of(url: &str) -> Option<PathBuf> {
     }
 }
 
+/// An option that `typed` gives, and that differs in `known`, which is a URL of the same store.
+/// `undelete` is none: a store's description says that by itself.
+pub fn changed_option(known: &str, typed: &str) -> Option<&'static str> {
+    let (known, typed) = (Address::parse(known).ok()?, Address::parse(typed).ok()?);
+    let rate = typed.rate.is_some() && typed.rate != known.rate;
+    let settle = typed.settle.is_some() && typed.settle != known.settle;
+    rate.then_some("rate").or(settle.then_some("settle"))
+}
+
 /// A typed URL without its user and password, and those as a credential if it had any.
 pub(crate) fn split_secret(text: &str) -> Result<(String, Option<String>), AddressError> {
     let mut url = parse_url(text)?;
     if may_hide_secret(&url) {
         return Err(slash_in_secret());
+    }
+    if url.scheme() == "s3"
+        && url.port().is_some()
+        && !url.query_pairs().any(|(key, _)| key == "endpoint")
+    {
+        return Err(invalid(
+            "name the server apart: s3://BUCKET/PREFIX?endpoint=https://HOST:PORT",
+        ));
     }
     let parts = [Some(url.username()), url.password()];
     let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
@@ -86,7 +103,11 @@ fn may_hide_secret(url: &Url) -> bool {
     if url.query().is_some_and(|query| query.contains('@')) {
         return true;
     }
-    let Some((before, _)) = url.path().rsplit_once('@') else { return false };
+    url.path().match_indices('@').any(|(at, _)| may_end_secret(url, &url.path()[..at]))
+}
+
+/// The same for one `@` in the path, which has `before` before it.
+fn may_end_secret(url: &Url, before: &str) -> bool {
     // A WebDAV path often holds a mail address, which passes where no password could end in it.
     let is_only_host = !url.authority().contains([':', '@'])
         && !before.contains(':')
@@ -190,6 +211,15 @@ fn s3_location(
         bucket: bucket.to_owned(),
         prefix: parts.map(|part| decode(part) + "/").collect(),
         region,
+    })
+}
+
+/// Whether an endpoint is S3 itself. Servers that Amazon only hosts have names in its domain too.
+pub(crate) fn is_amazon_s3(endpoint: &Url) -> bool {
+    let labels = endpoint.domain().and_then(|host| host.strip_suffix(".amazonaws.com"));
+    labels.is_some_and(|labels| {
+        !labels.split('.').any(|label| label == "elb" || label.starts_with("compute"))
+            && labels.split('.').any(|label| label == "s3" || label.starts_with("s3-"))
     })
 }
 

@@ -1,6 +1,10 @@
 //! Makes one device's store clients.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -92,16 +96,21 @@ impl Connector {
     }
 
     pub(crate) fn client(&self, spec: &StoreSpec) -> Result<Arc<Client>, StoreError> {
+        let staleness =
+            if crate::directory_of(&spec.url).is_some() { spec.staleness } else { Duration::ZERO };
+        let key = (spec.url.clone(), spec.credential.clone(), staleness);
+        match self.clients.lock().entry(key) {
+            Entry::Occupied(known) => Ok(known.get().clone()),
+            Entry::Vacant(place) => Ok(place.insert(self.new_client(spec)?).clone()),
+        }
+    }
+
+    fn new_client(&self, spec: &StoreSpec) -> Result<Arc<Client>, StoreError> {
         let address = Address::parse(&spec.url).map_err(|error| unreachable(error.to_string()))?;
         let is_directory = matches!(address.location, Location::File(_));
-        let staleness = if is_directory { spec.staleness } else { Duration::ZERO };
-        let key = (spec.url.clone(), spec.credential.clone(), staleness);
-        let mut clients = self.clients.lock();
-        if let Some(client) = clients.get(&key) {
-            return Ok(client.clone());
-        }
         let (location, label) = (&address.location, self.label.as_deref());
-        let backend = backend::open(location, &spec.credential, staleness, label, &self.dialer)?;
+        let backend =
+            backend::open(location, &spec.credential, spec.staleness, label, &self.dialer)?;
         // A directory has no account. Elsewhere it is the user or the key's id, or else the token.
         let user = if is_directory {
             &spec.url[..]
@@ -110,10 +119,7 @@ impl Connector {
         };
         let allowance =
             self.accounts.lock().entry((location.server(), user.to_owned())).or_default().clone();
-        Ok(clients
-            .entry(key)
-            .or_insert(Arc::new(Client::new(backend, &address, allowance)))
-            .clone())
+        Ok(Arc::new(Client::new(backend, &address, allowance)))
     }
 }
 
@@ -125,10 +131,23 @@ impl Default for Connector {
 
 impl cranny_engine::Connector for Connector {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        match self.client(spec) {
-            Ok(client) => client,
-            Err(error) => Arc::new(Unusable(error)),
-        }
+        as_store(self.client(spec))
+    }
+
+    fn connect_afresh(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        as_store(self.new_client(spec))
+    }
+
+    fn share_logins(&self, one: &StoreSpec, other: &StoreSpec) -> bool {
+        let server = |spec: &StoreSpec| Some(Address::parse(&spec.url).ok()?.location.server());
+        server(one).is_some_and(|it| Some(it) == server(other))
+    }
+}
+
+fn as_store(client: Result<Arc<Client>, StoreError>) -> Arc<dyn Store> {
+    match client {
+        Ok(client) => client,
+        Err(error) => Arc::new(Unusable(error)),
     }
 }
 

@@ -22,6 +22,8 @@ const SCRATCH: &str = ".cranny-tmp";
 const EAGER_BYTES_MAX: u64 = 64 << 10;
 
 /// A directory of objects. A key is a relative path that the caller has checked.
+///
+/// While the directory itself is missing, every call fails.
 pub(crate) struct Directory {
     root: PathBuf,
     flushers: Mutex<HashMap<PathBuf, Arc<Flusher>>>,
@@ -57,7 +59,7 @@ impl Directory {
 
     pub fn open(&self, key: &str) -> io::Result<Option<Object>> {
         let file = match File::open(self.root.join(key)) {
-            Err(error) if is_absence(&error) => return Ok(None),
+            Err(error) if is_absence(&error) => return self.require_root().map(|()| None),
             file => file?,
         };
         let metadata = file.metadata()?;
@@ -129,7 +131,7 @@ impl Directory {
         let _open = File::open(&path);
         let _turn = self.naming.lock();
         match fs::remove_file(path) {
-            Err(error) if is_absence(&error) => Ok(false),
+            Err(error) if is_absence(&error) => self.require_root().map(|()| false),
             removed => removed.map(|()| true),
         }
     }
@@ -138,7 +140,7 @@ impl Directory {
     pub fn flush(&self, key: &str) -> io::Result<()> {
         let folder = self.folder_of(key);
         if !folder.is_dir() {
-            return Ok(());
+            return self.require_root();
         }
         let flusher = self.flushers.lock().entry(folder.clone()).or_default().clone();
         let ticket = flusher.requested.fetch_add(1, Ordering::SeqCst) + 1;
@@ -160,6 +162,11 @@ impl Directory {
                 let _ = fs::remove_file(entry.path());
             }
         }
+    }
+
+    /// Everything is absent from a drive that is not mounted, and that proves nothing.
+    fn require_root(&self) -> io::Result<()> {
+        fs::metadata(self.root.join(".")).map(drop)
     }
 
     fn folder_of(&self, key: &str) -> PathBuf {

@@ -42,7 +42,7 @@ mod spec;
 mod trouble;
 mod witness;
 
-pub use address::{AddressError, directory_of, id_of};
+pub use address::{AddressError, changed_option, directory_of, id_of};
 pub use connector::Connector;
 pub use http::proxy_settings;
 pub use spec::{spec, spec_from_env, spec_from_vars};

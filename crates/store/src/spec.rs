@@ -85,6 +85,13 @@ mod tests {
     }
 
     #[test]
+    fn a_server_in_the_buckets_place_is_not_sent_to_amazon() {
+        let typed = |url| spec_from_vars(url, |_| Some("x".into()));
+        assert!(typed("s3://minio.test:9000/desk").unwrap_err().to_string().contains("endpoint="));
+        assert!(typed("s3://desk?endpoint=http://minio.test:9000").is_ok());
+    }
+
+    #[test]
     fn a_password_moves_out_of_the_url() {
         let spec = spec_from_env("webdav+https://ana:p%40ss@dav.test/x").unwrap();
         assert_eq!((&*spec.url, &*spec.credential), ("webdav+https://dav.test/x", "ana:p@ss"));

@@ -24,7 +24,7 @@ pub(crate) fn too_large() -> StoreError {
 }
 
 pub(crate) fn no_large_objects() -> StoreError {
-    let message = "it takes no objects this large (HTTP 413)".into();
+    let message = "it takes no objects this large".into();
     StoreError { kind: StoreErrorKind::Full, message }
 }
 

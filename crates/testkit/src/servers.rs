@@ -70,7 +70,7 @@ impl Server {
             "daemon off; master_process off; pid nginx.pid; events {{ worker_connections 1000; }}
              http {{ access_log off; {scratch} server {{
                  listen {address} {settings}; root data; auth_basic store; auth_basic_user_file users;
-                 dav_methods PUT DELETE; create_full_put_path on;
+                 dav_methods PUT DELETE MKCOL;
              }} }}"
         );
         fs::write(dir.join("nginx.conf"), config)?;
@@ -120,7 +120,7 @@ impl Server {
         };
         let identities = [
             identity(ROOT_KEY, ROOT_SECRET, &["Admin".into()]),
-            identity(USER, PASSWORD, &["Read", "Write"].map(|verb| format!("{verb}:{BUCKET}"))),
+            identity(USER, PASSWORD, &[format!("Read:{BUCKET}"), format!("Write:{BUCKET}/desk/*")]),
         ];
         fs::create_dir_all(dir)?;
         fs::write(dir.join("s3.json"), json!({ "identities": identities }).to_string())?;

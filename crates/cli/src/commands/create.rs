@@ -50,7 +50,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let specs =
         args.stores.iter().map(|url| typed_store_for(&folder, url, cx)).collect::<Result<_>>()?;
     let connector = cranny_store::Connector::new();
-    let probed = probe::prepare(&connector, specs, args.staleness);
+    let in_use = super::store::stores_in_use(cx).await?;
+    let probed = probe::prepare(&connector, specs, &in_use, args.staleness);
     let reports = cx
         .showing(|| "Trying each store".to_owned(), probed)
         .await

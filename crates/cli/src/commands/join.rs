@@ -85,7 +85,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "Next, run `cranny sync` to fetch its files, or `cranny run` to keep it in step.",
         );
     }
-    Ok(())
+    super::store::shed_shared(cx).await
 }
 
 fn doc_path(text: &str) -> Result<DocPath, cranny_format::FormatError> {

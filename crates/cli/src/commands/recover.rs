@@ -70,7 +70,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         "The old devices are still in it: see `cranny devices`, and revoke those that are lost.",
     );
     synced.map_err(|failure| failure.hint("Run `cranny sync` to finish."))?;
-    Ok(())
+    super::store::shed_shared(cx).await
 }
 
 async fn check(kit: &Kit, cx: &Context) -> Result<()> {

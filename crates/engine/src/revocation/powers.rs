@@ -34,6 +34,9 @@ impl Space {
         let stores = self.reach.existing(&Vec::from_iter(stores));
         let questions = stores.iter().flat_map(|id| powers.iter().map(move |power| (*id, *power)));
         let checks = questions.map(|(store, power)| self.confirm_power(store, power, traffic));
+        try_concurrently(STORES_AT_ONCE, checks).await?;
+        let listed = if powers.contains(&Power::List) { stores } else { Vec::new() };
+        let checks = listed.into_iter().map(|store| self.require_no_leftover_lists(store));
         try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
     }
 

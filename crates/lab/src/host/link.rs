@@ -50,6 +50,15 @@ impl Connector for Link {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
         Arc::new(LinkedStore { store: self.connector.connect(spec), line: self.line.clone() })
     }
+
+    fn connect_afresh(&self, spec: &StoreSpec) -> Arc<dyn Store> {
+        let store = self.connector.connect_afresh(spec);
+        Arc::new(LinkedStore { store, line: self.line.clone() })
+    }
+
+    fn share_logins(&self, one: &StoreSpec, other: &StoreSpec) -> bool {
+        self.connector.share_logins(one, other)
+    }
 }
 
 #[async_trait]

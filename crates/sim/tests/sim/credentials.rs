@@ -125,7 +125,7 @@ fn one_admins_word_reaches_the_other_but_covers_no_shared_credential() {
         scene.revoke().await;
         scene.waits_for(&[("", Remedy::CancelAndConfirm), ("token", Remedy::Cancel)]).await;
         let store = scene.store.spec().id;
-        scene.admins[1].space().confirm_cancelled(store, scene.laptop.id()).unwrap();
+        scene.admins[1].space().confirm_cancelled(store, scene.laptop.id()).await.unwrap();
         scene.waits_for(&[("token", Remedy::Cancel)]).await;
         scene.store.cancel_credential("token");
     });

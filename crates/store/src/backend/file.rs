@@ -95,15 +95,14 @@ impl Backend for Files {
                         Err(io::ErrorKind::FileTooLarge.into())
                     }
                     Some(object) => object.read().map(Some),
-                    None => require_root(directory).map(|()| None),
+                    None => Ok(None),
                 })
                 .await
             }
             Verb::Delete => {
                 self.run(0, move |directory| {
                     directory.remove(&key)?;
-                    directory.flush(&key)?;
-                    require_root(directory).map(|()| None)
+                    directory.flush(&key).map(|()| None)
                 })
                 .await
             }
@@ -111,7 +110,7 @@ impl Backend for Files {
         Ok(Answer { object: object.map_err(Failure::last)?, doubt: None })
     }
 
-    async fn prepare(&self) -> Result<(), StoreError> {
+    async fn make_place(&self) -> Result<(), StoreError> {
         self.run(0, |directory| fs::create_dir_all(directory.root())).await
     }
 
@@ -125,11 +124,6 @@ impl Backend for Files {
             Power::ListOpenly | Power::Undelete => foregone(false),
         }
     }
-}
-
-/// Everything is absent from a drive that is not mounted, and that proves nothing.
-fn require_root(directory: &Directory) -> io::Result<()> {
-    fs::metadata(directory.root().join(".")).map(drop)
 }
 
 fn explain(error: io::Error) -> StoreError {

@@ -27,15 +27,21 @@ pub(crate) trait Backend: Send + Sync {
     /// Sends one request, once.
     async fn send(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<Answer, Failure>;
 
-    /// Makes the place for the objects, where that is a separate step.
-    async fn prepare(&self) -> Result<(), StoreError> {
+    /// Tries the login once, where a wrong one would otherwise be sent many times.
+    async fn greet(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Makes the place for a new store's objects, where that is a separate step. Nothing else may:
+    /// a place that has gone missing can come back with all that it held.
+    async fn make_place(&self) -> Result<(), StoreError> {
         Ok(())
     }
 
     /// Every way in which the store might grant `power`. It does if any of them succeeds.
     fn trials(&self, power: Power) -> Vec<Trial<'_>>;
 
-    /// Whether a web server that limits the size of requests may be, or stand before, the store.
+    /// Whether a web server may be, or stand before, the store. That may limit the size of requests.
     fn may_limit_size(&self) -> bool {
         false
     }

@@ -1,10 +1,8 @@
 //! The plain store protocol.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use async_trait::async_trait;
 use cranny_engine::Traffic;
-use hyper::header::{HeaderName, HeaderValue, SERVER};
+use hyper::header::{HeaderName, HeaderValue};
 
 use super::{
     Answer, Backend, Failure, Power, Trial, Verb, random_key, trial,
@@ -17,15 +15,13 @@ pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab"
 pub(super) struct Plain {
     endpoint: Endpoint,
     labels: [Option<HeaderValue>; 4],
-    /// Whether a put was answered by something that gives its name. `cranny serve` gives none.
-    is_fronted: AtomicBool,
 }
 
 impl Plain {
     pub fn new(endpoint: Endpoint, label: Option<&str>) -> Self {
         let labels = ["lease", "control", "content", "move"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
-        Self { endpoint, labels, is_fronted: AtomicBool::new(false) }
+        Self { endpoint, labels }
     }
 
     async fn undeletes(&self) -> Result<bool, Failure> {
@@ -52,9 +48,6 @@ impl Backend for Plain {
             request.headers_mut().insert(LABEL_HEADER, label.clone());
         }
         let reply = self.endpoint.client.send(request, verb.terms()).await?;
-        if matches!(verb, Verb::Put(..)) && reply.headers.contains_key(SERVER) {
-            self.is_fronted.store(true, Relaxed);
-        }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
             (Verb::Get { .. }, 404) if reply.body.is_empty() => Ok(Answer::DONE),
@@ -65,7 +58,7 @@ impl Backend for Plain {
     }
 
     fn may_limit_size(&self) -> bool {
-        self.is_fronted.load(Relaxed)
+        true
     }
 
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {

@@ -22,8 +22,9 @@ use super::{
     web::{self, Software},
 };
 use crate::{
+    address::is_amazon_s3,
     http::{self, Client, Dialer, Reply, Request, Terms, is_page},
-    trouble::{explain, unreachable},
+    trouble::{explain, no_large_objects, unreachable},
 };
 
 /// How long a signature is valid.
@@ -64,7 +65,7 @@ impl S3 {
             _ => return Err(unreachable("an S3 credential reads KEY:SECRET")),
         };
         // Amazon prefers the bucket in the host name, where a dot would break the certificate.
-        let is_amazon = endpoint.domain().is_some_and(|host| host.ends_with(".amazonaws.com"));
+        let is_amazon = is_amazon_s3(endpoint);
         let style =
             if is_amazon && !bucket.contains('.') { UrlStyle::VirtualHost } else { UrlStyle::Path };
         let bucket = Bucket::new(endpoint.clone(), style, bucket.to_owned(), region.to_owned())
@@ -149,6 +150,17 @@ impl S3 {
         Ok(web::is_granted(&reply)? && reply.status.is_success() && !is_page(&reply.headers))
     }
 
+    /// Whether the key may set the bucket's policy, and so let itself list. SeaweedFS counts that as
+    /// writing. What is sent is no policy, so nothing changes.
+    async fn sets_policy(&self) -> Result<bool, Failure> {
+        let reply = self.request("", &Verb::probe(), &[("policy", "")], Terms::GLANCE).await?;
+        match element(&reply.body, "Code") {
+            "MalformedPolicy" | "InvalidPolicyDocument" => Ok(true),
+            // A server that knows no policies takes this for the making of a bucket that exists.
+            _ => is_granted(reply).map(|_| false),
+        }
+    }
+
     /// Whether a deleted object can be read by its version, which any reader was told, or brought back.
     async fn serves_old_versions(&self) -> Result<bool, Failure> {
         let key = [self.prefix.clone(), random_key()].concat();
@@ -217,7 +229,8 @@ impl Backend for S3 {
             };
             scopes.iter().map(listing)
         });
-        listings.map(|listing| trial(move || self.lists(power, listing.clone()))).collect()
+        let listings = listings.map(|listing| trial(move || self.lists(power, listing.clone())));
+        listings.chain((power == Power::List).then(|| trial(|| self.sets_policy()))).collect()
     }
 
     fn may_limit_size(&self) -> bool {
@@ -278,6 +291,7 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
         (_, _, "QuotaExceeded" | "XMinioStorageFull" | "XMinioAdminBucketQuotaExceeded") => {
             fail(StoreErrorKind::Full, "it is full")
         }
+        (_, _, "EntityTooLarge") => Err(Failure::last(no_large_objects())),
         (_, _, "NoSuchBucket") => fail(StoreErrorKind::Unreachable, "the bucket does not exist"),
         (
             _,

@@ -215,10 +215,12 @@ fn imposter(reply: &Reply) -> Failure {
 }
 
 fn retry_after(headers: &HeaderMap, now: SystemTime) -> Option<Duration> {
-    let text = headers.get(header::RETRY_AFTER)?.to_str().ok()?;
-    match text.trim().parse::<u32>() {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(text(name)?).ok();
+    match text(header::RETRY_AFTER)?.trim().parse::<u32>() {
         Ok(seconds) => Some(Duration::from_secs(seconds.into())),
-        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(now).ok(),
+        // A date is by the server's clock.
+        Err(_) => date(header::RETRY_AFTER)?.duration_since(date(header::DATE).unwrap_or(now)).ok(),
     }
 }
 
@@ -235,5 +237,15 @@ mod tests {
         assert_eq!(parse("7"), Some(Duration::from_secs(7)));
         assert_eq!(parse("Thu, 01 Jan 1970 00:01:00 GMT"), Some(Duration::from_secs(60)));
         assert_eq!(parse("soon"), None);
+    }
+
+    #[test]
+    fn a_wrong_clock_does_not_lengthen_a_pause() {
+        let headers = [
+            (header::DATE, HeaderValue::from_static("Fri, 02 Jan 1970 00:00:00 GMT")),
+            (header::RETRY_AFTER, HeaderValue::from_static("Fri, 02 Jan 1970 00:00:05 GMT")),
+        ];
+        let pause = retry_after(&headers.into_iter().collect(), SystemTime::UNIX_EPOCH);
+        assert_eq!(pause, Some(Duration::from_secs(5)));
     }
 }

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     address::NEXTCLOUD_PATH,
     http::{Dialer, is_page},
+    trouble::unreachable,
     witness,
 };
 
@@ -31,29 +32,13 @@ impl WebDav {
         let endpoint = Endpoint::new(base, authorization, dialer)?;
         Ok(Self { endpoint, software: Software::default() })
     }
-
-    async fn make_folders(&self) -> Result<(), StoreError> {
-        // Servers refuse in many ways to make a folder that exists. The next put is the test.
-        let path = &self.endpoint.path;
-        for (slash, _) in path.match_indices('/').skip(1) {
-            self.endpoint.ask("MKCOL", &path[..=slash]).await?;
-        }
-        Ok(())
-    }
 }
 
 #[async_trait]
 impl Backend for WebDav {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
         let endpoint = &self.endpoint;
-        let send =
-            async || endpoint.client.send(endpoint.request_for(key, verb)?, verb.terms()).await;
-        let mut reply = send().await?;
-        if matches!((verb, reply.status.as_u16()), (Verb::Put(..), 404 | 409)) {
-            // The folder is missing, as on a new or wiped server, so nothing was stored.
-            self.make_folders().await?;
-            reply = send().await?;
-        }
+        let reply = endpoint.client.send(endpoint.request_for(key, verb)?, verb.terms()).await?;
         if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
             self.software.note(&reply);
         }
@@ -63,17 +48,29 @@ impl Backend for WebDav {
             (Verb::Put(..), 201) | (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
             (_, 200) if !is_page(&reply.headers) => Ok(Answer::DOUBTFUL),
+            (Verb::Put(..), 404 | 409) => Err(Failure::last(unreachable(
+                "its folder is missing: mount the server's drive, or if that is new, make the folder",
+            ))),
             _ => Err(web::failure(&reply)),
         }
     }
 
-    async fn prepare(&self) -> Result<(), StoreError> {
+    async fn greet(&self) -> Result<(), StoreError> {
         // A mistyped password must cost one failed login, and not one for each folder and sample.
         let reply = self.endpoint.ask("GET", &[&self.endpoint.path, witness::KEY].concat()).await?;
         match reply.status.as_u16() {
             401 => Err(web::failure(&reply).error),
-            _ => self.make_folders().await,
+            _ => Ok(()),
         }
+    }
+
+    async fn make_place(&self) -> Result<(), StoreError> {
+        // Servers refuse in many ways to make a folder that exists. The next put is the test.
+        let path = &self.endpoint.path;
+        for (slash, _) in path.match_indices('/').skip(1) {
+            self.endpoint.ask("MKCOL", &path[..=slash]).await?;
+        }
+        Ok(())
     }
 
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {

@@ -91,6 +91,8 @@ impl Client {
     pub async fn send(&self, mut request: Request, terms: Terms) -> Result<Reply, StoreError> {
         request.headers_mut().insert(header::HOST, self.host.clone());
         request.headers_mut().insert(header::USER_AGENT, USER_AGENT);
+        // Without this, a server may compress an object.
+        request.headers_mut().insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
         let dial = || {
             let (dialer, origin) = (self.dialer.clone(), self.origin.clone());
             async move { dialer.dial(&origin).await }.boxed()

@@ -1,6 +1,6 @@
 //! The requests that a probe makes, and what they show.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_engine::{Power, Store, StoreError, StoreErrorKind, Traffic};
@@ -15,6 +15,9 @@ pub(super) const SETTLE: Duration = Duration::from_secs(2);
 
 /// How many objects go through each kind of change.
 const SAMPLES: usize = 2;
+
+/// Some caches keep only what has been asked for more than once.
+const CACHING_READS: usize = 3;
 
 /// Fresh rounds of reads in a row that end the watch. A store that is stale on a tenth of its
 /// reads passes 12 rounds of 6 about once in 2,000 probes.
@@ -65,14 +68,28 @@ struct Sample {
     changed_at: Instant,
 }
 
+/// What is done to a sample.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Change {
+    Create,
+    Replace,
+    Delete,
+    DeleteAtOnce,
+}
+
+/// Tries the login, and makes the store's place if it is a new one.
+pub(super) async fn begin(client: &Client, is_new: bool) -> Result<(), StoreError> {
+    persist(|| client.backend().greet()).await?;
+    if is_new { persist(|| client.backend().make_place()).await } else { Ok(()) }
+}
+
 pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
     let throttlings = client.throttlings();
-    persist(|| client.backend().prepare()).await?;
     let (created, replaced, deleted, left_alone) = tokio::try_join!(
-        samples(client, Some(FIRST)),
-        samples(client, Some(SECOND)),
-        samples(client, None),
-        samples(client, None),
+        samples(client, Change::Create),
+        samples(client, Change::Replace),
+        samples(client, Change::Delete),
+        samples(client, Change::DeleteAtOnce),
     )?;
     let watched: Vec<_> = created.iter().chain(&replaced).chain(&deleted).collect();
     let gone = left_alone[0].name;
@@ -103,13 +120,46 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
     findings
 }
 
-/// Whether the store refuses blobs for their size, as nginx does unless it is told otherwise.
+/// Whether the store refuses blobs for their size, as nginx does unless it is told otherwise. It may
+/// do that in any words, or by hanging up, while it takes small objects.
 pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration) -> bool {
-    let name = Name(rand::random());
-    let put = client.put(name, vec![0; LARGE_BYTES].into(), TRAFFIC);
-    let outcome = timeout(LARGE_PUT_TIME + 4 * round_trip, put).await;
+    let (name, bytes) = (Name(rand::random()), Bytes::from(vec![0; LARGE_BYTES]));
+    let put = persist(|| client.put(name, bytes.clone(), TRAFFIC));
+    let refuses = match timeout(LARGE_PUT_TIME + 4 * round_trip, put).await {
+        Ok(Ok(())) | Err(_) => false,
+        Ok(Err(error)) if error == no_large_objects() => true,
+        Ok(Err(StoreError { kind: StoreErrorKind::Full | StoreErrorKind::Throttled, .. })) => false,
+        Ok(Err(_)) => client.put(name, FIRST, TRAFFIC).await.is_ok(),
+    };
     let _ = client.delete(name, TRAFFIC).await;
-    outcome == Ok(Err(no_large_objects()))
+    refuses
+}
+
+/// Two of these stores that are one place, found by putting one name on all of them. Each has
+/// answered with objects up to the given age.
+pub(super) async fn twins(
+    stores: &[(Arc<Client>, Duration)],
+) -> Result<Option<[usize; 2]>, (usize, StoreError)> {
+    let name = Name(rand::random());
+    let mark = |index: usize| Bytes::from(format!("\x01store {index:08}"));
+    let trial = async {
+        try_join_all((0..stores.len()).map(|index| async move {
+            let (client, _) = &stores[index];
+            persist(|| client.put(name, mark(index), TRAFFIC)).await.map_err(|it| (index, it))
+        }))
+        .await?;
+        let others = try_join_all((0..stores.len()).map(|index| async move {
+            let (client, age) = &stores[index];
+            sleep(2 * *age).await;
+            let served = persist(|| client.get(name, mark(index).len(), TRAFFIC)).await;
+            let served = served.map_err(|it| (index, it))?;
+            Ok((0..stores.len()).find(|other| *other != index && Some(mark(*other)) == served))
+        }));
+        Ok(others.await?.into_iter().enumerate().find_map(|(index, other)| Some([index, other?])))
+    };
+    let outcome = trial.await;
+    join_all(stores.iter().map(|(client, _)| client.delete(name, TRAFFIC))).await;
+    outcome
 }
 
 /// Whether a put that is cut short spoils the object that it was to replace.
@@ -133,18 +183,26 @@ pub(super) async fn writes_in_place(client: &Client, seen: &Findings) -> bool {
     outcome.unwrap_or_else(|error| error.kind == StoreErrorKind::TooLarge)
 }
 
-/// Puts new objects, and at once brings them to the `expected` state.
-async fn samples(client: &Client, expected: Option<Bytes>) -> Result<Vec<Sample>, StoreError> {
+/// Makes a change to new objects. It reads them just before, since most caches fill on a read.
+async fn samples(client: &Client, change: Change) -> Result<Vec<Sample>, StoreError> {
+    let read = |name| {
+        try_join_all((0..CACHING_READS).map(move |_| client.get(name, SECOND.len(), TRAFFIC)))
+    };
     let sample = || async {
         // Each try takes a new name, because a put that failed may yet land.
         let name = Name(rand::random());
-        client.put(name, FIRST, TRAFFIC).await?;
-        match &expected {
-            None => client.delete(name, TRAFFIC).await?,
-            Some(bytes) if *bytes != FIRST => client.put(name, bytes.clone(), TRAFFIC).await?,
-            Some(_) => {}
+        if change != Change::Create {
+            client.put(name, FIRST, TRAFFIC).await?;
         }
-        Ok(Sample { name, expected: expected.clone(), changed_at: Instant::now() })
+        if change != Change::DeleteAtOnce {
+            persist(|| read(name)).await?;
+        }
+        let expected = matches!(change, Change::Create | Change::Replace).then_some(SECOND);
+        match &expected {
+            Some(bytes) => client.put(name, bytes.clone(), TRAFFIC).await?,
+            None => client.delete(name, TRAFFIC).await?,
+        }
+        Ok(Sample { name, expected, changed_at: Instant::now() })
     };
     try_join_all((0..SAMPLES).map(|_| persist(sample))).await
 }

@@ -63,10 +63,12 @@ impl ProbeError {
     }
 }
 
-/// Probes a new space's stores, and orders them so that the best home stores come first.
+/// Probes a new space's stores, and orders them so that the best home stores come first. Those
+/// that other spaces have `in_use` are not made again.
 pub async fn prepare(
     connector: &Connector,
     stores: Vec<StoreSpec>,
+    in_use: &[StoreSpec],
     declared_staleness: Option<Duration>,
 ) -> Result<Vec<Report>, ProbeError> {
     let mut ids = BTreeSet::new();
@@ -76,21 +78,54 @@ pub async fn prepare(
             reason: "it is named twice".into(),
         });
     }
-    let probes =
-        futures::stream::iter(stores).map(|spec| probe(connector, spec, declared_staleness));
+    let probes = futures::stream::iter(stores).map(|spec| {
+        let is_new = in_use.iter().all(|it| it.id != spec.id);
+        examine(connector, spec, declared_staleness, is_new)
+    });
     let mut reports: Vec<_> = probes.buffered(STORES_AT_ONCE).try_collect().await?;
+    if reports.len() > 1 {
+        refuse_twins(connector, &reports).await?;
+    }
     put_homes_first(&mut reports);
     Ok(reports)
 }
 
-/// Tries a store with a few small objects, which it removes again.
+/// Copies on one place under two names are lost together.
+async fn refuse_twins(connector: &Connector, reports: &[Report]) -> Result<(), ProbeError> {
+    let url = |index: usize| reports[index].spec.url.clone();
+    let failed = |(index, cause)| ProbeError::Failed { url: url(index), cause };
+    let stores = reports.iter().enumerate().map(|(index, report)| {
+        let client = connector.client(&report.spec).map_err(|cause| failed((index, cause)))?;
+        Ok((client, report.staleness_seen.max(report.cached)))
+    });
+    match experiment::twins(&stores.collect::<Result<Vec<_>, _>>()?).await.map_err(failed)? {
+        None => Ok(()),
+        Some([one, other]) => Err(ProbeError::Unfit {
+            url: url(one),
+            reason: format!("it is the same place as {}. Name only one of the two", url(other)),
+        }),
+    }
+}
+
+/// Tries a new store with a few objects, which it removes again. It makes the store's folder.
 ///
 /// A declared staleness is trusted unless the store is seen to exceed it. The probe lasts as long
 /// as the store stays stale.
 pub async fn probe(
     connector: &Connector,
+    spec: StoreSpec,
+    declared_staleness: Option<Duration>,
+) -> Result<Report, ProbeError> {
+    examine(connector, spec, declared_staleness, true).await
+}
+
+/// Does as [`probe`] if the store `is_new`. For one that is in use, a missing folder is an outage,
+/// and the URL stays as it is.
+pub async fn examine(
+    connector: &Connector,
     mut spec: StoreSpec,
     declared_staleness: Option<Duration>,
+    is_new: bool,
 ) -> Result<Report, ProbeError> {
     let url = spec.url.clone();
     let failed = |cause| ProbeError::Failed { url: url.clone(), cause };
@@ -107,6 +142,7 @@ pub async fn probe(
     spec.staleness = cached;
     let client = connector.client(&spec).map_err(failed)?;
     client.logins().forget();
+    experiment::begin(&client, is_new).await.map_err(failed)?;
     let seen = experiment::run(&client).await.map_err(failed)?;
     let Some(staleness_seen) = seen.staleness else {
         return Err(unfit("a minute after objects were replaced or deleted, it still serves them"));
@@ -115,7 +151,7 @@ pub async fn probe(
         && experiment::refuses_large_objects(&client, seen.round_trip).await
     {
         return Err(unfit(
-            "it takes no objects of 9 MB (HTTP 413). In nginx, set `client_max_body_size 0;`",
+            "it takes no objects of 9 MB. Raise its limit: in nginx, set `client_max_body_size 0;`",
         ));
     }
 
@@ -140,7 +176,10 @@ pub async fn probe(
         || address.can_undelete
         || provider == Provider::Backblaze;
     let ignores_early_deletes = seen.ignores_early_deletes || provider == Provider::Backblaze;
-    if ignores_early_deletes && address.settle.is_none() {
+    if ignores_early_deletes && address.settle.is_none() && !is_new {
+        // What is deleted for a revocation has been left alone for the bound.
+        spec.staleness = spec.staleness.max(experiment::SETTLE);
+    } else if ignores_early_deletes && address.settle.is_none() {
         let separator = if url.contains('?') { '&' } else { '?' };
         spec.url = format!("{url}{separator}settle={}s", experiment::SETTLE.as_secs());
     }

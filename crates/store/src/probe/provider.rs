@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::address::{Address, Location, STALENESS_DEFAULT};
+use crate::address::{Address, Location, STALENESS_DEFAULT, is_amazon_s3};
 
 /// Who runs a store, as far as its URL tells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,13 +23,13 @@ pub(super) enum Provider {
 impl Provider {
     pub fn of(location: &Location) -> Self {
         let domains = [
-            (".amazonaws.com", Self::Amazon),
             (".r2.cloudflarestorage.com", Self::Cloudflare),
             (".backblazeb2.com", Self::Backblaze),
             ("storage.googleapis.com", Self::Google),
         ];
         match location {
             Location::Plain(_) => Self::Plain,
+            Location::S3 { endpoint, .. } if is_amazon_s3(endpoint) => Self::Amazon,
             Location::S3 { endpoint, .. } => {
                 let host = endpoint.domain().unwrap_or_default();
                 let known = domains.into_iter().find(|(domain, _)| host.ends_with(domain));
@@ -92,7 +92,15 @@ pub fn policy(url: &str) -> Option<String> {
                 "Resource": format!("arn:aws:s3:::{bucket}/{prefix}*"),
             });
             let policy = json!({ "Version": "2012-10-17", "Statement": [statement] });
-            format!("Keep versioning off, and give the key only this policy:\n{policy}")
+            let advice =
+                format!("Keep versioning off, and give the key only this policy:\n{policy}");
+            match Provider::of(&location) {
+                Provider::Amazon => advice,
+                _ => format!(
+                    "{advice}\nOn SeaweedFS, give it only Read:{bucket} and Write:{bucket}/{prefix}*, \
+                     with a prefix."
+                ),
+            }
         }
         Provider::Cloudflare => format!(
             "R2's API tokens can always list. Temporary credentials for {bucket} that you sign \
@@ -106,8 +114,8 @@ pub fn policy(url: &str) -> Option<String> {
             "Give the HMAC key's account a custom role on {bucket} with only \
              storage.objects.create, storage.objects.get and storage.objects.delete."
         ),
-        Provider::WebDav => "Allow only GET, PUT and DELETE, and no index page. In nginx:\n\
-             dav_methods PUT DELETE; create_full_put_path on; client_max_body_size 0; autoindex off;"
+        Provider::WebDav => "Allow only GET, PUT, DELETE and MKCOL, and no index page. In nginx:\n\
+             dav_methods PUT DELETE MKCOL; client_max_body_size 0; autoindex off;"
             .to_owned(),
         Provider::Plain => "Serve it with `cranny serve`, which offers nothing more.".to_owned(),
         Provider::Directory | Provider::Rclone => return None,
@@ -179,6 +187,19 @@ fn provider_of(url: &str) -> Provider {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_amazon_only_hosts_is_not_taken_for_s3() {
+        for (host, provider) in [
+            ("s3.eu-west-1", Provider::Amazon),
+            ("s3-fips.dualstack.us-east-1", Provider::Amazon),
+            ("ec2-192-0-2-1.compute-1", Provider::OtherS3),
+            ("s3-gateway-17.eu-west-1.elb", Provider::OtherS3),
+        ] {
+            let url = format!("s3://desk?endpoint=https://{host}.amazonaws.com");
+            assert_eq!(provider_of(&url), provider, "{host}");
+        }
+    }
 
     #[test]
     fn a_cancellation_also_ends_what_the_credential_could_make() {

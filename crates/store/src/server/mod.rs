@@ -9,7 +9,8 @@ mod trouble;
 
 use std::{
     convert::Infallible,
-    fs, io,
+    fs,
+    io::{self, Write},
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
@@ -103,18 +104,24 @@ impl Options {
         }
     }
 
+    /// The tokens that are not from the file.
+    fn given(&self) -> impl Iterator<Item = String> {
+        self.tokens.iter().filter(|token| !token.is_empty()).cloned()
+    }
+
     /// The tokens to accept now, or `None` to accept every request.
     fn accepted(&self) -> io::Result<Option<Vec<String>>> {
-        let mut tokens = self.tokens.clone();
+        let mut tokens = Vec::from_iter(self.given());
         if let Some(path) = &self.token_file {
-            let text = fs::read_to_string(path).map_err(|error| about(path, &error))?;
+            let bytes = fs::read(path).map_err(|error| about(path, &error))?;
+            // A remark may be in any encoding.
+            let text = String::from_utf8_lossy(&bytes);
             let lines = text
                 .trim_start_matches('\u{feff}')
                 .lines()
                 .filter_map(|line| line.split_whitespace().next());
             tokens.extend(lines.filter(|word| !word.starts_with('#')).map(str::to_owned));
         }
-        tokens.retain(|token| !token.is_empty());
         Ok((!tokens.is_empty() || self.token_file.is_some()).then_some(tokens))
     }
 }
@@ -269,14 +276,20 @@ async fn accept(
 }
 
 async fn upkeep(service: &Service, options: &Options) -> Infallible {
+    let mut was_readable = true;
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         service.forget_expired();
-        if options.token_file.is_some()
-            && let Ok(tokens) = options.accepted()
-        {
-            service.set_tokens(tokens);
+        if options.token_file.is_none() {
+            continue;
         }
+        let accepted = options.accepted();
+        if let Some(error) = accepted.as_ref().err().filter(|_| was_readable) {
+            let _ = writeln!(io::stderr(), "{error}. Its tokens are refused until it can be read.");
+        }
+        was_readable = accepted.is_ok();
+        // Any of its tokens may have been taken out.
+        service.set_tokens(accepted.unwrap_or_else(|_| Some(options.given().collect())));
     }
 }
 

@@ -293,8 +293,7 @@ async fn stalls(put: impl Future<Output = Result<(), StoreError>>, lease: &Lease
 
 #[tokio::test]
 async fn a_put_that_was_turned_away_goes_again_only_under_its_lease() {
-    // The second is a WebDAV server that lacks the folder.
-    for (url, refusal, success) in [(PLAIN, 503, 204), (WEBDAV, 409, 201)] {
+    for (url, refusal, success) in [(PLAIN, 503, 204), (WEBDAV, 429, 201)] {
         let (lease, clock) = lease();
         let server = Scripted::start(move |_, _| match clock.swap(1, SeqCst) {
             0 => reply(refusal, "", ""),

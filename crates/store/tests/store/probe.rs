@@ -67,7 +67,7 @@ async fn plain_stores_become_the_homes() {
         |(listing, undelete)| StandIn::start(Faults { listing, undelete, ..Faults::default() });
     let stores = join_all(powers.map(start)).await;
     let specs: Vec<_> = stores.iter().map(StandIn::spec).collect();
-    let reports = prepare(&Connector::direct(), specs, None).await.unwrap();
+    let reports = prepare(&Connector::direct(), specs, &[], None).await.unwrap();
     let found: Vec<_> = reports.iter().map(|r| (r.spec.can_list, r.spec.can_undelete)).collect();
     assert_eq!(found, [2, 4, 1, 0, 3].map(|index| powers[index]));
     assert!(reports[3].to_string().contains("`cut off` waits"), "{}", reports[3]);
@@ -87,7 +87,7 @@ async fn a_slow_link_gets_a_longer_lease() {
 #[tokio::test]
 async fn unusable_stores_are_refused() {
     let (store, connector) = (StandIn::start(Faults::default()).await, Connector::direct());
-    let twice = prepare(&connector, vec![store.spec(), store.spec()], None).await;
+    let twice = prepare(&connector, vec![store.spec(), store.spec()], &[], None).await;
     assert!(matches!(twice, Err(ProbeError::Unfit { .. })));
     store.server.set_tokens(Vec::new());
     assert!(!probe(&connector, store.spec(), None).await.unwrap_err().is_transient());

@@ -1,16 +1,17 @@
 //! Replacing and cancelling stores' credentials.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use cranny_device::{Session, Target};
 use cranny_engine::{Outstanding, Remedy, Stage};
-use cranny_format::epoch::StoreSpec;
+use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{cancellation_step, replacement};
 use serde_json::json;
 
 use super::{carry_out, locate, place, quoted, restate, take_back, try_store, typed_store};
 use crate::{
+    commands::store::place::open_spaces,
     context::Context,
     failure::{Failure, Kind},
     words,
@@ -67,7 +68,12 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
         StoreSpec { credential: String::new(), ..old.clone() }
     } else {
         let credential = required_credential(&args.url, cx)?.credential;
-        try_store(StoreSpec { credential, ..old.clone() }, Some(old.staleness), cx).await?
+        let new = StoreSpec { credential, ..old.clone() };
+        let new = try_store(new, Some(old.staleness), cx).await?;
+        super::place::require_same(&session, &new, cx).await?;
+        // A trash that was declared on this server is open to the new login too.
+        let has_trash = old.can_undelete && old.url.starts_with("webdav+");
+        StoreSpec { can_undelete: new.can_undelete || has_trash, ..new }
     };
     let url = words::safe(&old.url);
     if new == old {
@@ -98,50 +104,99 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
         cx.say(json!({"own_credential": false}), "This device uses the shared credential.");
         return Ok(());
     }
-    let own = try_store(required_credential(&args.url, cx)?, None, cx).await?;
+    let typed = required_credential(&args.url, cx)?;
+    // Credentials are looked up by the URL as the space spells it, options and all.
+    let known = super::stores_in_use(cx).await?.into_iter().find(|store| store.id == typed.id);
+    let url = known.map_or(typed.url.clone(), |store| store.url);
+    let own = try_store(StoreSpec { url, ..typed }, None, cx).await?;
+    // A space that opens without it is asked before anything uses it.
+    spaces_showing(&own, cx).await?;
     let earlier = cx.device().own_credentials()?.remove(&own.url);
     cx.device().set_own_credential(&own.url, Some(own.credential.clone())).await?;
-
-    let mut shared = Vec::new();
-    for slot in cx.slots(None)? {
-        if let Ok(session) = cx.glance(&slot, Duration::ZERO).await {
-            cx.catch_up(&session).await?;
-            shared.extend(session.space.stores().into_iter().filter(|store| store.id == own.id));
+    if let Err(refusal) = vet(&own, cx).await {
+        cx.device().set_own_credential(&own.url, earlier).await?;
+        return Err(refusal);
+    }
+    shed_shared(cx).await?;
+    match cx.device().own_credentials()?.contains_key(&own.url) {
+        true => cx.say(json!({"own_credential": true}), "This device now uses its own credential."),
+        false => {
+            cx.say(json!({"own_credential": false}), "This device has the shared credential again.")
         }
     }
+    Ok(())
+}
+
+/// How each space that opens describes `own`'s store. It fails if one of them is not found there.
+async fn spaces_showing(own: &StoreSpec, cx: &Context) -> Result<Vec<StoreSpec>> {
+    let mut spaces = Vec::new();
+    for session in open_spaces(cx).await? {
+        let Some(store) = session.space.stores().into_iter().find(|it| it.id == own.id) else {
+            continue;
+        };
+        if store.state == StoreState::Active && store.credential != own.credential {
+            super::place::require_same(&session, own, cx).await?;
+        }
+        spaces.push(store);
+    }
+    Ok(spaces)
+}
+
+/// Checks a credential that this device has begun to use against the spaces that it now opens.
+async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
+    for session in open_spaces(cx).await? {
+        cx.catch_up(&session).await?;
+    }
+    let shared = spaces_showing(own, cx).await?;
     if let Some(other) = shared.iter().find(|store| store.url != own.url) {
         let url = words::safe(&other.url);
         cx.warn(format!("A space knows this store as {url}. Log in with exactly that URL too."));
     }
-    if !shared.is_empty() && shared.iter().all(|store| store.credential == own.credential) {
-        // Keeping it would make this device miss the next change too.
-        cx.device().set_own_credential(&own.url, None).await?;
-        cx.say(json!({"own_credential": false}), "This device has the shared credential again.");
+    let is_shared = !shared.is_empty() && shared.iter().all(|it| it.credential == own.credential);
+    let is_foreseen = |store: &StoreSpec| {
+        store.can_list >= own.can_list && store.can_undelete >= own.can_undelete
+    };
+    let is_watched = |store: &StoreSpec| store.credential.is_empty() && is_foreseen(store);
+    if is_shared || !own.can_list && !own.can_undelete {
         return Ok(());
     }
-    let is_unforeseen = |store: &StoreSpec| {
-        own.can_list && !store.can_list || own.can_undelete && !store.can_undelete
-    };
-    if shared.iter().any(is_unforeseen) {
-        let question = "This credential can do more than the space's, so revoking this device could say \
-                        `done` while it still works. Use it all the same?";
-        if let Err(refusal) = cx.confirm(question).await {
-            cx.device().set_own_credential(&own.url, earlier).await?;
-            return Err(refusal);
-        }
+    if shared.is_empty() {
+        cx.confirm(
+            "This credential can list or undelete, and no space here says yet whether that is more \
+             than the space's can do. If it is, revoking this device could say `done` while it \
+             still works. Use it all the same?",
+        )
+        .await?;
+    } else if !shared.iter().all(is_foreseen) {
+        cx.confirm(
+            "This credential can do more than the space's, so revoking this device could say `done` \
+             while it still works. Use it all the same?",
+        )
+        .await?;
     }
-    cx.say(json!({"own_credential": true}), "This device now uses its own credential.");
-    let is_watched = |store: &StoreSpec| {
-        store.credential.is_empty()
-            && store.can_list >= own.can_list
-            && store.can_undelete >= own.can_undelete
-    };
-    if (own.can_list || own.can_undelete) && !shared.iter().all(is_watched) {
+    if shared.is_empty() || !shared.iter().all(is_watched) {
         cx.warn(
-            "Revoking this device would not wait for this credential to be cancelled. To make it, \
-             an admin runs `cranny store credential FOLDER URL --per-device`, and then `cranny \
-             store check FOLDER` with a credential like this one.",
+            "Revoking this device would not wait for this credential to be cancelled, unless an admin \
+             has run `cranny store credential FOLDER URL --per-device`, and then `cranny store check \
+             FOLDER` with a credential like this one.",
         );
+    }
+    Ok(())
+}
+
+/// Forgets each credential of this device's own that its spaces share. Keeping it would make the
+/// device miss the next change.
+pub async fn shed_shared(cx: &Context) -> Result<()> {
+    let own = cx.device().own_credentials()?;
+    if own.is_empty() {
+        return Ok(());
+    }
+    let stores = Vec::from_iter(open_spaces(cx).await?.iter().flat_map(|it| it.space.stores()));
+    for (url, credential) in own {
+        let same = Vec::from_iter(stores.iter().filter(|store| store.url == url));
+        if !same.is_empty() && same.iter().all(|store| store.credential == credential) {
+            cx.device().set_own_credential(&url, None).await?;
+        }
     }
     Ok(())
 }
@@ -157,7 +212,7 @@ pub async fn cancelled(args: Cancelled, cx: &Context) -> Result<()> {
             return Err(failure.hint("`cranny devices` lists them.").into());
         }
         for device in devices {
-            session.space.confirm_cancelled(store.id, device.id)?;
+            session.space.confirm_cancelled(store.id, device.id).await?;
             let name = words::device(&device);
             let text = format!("Noted: {name} has lost its access to {}.", words::safe(&store.url));
             cx.say(json!({"url": store.url, "device": name, "cancelled": true}), text);

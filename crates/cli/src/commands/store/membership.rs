@@ -52,7 +52,14 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     cx.look_around(&session).await?;
     let staleness_before = session.staleness();
     match session.space.stores().into_iter().find(|store| store.id == spec.id) {
-        None => restate(&session, try_store(spec.clone(), args.staleness, cx).await?, cx).await?,
+        None => {
+            let tried = try_store(spec.clone(), args.staleness, cx).await?;
+            super::place::require_other(&session, &tried, cx).await?;
+            restate(&session, tried, cx).await?;
+        }
+        Some(known) if known.state == StoreState::Active && !has_options(&known, &spec)? => {
+            restate(&session, StoreSpec { can_undelete: true, ..known }, cx).await?;
+        }
         // An earlier run may have been interrupted.
         Some(known) if known.state == StoreState::Active => {
             let is_leaving = |it: &StoreSpec| it.id == known.id && it.state != known.state;
@@ -74,6 +81,18 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Whether a store that the space has is already as a typed URL describes it. Of the options, only
+/// `undelete` can be given later.
+fn has_options(known: &StoreSpec, typed: &StoreSpec) -> Result<bool, Failure> {
+    if let Some(option) = cranny_store::changed_option(&known.url, &typed.url) {
+        let url = words::safe(&known.url);
+        let why =
+            format!("the space has that store as {url}, and its `{option}` cannot be changed");
+        return Err(Failure::error(why).hint("Add another path on it, and remove this one."));
+    }
+    Ok(known.can_undelete || !typed.can_undelete)
 }
 
 pub async fn remove(args: Remove, cx: &Context) -> Result<()> {

@@ -4,6 +4,7 @@
 mod credentials;
 mod inspect;
 mod membership;
+mod place;
 
 use std::{path::Path, time::Duration};
 
@@ -14,7 +15,11 @@ use cranny_store::probe::{self, Report};
 use futures::future::join_all;
 use serde_json::json;
 
-pub use self::{credentials::instructions, membership::last_step};
+pub use self::{
+    credentials::{instructions, shed_shared},
+    membership::last_step,
+    place::stores_in_use,
+};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -94,12 +99,15 @@ async fn locate(folder: &Path, url: &str, cx: &Context) -> Result<(Session, Stor
 
 /// Probes stores side by side, each with its declared staleness, and prints what they can promise.
 async fn try_stores(
-    stores: impl IntoIterator<Item = (StoreSpec, Option<Duration>)>,
+    stores: Vec<(StoreSpec, Option<Duration>)>,
     cx: &Context,
-) -> Vec<Result<Report, Failure>> {
-    let connector = cranny_store::Connector::new();
-    let probes =
-        stores.into_iter().map(|(spec, staleness)| probe::probe(&connector, spec, staleness));
+) -> Result<Vec<Result<Report, Failure>>> {
+    let connector = &cranny_store::Connector::new();
+    let in_use = &if stores.is_empty() { Vec::new() } else { stores_in_use(cx).await? };
+    let probes = stores.into_iter().map(|(spec, staleness)| async move {
+        let is_new = in_use.iter().all(|it| it.id != spec.id);
+        probe::examine(connector, spec, staleness, is_new).await
+    });
     let outcomes = cx.showing(|| "Trying each store".to_owned(), join_all(probes)).await;
     for report in outcomes.iter().flatten() {
         let json = json!({
@@ -117,7 +125,7 @@ async fn try_stores(
         });
         cx.say(json, report.to_string().lines().map(words::safe).collect::<Vec<_>>().join("\n"));
     }
-    outcomes.into_iter().map(|outcome| Ok(outcome?)).collect()
+    Ok(outcomes.into_iter().map(|outcome| Ok(outcome?)).collect())
 }
 
 async fn try_store(
@@ -125,7 +133,7 @@ async fn try_store(
     staleness: Option<Duration>,
     cx: &Context,
 ) -> Result<StoreSpec> {
-    Ok(try_stores([(spec, staleness)], cx).await.remove(0)?.spec)
+    Ok(try_stores(vec![(spec, staleness)], cx).await?.remove(0)?.spec)
 }
 
 /// Gives the space a new description of a store, and waits until the other devices can see it.
