@@ -88,7 +88,19 @@ The simulator's thief found these once its runs had lenders. None lost content.
 The former lender's ledger is taken for lost also when most home stores are new, though a lender that stayed may have
 read all of it. A record of that would save the move. It must not outlive a second appointment, so it was left out.
 
-Still open: a device that does not lend sweeps a restored store of the common names and shows `done` again, before any
-lender has swept the vault's. To close that, the sweeper would wait for a lender's word in a later epoch. Readers cannot
-ask for a rotation, and an emptied vault may have no lender, so both would need new statements. docs/security.md states
-the limit.
+## Restored stores
+
+Only a lender can sweep a vault's places, and any admin may be the one that finds a store restored. It needs a lender's
+evidence from after that, with no new kind of record.
+
+| option | why not |
+|---|---|
+| Leave the emptied epoch's marker for a lender to delete | The thief can delete it, and a restore during a move leaves none. |
+| Ask a lender, as for a loan | The last lender of an emptied vault would have to read the knock every second for ever. |
+| **Count only words of later epochs** | Chosen. A lender looks at its markers before each word already, and words are signed. |
+
+A member cannot begin an epoch. So a lender raises its markers as it finishes each recall, which makes every backup with a
+sign of an emptied epoch show to the lender too, and every admin begins an epoch after a sweep.
+
+Still open: a loan that two copies of one lender record at one position within S. Reading each entry back would add S to
+every loan. Closing the vault at each fork of a lender's log would move everything after many a restored disk.

@@ -150,9 +150,7 @@ impl Session {
         self.space.replenish().await?;
         self.save_lost_files().await?;
         self.space.publish_view().await?;
-        if self.space.status().vault.after.is_some() {
-            self.space.tend_vault().await?;
-        }
+        self.space.tend_vault().await?;
         // This needs every home store, which the sync does not. `status` says while it is owed.
         let _ = self.retire_old_copies().await;
         self.remember_files(status.files)?;

@@ -106,10 +106,22 @@ impl Vault {
         self.appointed.iter().filter(stands).map(|(id, _)| *id)
     }
 
-    /// Whether a lender is known to have got the key. The first has it before its appointment. A later
-    /// one has it only once the others know of it, and then soon speaks.
+    /// Whether a lender is known to have got the key for its latest appointment. The first has it
+    /// before that. A later one has it only once the others know of it, and then soon speaks.
     pub fn has_key(&self, lender: DeviceId) -> bool {
-        self.founder == Some(lender) || self.words().any(|it| it.lender == lender)
+        let Some((_, appointed)) = self.appointed.get(&lender) else { return false };
+        (self.founder, self.since) == (Some(lender), Some(*appointed))
+            || self.words().any(|it| it.lender == lender && it.below > *appointed)
+    }
+
+    /// The last epoch that is sure to be older than it.
+    pub fn since(&self) -> Option<EpochId> {
+        self.since
+    }
+
+    /// The vault as it stands if a store has undone all that was said up to an epoch.
+    pub fn as_heard_after(&self, epoch: EpochId) -> Self {
+        Self { words: self.words().filter(|it| it.below > epoch).collect(), ..self.clone() }
     }
 
     /// Whether it was there in an epoch.

@@ -42,6 +42,8 @@ enum Action {
         after: Duration,
     },
     /// Stop lending. The last lender first moves everything out of the vault
+    ///
+    /// If there are other lenders, one of them must be running.
     Off {
         /// The space
         folder: PathBuf,
@@ -93,9 +95,7 @@ async fn turn_off(folder: &Path, cx: &Context) -> Result<()> {
         let left = words::size(session.space.status().vault.vaulted_bytes);
         format!("Giving up the vault, which holds {left}")
     };
-    if lenders.contains(&session.space.device()) {
-        cx.showing(left, cx.retry(|| session.space.stop_lending())).await?;
-    }
+    cx.showing(left, cx.retry(|| session.space.stop_lending())).await?;
     cx.showing(left, cx.retry(|| session.space.tend_vault())).await.map_err(|failure| {
         failure.hint("Nothing is lost. Run this again, or leave `cranny run` running.")
     })?;

@@ -17,6 +17,7 @@ pub fn add_fields(line: &mut Value, known: Option<(&VaultStatus, &[DeviceInfo])>
     line["lenders"] = json!(known.map_or_else(Vec::new, |(vault, roster)| names(vault, roster)));
     line["vaults_after_s"] = json!(vault.and_then(|it| it.after).map(|it| it.as_secs_f64()));
     line["vault_is_emptying"] = json!(vault.map(|it| it.is_emptying));
+    line["vault_needs_kit"] = json!(vault.map(|it| it.needs_kit));
 }
 
 /// What a person with this role should know of it.
@@ -30,6 +31,13 @@ pub fn lines(vault: &VaultStatus, roster: &[DeviceInfo], role: Role) -> Vec<Stri
              `cranny lender on` with the recovery kit."
                 .to_owned(),
         );
+    } else if let Some(sweepers) = &vault.sweepers {
+        let sweepers = Vec::from_iter(sweepers.iter().map(|id| words::device_in(roster, *id)));
+        lines.push(format!(
+            "A restored store may serve what a vault once held, so revocations wait. Run `cranny sync` \
+             on {}. If that is gone, an admin must run `cranny lender on` with the recovery kit.",
+            sweepers.join(" or ")
+        ));
     } else if vault.is_emptying {
         lines.push(format!(
             "A vault is being emptied, and {vaulted} is in it. That needs `cranny run` on a lender."

@@ -65,6 +65,11 @@ impl Space {
                     "the space would have no admin; make another device one first",
                 ));
             }
+            if role != Role::Admin && state.is_last_lender(device) {
+                return Err(Error::Forbidden(
+                    "that is the last lender; first run `cranny lender off` there or `cranny lender on` elsewhere, or revoke it if it is lost",
+                ));
+            }
             if will_be(device) != role {
                 state.wish_role(update, device, role);
             }

@@ -50,7 +50,7 @@ impl Space {
         if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device)) {
             return Ok(Some(Hindrance::Revocation));
         }
-        if status.vault.lenders.contains(&self.me) {
+        if status.vault.lenders.contains(&self.me) || self.with(|it| it.has_last_key()) {
             return Ok(Some(Hindrance::Lender));
         }
         self.reach.restate_anchor()?;

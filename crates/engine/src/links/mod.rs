@@ -209,7 +209,7 @@ impl Space {
         let ended = self.end_links(&ending).await;
         let renewed =
             concurrently(LINKS_AT_ONCE, open.iter().map(|kept| self.renew_link(kept))).await;
-        renewed.into_iter().chain([ended]).collect::<Result<()>>().map(|()| Next::Again)
+        [ended].into_iter().chain(renewed).collect::<Result<()>>().map(|()| Next::Again)
     }
 
     /// Whether [`Self::keep_links`] has anything to do.

@@ -98,6 +98,7 @@ impl Space {
         // If the closing is this device's own, the logs must not go before the stores have it.
         trace::step(self.me, "pieces begun");
         self.flush().await?;
+        self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
         let recipes = self.recipes_for(job, pieces, &tasks).await?;

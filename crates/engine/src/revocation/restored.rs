@@ -92,8 +92,9 @@ impl Space {
     }
 
     /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
-    async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
+    pub(crate) async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
         let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
+        let mut has_swept = false;
         for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
         {
             let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
@@ -112,8 +113,9 @@ impl Space {
                 continue;
             }
             self.sweep_again(&stratum, store, &[]).await?;
+            has_swept = true;
         }
-        Ok(())
+        if has_swept { self.call_for_words() } else { Ok(()) }
     }
 
     /// Sweeps each store that was restored while a job ran, which no marker shows. The caller has
@@ -155,7 +157,7 @@ impl Space {
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.secure_commit().await?;
-        self.doubt_vaults_on(store).await?;
+        self.doubt_vaults_on(store, stratum.id).await?;
         self.rescue_unmoved(stratum, store, leaving).await?;
         let mut names = self.names_on(stratum, store)?;
         names.push(stratum.key.marker().name);

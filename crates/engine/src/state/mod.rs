@@ -8,6 +8,7 @@ pub(crate) mod authority;
 pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;
+mod deeds;
 pub(crate) mod doubts;
 pub(crate) mod epochs;
 pub(crate) mod facts;
@@ -149,6 +150,9 @@ impl State {
         self.restore_eased_stores(update);
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.vaults.reconsider(&self.epochs);
+        if self.review_deeds(update) {
+            self.reconsider(update);
+        }
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);
         update.standing_changed = true;
     }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Signed, VaultId,
-    document::BlobId,
+    DeviceId, Signed, StoreId, VaultId,
+    document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
     manifest::{Fact, Manifest},
     vault::{Lending, Statement},
@@ -39,6 +39,9 @@ pub(crate) struct Vaults {
     pub bytes: u64,
     /// What this device keeps as a lender.
     pub custody: Custody,
+    /// The stores that this device has found restored, each with the newest epoch at the time. What
+    /// lenders had said of a vault by then may be undone.
+    pub restores: BTreeMap<(VaultId, StoreId), EpochId>,
 }
 
 /// What lenders have said of one upload.
@@ -100,6 +103,7 @@ impl Vaults {
             words: words.collect::<Result<_>>()?,
             bytes: tables::get(&**db, &Part::Bytes.key(()))?.unwrap_or(0),
             custody: Custody::load(&**db)?,
+            restores: tables::get(&**db, &Part::Restores.key(()))?.unwrap_or_default(),
             ..Self::default()
         };
         vaults.reconsider(epochs);
@@ -207,6 +211,26 @@ impl State {
         (is_on_one_line && self.is_vault_open(vault)).then_some(since)
     }
 
+    /// Changes what is known of an upload's places. An emptying may have passed it already.
+    fn edit_vaulting(
+        &mut self,
+        update: &mut Update,
+        (vault, upload): (VaultId, UploadId),
+        edit: impl FnOnce(&mut Vaulting),
+    ) -> Result<()> {
+        let mut is_news = false;
+        self.edit_upload(update, upload, |row| {
+            let before = row.vaulting.clone();
+            edit(&mut row.vaulting);
+            is_news = row.vaulting != before;
+        })?;
+        if is_news && self.vaults.custody.held.contains_key(&vault) && !self.is_vault_open(vault) {
+            update.tx.put(Part::Late.key((vault, upload)), &upload);
+            update.standing_changed = true;
+        }
+        Ok(())
+    }
+
     /// Applies a statement that `author` signed in `epoch`.
     pub(super) fn apply_to_vault(
         &mut self,
@@ -224,14 +248,14 @@ impl State {
         };
         match statement {
             Statement::Shelving(spans) => spans.iter().try_for_each(|(upload, blobs)| {
-                self.edit_upload(update, *upload, |row| {
-                    row.vaulting.shelve((id, epoch), blobs.clone())
+                self.edit_vaulting(update, (id, *upload), |it| {
+                    it.shelve((id, epoch), blobs.clone())
                 })
             }),
             Statement::Vaulted(uploads) => uploads.iter().try_for_each(|(upload, checks)| {
                 update.tx.put(Part::Checks.key((id, *upload)), checks);
-                self.edit_upload(update, *upload, |row| {
-                    row.vaulting.mark = row.vaulting.mark.max(Some((epoch, id)));
+                self.edit_vaulting(update, (id, *upload), |it| {
+                    it.mark = it.mark.max(Some((epoch, id)))
                 })
             }),
             &Statement::Recalled(below, recall) => {

@@ -239,6 +239,7 @@ impl Space {
         let _ = self.withdraw_repacks().await;
         self.finish_compaction().await?;
         self.archive_long_logs()?;
+        self.review_appointments()?;
         self.work_while(|| self.owes_work()).await
     }
 
@@ -273,6 +274,7 @@ impl Space {
                 troubles.remove(&Duty::Pickup);
                 troubles.remove(&Duty::Report);
                 troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));
+                troubles.retain(|duty, error| *duty != Duty::Links || !lacks_content(error));
                 troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;
@@ -294,6 +296,7 @@ impl Space {
             // A rotation that moves nothing can stay open: it only costs readers a second log.
             let urgent = state.owes_move()
                 || state.awaits_demotion()
+                || state.awaits_vault_sweep()
                 || state.has_former_homes()
                 || state.local.trim
                 || state.has_long_logs()
@@ -320,9 +323,8 @@ impl Space {
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)
             || self.with(State::owes_former_homes_a_report)
                 && !self.duties.troubles().contains_key(&Duty::Report)
-            // A link that needs vaulted content is renewed when a lender is back.
             || self.owes_links()?
-                && self.duties.troubles().get(&Duty::Links) != Some(&Obstacle::NoLender.error())
+                && !self.duties.troubles().get(&Duty::Links).is_some_and(lacks_content)
             || !self.missed_manifests()?.is_empty())
     }
 
@@ -393,6 +395,11 @@ impl State {
         };
         self.epochs.strata.values().flat_map(|it| &it.homes).any(is_left)
     }
+}
+
+/// Whether a link cannot be renewed until a lender is back, or its file is. Nothing else waits for that.
+fn lacks_content(error: &Error) -> bool {
+    *error == Obstacle::NoLender.error() || *error == Error::Missing
 }
 
 /// Keeps the duties running for as long as any such guard lives.

@@ -178,7 +178,7 @@ impl Space {
     }
 
     /// Whether a store that is not destroyed answers promptly.
-    pub(super) async fn answers(&self, store: StoreId) -> bool {
+    pub(crate) async fn answers(&self, store: StoreId) -> bool {
         let look = self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control);
         !self.reach.existing(&[store]).is_empty()
             && matches!(self.clock().timeout(self.reach.lease_length(), look).await, Some(Ok(_)))

@@ -9,55 +9,105 @@ use cranny_format::{
     vault::{Act, Deed, VaultKey},
 };
 
-use super::custody::{Held, Kept};
-use crate::{Error, Result, Space, state::State};
+use super::custody::{Held, Kept, Part};
+use crate::{Error, Result, Space, state::State, upkeep::Next};
 
 /// How long the other lenders get to hear of a new one, beyond three drains.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long after an attempt to lend its user may still be repeating it.
+const RETRY_PATIENCE: Duration = Duration::from_secs(15);
+/// How often a command starts again because another admin's deed came first.
+const TRIES: usize = 4;
 
 const UNWELCOMED: Error = Error::Waiting(
     "the other lenders must be running when one is added; start them and repeat this, or first revoke one that is lost",
 );
 
+const NO_HEIR: Error = Error::Waiting(
+    "no other lender answers, so this one keeps its key; start `cranny run` on one, or revoke one that is lost",
+);
+const OVERTAKEN: Error = Error::Waiting("other admins are changing who lends");
+
+/// What this run has done about its user's wishes to lend. It is held while one is carried out.
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// Whether there has been one since the duties last looked.
+    is_recent: bool,
+    /// From when none counts as still being repeated.
+    given_up_at: Duration,
+}
+
 impl Space {
     /// Makes this admin a lender, which vaults content once that is `after` old. It also takes on any
-    /// vault that is still to be emptied. Repeating it changes only `after`.
+    /// vault that is still to be emptied or swept. Repeating it changes only `after`.
     pub async fn start_lending(&self, kit: &Kit, after: Duration) -> Result<()> {
         let keys = DeviceKeys::new(kit.secret.clone());
         if keys.identity().space() != self.space {
             return Err(Error::Invalid("that is the recovery kit of another space".into()));
         }
+        let mut attempts = self.desk.appointing.lock().await;
+        attempts.is_recent = true;
         self.refresh().await?;
         self.with(State::check_may_lend)?;
-        self.work_while(|| Ok(self.owes_decision())).await?;
-        let mut wanted = self.with(|state| Vec::from_iter(state.live_vaults().map(|(id, _)| id)));
-        if !self.with(|state| wanted.iter().any(|id| state.is_vault_open(*id))) {
-            wanted.push(VaultId::random(&mut self.rng()));
-        }
-        let wanted = wanted.into_iter().map(|id| Kept { id, key: VaultKey::of(&kit.secret, id) });
-        let mut wanted = Vec::from_iter(wanted);
         self.edit_custody(|custody| custody.after = after)?;
-        self.with(|state| {
-            let kept = state.kept_vaults();
-            wanted.retain(|vault| kept.iter().all(|it| it.id != vault.id));
-        });
-        for vault in &wanted {
+        for _ in 0..TRIES {
+            self.work_while(|| Ok(self.owes_decision())).await?;
+            let mut wanted = self.vaults_to_join().await?;
+            if !self.with(|state| state.vaults.all.keys().any(|id| state.is_vault_open(*id))) {
+                wanted.push(VaultId::random(&mut self.rng()));
+            }
+            if wanted.is_empty() {
+                return Ok(());
+            }
+            let wanted =
+                wanted.into_iter().map(|id| Kept { id, key: VaultKey::of(&kit.secret, id) });
+            self.join_vaults(&Vec::from_iter(wanted), &keys).await?;
+        }
+        Err(OVERTAKEN)
+    }
+
+    /// The vaults that need a lender and that this device does not keep. An emptied one needs one to
+    /// sweep restored stores.
+    async fn vaults_to_join(&self) -> Result<Vec<VaultId>> {
+        let (kept, needy) = self.with(|state| (state.kept_vaults(), state.vaults_in_need()));
+        let mut wanted = Vec::new();
+        for id in self.with(|state| Vec::from_iter(state.vaults.all.keys().copied())) {
+            let keepers = self.with(|state| state.serving_lenders(id));
+            if kept.iter().all(|it| it.id != id)
+                && (needy.contains(&id) || !self.any_has_keys(keepers).await?)
+            {
+                wanted.push(id);
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Has the kit appoint this device. A new vault comes to nothing if another admin begins one first.
+    async fn join_vaults(&self, wanted: &[Kept], kit: &DeviceKeys) -> Result<()> {
+        let mut shared = Vec::new();
+        for vault in wanted {
             // A recall waits for any lender whose ledger it cannot find.
             self.begin_ledger(vault).await?;
             let has_company = |state: &State| {
                 state.is_vault_open(vault.id) && !state.serving_lenders(vault.id).is_empty()
             };
-            if !self.with(has_company) {
-                self.keep_key(vault)?;
+            match self.with(has_company) {
+                true => shared.push(vault),
+                false => self.keep_key(vault)?,
             }
             if !self.with(|state| state.lenders(vault.id).contains(&self.me)) {
-                self.propose_deed(vault.id, Act::Appoint(self.keys.identity()), &keys)?;
+                self.propose_deed(vault.id, Act::Appoint(self.keys.identity()), kit)?;
             }
         }
         self.see_deeds_through().await?;
-        for vault in &wanted {
+        for vault in shared {
             self.await_welcome(vault.id).await?;
             self.keep_key(vault)?;
+            // Only its first word lets another lender leave the vault to this one.
+            let is_unheard = |state: &State| !state.vaults.all[&vault.id].has_key(self.me);
+            let heard = self.work_while(|| Ok(self.with(is_unheard)));
+            self.clock().timeout(WELCOME_PATIENCE, heard).await;
         }
         Ok(())
     }
@@ -67,39 +117,111 @@ impl Space {
         self.edit_custody(|custody| _ = custody.held.entry(vault.id).or_insert(held))
     }
 
-    /// Has this device lend no more. The last lender of a vault closes it instead, and then makes its
-    /// content common again in [`Self::run`] or [`Self::tend_vault`].
+    /// Has this device lend no more. It gives a key up only to a lender that has just answered. The last
+    /// closes the vault instead, and makes its content common again in [`Self::run`] or [`Self::tend_vault`].
     pub async fn stop_lending(&self) -> Result<()> {
+        let _alone = self.desk.appointing.lock().await;
         self.refresh().await?;
-        let lent = self.with(|state| {
-            let all = state.live_vaults().map(|(id, _)| id);
-            Vec::from_iter(all.filter(|id| state.lenders(*id).contains(&self.me)))
-        });
-        if self.with(|state| !state.vaults.all.values().any(|it| it.was_appointed(self.me))) {
-            return Err(Error::Invalid("this device is not a lender".into()));
+        if !self.with(State::is_acting_admin) {
+            return (!self.with(State::has_last_key)).then_some(()).ok_or(Error::Forbidden(
+                "this device has the last key to the vault; make it an admin again, and then repeat this",
+            ));
         }
-        let mut left = Vec::new();
-        for vault in lent {
-            if self.with(|state| state.serving_lenders(vault).iter().any(|it| *it != self.me)) {
-                self.propose_deed(vault, Act::Resign(self.me), &self.keys)?;
-                left.push(vault);
-            } else if self.with(|state| state.is_vault_open(vault)) {
-                self.propose_deed(vault, Act::Close, &self.keys)?;
+        for _ in 0..TRIES {
+            self.see_deeds_through().await?;
+            let parting = self.with(State::parting_deeds);
+            if parting.is_empty() {
+                return self.drop_keys();
+            }
+            for (vault, act) in parting {
+                if act != Act::Close && self.held(vault, |_| true) {
+                    self.find_heir(vault).await?;
+                }
+                self.propose_deed(vault, act, &self.keys)?;
             }
         }
-        self.see_deeds_through().await?;
-        self.edit_custody(|custody| custody.held.retain(|id, _| !left.contains(id)))
+        Err(OVERTAKEN)
+    }
+
+    /// Succeeds once another lender shows that it is there with its key. A disk can lose that unheard.
+    async fn find_heir(&self, vault: VaultId) -> Result<()> {
+        let mut others = self.with(|state| state.serving_lenders(vault));
+        others.retain(|it| *it != self.me);
+        let search = async {
+            for lender in others {
+                if self.is_lending(lender).await? {
+                    return Ok(());
+                }
+            }
+            Err(NO_HEIR)
+        };
+        // That lender may be asking this one the same.
+        tokio::select! {
+            biased;
+            found = search => found,
+            Err(error) = self.work_while(|| Ok(true)) => Err(error),
+        }
+    }
+
+    /// Destroys the keys to the vaults that this device has left to others.
+    fn drop_keys(&self) -> Result<()> {
+        let left = self.with(|state| {
+            let is_left = |id: &VaultId| !state.lenders(*id).contains(&self.me);
+            let left = state.vaults.custody.held.keys().copied().filter(is_left);
+            Vec::from_iter(left.filter(|id| !state.serving_lenders(*id).is_empty()))
+        });
+        self.edit_custody(|custody| custody.held.retain(|id, _| !left.contains(id)))?;
+        let is_stranded =
+            |state: &State| state.has_last_key() && state.live_kept_vaults().is_empty();
+        (!self.with(is_stranded)).then_some(()).ok_or(Error::Forbidden(
+            "the vault has no lender left; run `cranny lender on` with the recovery kit, and then repeat this",
+        ))
+    }
+
+    /// Resigns where this device has no key, as after a `lender on` that was given up or on a restored
+    /// disk, so that nobody counts on it. Also closes a vault that is one too many.
+    pub(crate) fn review_appointments(&self) -> Result<Next> {
+        let owed = self.with(|state| {
+            let keyless = state.keyless_vaults().into_iter().map(|id| (id, Act::Resign(self.me)));
+            let owed = keyless.chain(state.surplus_vault().map(|id| (id, Act::Close)));
+            let is_free = !state.vaults.custody.wants_more_than(&state.standing.top);
+            Vec::from_iter(owed.filter(|_| is_free && state.check_may_lend().is_ok()))
+        });
+        if owed.is_empty() || !self.is_caught_up() || self.with(|state| state.local.cloned) {
+            return Ok(Next::Idle);
+        }
+        let Ok(mut attempts) = self.desk.appointing.try_lock() else {
+            return Ok(Next::After(RETRY_PATIENCE));
+        };
+        if std::mem::take(&mut attempts.is_recent) {
+            attempts.given_up_at = self.now() + RETRY_PATIENCE;
+        }
+        if self.now() < attempts.given_up_at {
+            return Ok(Next::After(RETRY_PATIENCE));
+        }
+        self.reach.rare("a lender gave up a vault unasked");
+        owed.into_iter().try_for_each(|(vault, act)| self.propose_deed(vault, act, &self.keys))?;
+        Ok(Next::Idle)
     }
 
     pub(super) fn propose_deed(&self, vault: VaultId, act: Act, signer: &DeviceKeys) -> Result<()> {
         let deed = Signed::new(&Deed { vault, epoch: self.top().id(), act }, self.space, signer);
-        self.edit_custody(|custody| custody.deeds.push(deed))
+        self.update(|state, update| {
+            state.vaults.custody.deeds.push(deed);
+            update.tx.put(Part::Custody.key(()), &state.vaults.custody);
+            state.reconsider(update);
+            Ok(())
+        })
     }
 
     /// Returns once the terms hold this admin's deeds.
     async fn see_deeds_through(&self) -> Result<()> {
         let is_due = |state: &State| state.vaults.custody.wants_more_than(&state.standing.top);
-        self.work_while(|| self.with(|state| state.check_may_lend().map(|()| is_due(state)))).await
+        let owes = |state: &State| match is_due(state) {
+            true => state.check_may_lend().map(|()| true),
+            false => Ok(false),
+        };
+        self.work_while(|| self.with(owes)).await
     }
 
     /// Waits until the other lenders know of this one. If its thief could still erase its appointment,
@@ -119,6 +241,16 @@ impl Space {
 }
 
 impl State {
+    /// What this device has yet to sign if it is to lend no more.
+    fn parting_deeds(&self) -> Vec<(VaultId, Act)> {
+        let lent = self.live_vaults().filter(|(id, _)| self.lenders(*id).contains(&self.me));
+        let deeds = lent.filter_map(|(id, _)| match self.serving_lenders(id) == [self.me] {
+            true => self.is_vault_open(id).then_some((id, Act::Close)),
+            false => Some((id, Act::Resign(self.me))),
+        });
+        deeds.collect()
+    }
+
     fn check_may_lend(&self) -> Result<()> {
         if !self.is_acting_admin() {
             return Err(Error::Forbidden("only an admin's device can be a lender"));

@@ -359,6 +359,12 @@ impl Space {
         Ok(Outcome::Silence)
     }
 
+    /// Whether a lender answers an ask for nothing.
+    pub(super) async fn is_lending(&self, lender: DeviceId) -> Result<bool> {
+        let ask = Ask { nonce: self.rng().random(), blobs: Vec::new(), receipts: Vec::new() };
+        Ok(matches!(Box::pin(self.exchange(lender, &ask)).await?, Outcome::Answered(_)))
+    }
+
     fn has_more_than(&self, lender: DeviceId, ask: &Ask) -> bool {
         let dealings = self.desk.borrower.0.lock();
         let receipts = dealings.receipts.get(&lender).map_or(0, BTreeMap::len);

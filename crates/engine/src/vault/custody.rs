@@ -41,6 +41,10 @@ pub(crate) enum Part {
     Loan,
     /// Vault, blob: the blob. A store did not take its piece.
     Short,
+    /// No key: the restored stores that wait for a lender's word.
+    Restores,
+    /// Vault, upload: the upload. This lender heard of its places only once the vault was closed.
+    Late,
 }
 
 impl Part {
@@ -88,7 +92,7 @@ pub(crate) struct Held {
     pub spread: BTreeMap<(DeviceId, StoreId), u64>,
     /// The count in this lender's marker on each store.
     pub marks: BTreeMap<StoreId, u64>,
-    /// The stores that may have brought deleted places back.
+    /// The stores that may have brought deleted places back. Those that are known to are also depleted.
     pub restored: BTreeSet<StoreId>,
     /// The stores that may have lost blobs.
     pub depleted: BTreeSet<StoreId>,

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use cranny_format::{document::UploadId, manifest::Fact, vault::Recall};
 
 use super::{
-    custody::Kept,
+    custody::{Kept, Part},
     places::{Item, is_batch_full, size_of},
     recall::Recalls,
 };
 use crate::{
-    Event, Result, Space, Traffic,
+    Batch, Event, Result, Space, Traffic,
     logs::Draft,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
@@ -24,6 +24,18 @@ impl Space {
     /// Empties one batch, or says that the vault is empty.
     pub(super) async fn empty_step(&self, vault: &Kept, recalls: &mut Recalls) -> Result<Next> {
         let closed_in = *recalls.closed_in.entry(vault.id).or_insert(self.top().id());
+        let is_heard = |state: &State| {
+            let (known, top) = (&state.vaults.all[&vault.id], state.standing.top.id());
+            known.has_key(self.me)
+                || known.words().any(|it| (it.lender, it.below) == (self.me, top))
+        };
+        if !self.with(is_heard) {
+            // Until it speaks, the others ask for the kit.
+            return self
+                .give_word(vault, self.top().id(), Recall::Waiting)
+                .await
+                .map(|()| Next::Again);
+        }
         let is_due = |state: &State| {
             // Until those epochs are closed, another lender may still be putting blobs in.
             let is_open = |epoch| state.standing.open.contains(epoch);
@@ -34,13 +46,15 @@ impl Space {
             return Ok(Next::Idle);
         }
         self.settle().await?;
-        let rows = self.next_rows(vault, self.held(vault.id, |held| held.emptied_to))?;
+        let passed = self.held(vault.id, |held| held.emptied_to);
+        let rows = self.next_rows(vault, passed)?;
         let Some(last) = rows.last().map(|row| row.id) else {
+            if self.empty_late_upload(vault).await? {
+                return Ok(Next::Again);
+            }
             let homes = self.with(|state| state.ledger_stores(vault.id));
             self.destroy_ledgers(vault, &self.reach.existing(&homes)).await?;
-            // The stores in use must answer. A retired one may be gone.
-            self.inspect_each_store(vault).await;
-            self.inspect_markers(vault, self.top().stratum.stores.clone()).await?;
+            self.inspect_for_word(vault).await?;
             self.give_word(vault, self.top().id(), Recall::Emptied).await?;
             if self.held(vault.id, |held| held.restored.is_empty()) {
                 self.reach.rare("a vault was emptied");
@@ -48,15 +62,40 @@ impl Space {
             }
             return Ok(Next::Again);
         };
+        self.empty_rows(vault, &rows).await?;
+        self.edit_held(vault.id, |held| held.emptied_to = Some(last)).map(|()| Next::Again)
+    }
+
+    /// Empties the vault of an upload whose record came late, as one does that a closing missed. Says
+    /// whether there was one.
+    pub(super) async fn empty_late_upload(&self, vault: &Kept) -> Result<bool> {
+        for id in tables::values::<UploadId>(&self.db, Part::Late.key(vault.id)) {
+            let row = self.upload_row(id?)?;
+            if row.complete.is_some() {
+                self.reach.rare("a closed vault had an upload that came late");
+                self.make_way_out_of_vault(&row)?;
+                self.empty_rows(vault, std::slice::from_ref(&row)).await?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn empty_rows(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Result<()> {
         let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
         let all = Vec::from_iter(all);
-        self.make_common(vault, &rows, &all).await?;
+        self.make_common(vault, rows, &all).await?;
         let sites = all.iter().flat_map(|(row, blob)| {
             let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
             shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
         });
         self.destroy(vault, sites.collect()).await?;
-        self.edit_held(vault.id, |held| held.emptied_to = Some(last)).map(|()| Next::Again)
+        let mut settled = Batch::new();
+        for row in rows.iter().filter(|row| row.complete.is_some()) {
+            let is_same = self.upload_row(row.id)?.vaulting == row.vaulting;
+            settled.extend(is_same.then(|| (Part::Late.key((vault.id, row.id)).0, None)));
+        }
+        Ok(self.db.write(settled, false)?)
     }
 
     /// The next batch of uploads that a vault may hold any of.

@@ -34,7 +34,7 @@ const UNREAD_ENTRIES_MAX: u64 = 1 << 20;
 pub(super) const STATES: [LoanState; 4] =
     [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
 
-const LEDGER_LOST: Error = Error::Waiting(
+pub(super) const LEDGER_LOST: Error = Error::Waiting(
     "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost",
 );
 
@@ -149,25 +149,47 @@ impl Space {
         own?;
         if others == Err(LEDGER_LOST) {
             // That lender may be waiting for this one's ledger in the same way.
-            let top = self.top().id();
-            let is_said = |state: &State| {
-                state.vaults.all[&vault.id]
-                    .words()
-                    .any(|it| (it.lender, it.below) == (self.me, top))
-            };
-            self.spread_ledgers(vault).await?;
-            if !self.with(is_said) {
-                self.give_word(vault, top, Recall::Waiting).await?;
-            }
+            self.say_waiting(vault).await?;
         }
         others.map(drop)
     }
 
-    /// Whether the home stores have lost the ledger of a device that lends no more, and so will not
-    /// put it back.
+    /// Says that this lender has looked at its markers, and that its own ledger is whole.
+    pub(super) async fn say_waiting(&self, vault: &Kept) -> Result<()> {
+        let top = self.top().id();
+        let is_said = |state: &State| {
+            state.vaults.all[&vault.id].words().any(|it| (it.lender, it.below) == (self.me, top))
+        };
+        self.spread_ledgers(vault).await?;
+        if !self.with(is_said) {
+            self.give_word(vault, top, Recall::Waiting).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the other ledgers from passing for whole on stores that have gone back in time.
+    pub(super) async fn doubt_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
+        let others = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
+        let firsts = others.iter().filter(|it| **it != self.me).map(|it| vault.key.ledger(*it, 0));
+        let sites = firsts.flat_map(|first| stores.iter().map(move |it| (*it, first.name)));
+        let sites = BTreeSet::from_iter(sites);
+        if !sites.is_empty() {
+            // Its owner may put one back at once, so the deletions are not read back.
+            let deletions =
+                sites.iter().map(|(at, name)| self.reach.delete(*at, *name, Traffic::Move));
+            try_concurrently(ENTRIES_AT_ONCE as usize, deletions).await?;
+            let staleness = self.staleness_on(&stores.iter().copied().collect());
+            self.clock().sleep_until(self.now() + staleness).await;
+            let _ = self.spread_ledgers(vault).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the home stores have lost the ledger of a device that lends no more, or never got the
+    /// key, and so will not put it back.
     pub(super) async fn has_lost_former_ledger(&self, vault: &Kept) -> bool {
         let mut former = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
-        self.with(|state| former.retain(|it| !state.lenders(vault.id).contains(it)));
+        self.with(|state| former.retain(|it| !state.serving_lenders(vault.id).contains(it)));
         let checks = former.into_iter().map(|lender| self.check_whole(vault, lender));
         try_concurrently(1, checks).await == Err(LEDGER_LOST)
     }

@@ -1,35 +1,31 @@
-//! Looking after a vault: noticing stores that were wiped or restored, checking and repairing its
-//! blobs, and deleting those that compaction has freed.
+//! Looking after a vault: checking and repairing its blobs, and deleting those that compaction has freed.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{
-    StoreId, document::BlobId, encode, limits::SMALL_RECORD_BYTES_MAX, manifest::Fact,
-    vault::LoanState,
-};
+use cranny_format::{StoreId, document::BlobId, encode, manifest::Fact};
 
 use super::{
     custody::{Kept, Part},
     places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full},
-    recall::Vacancies,
     shelve::Passes,
 };
 use crate::{
-    Batch, Check, Error, Result, Space, Traffic,
-    reach::Cover,
+    Batch, Check, Result, Space, Traffic,
     state::{State, uploads, uploads::UploadRow},
     tables,
-    tasks::{concurrently, try_concurrently},
+    tasks::try_concurrently,
 };
 
-const INSPECTION_PAUSE: Duration = Duration::from_secs(3600);
+const INSPECTION_PAUSE: Duration = Duration::from_secs(300);
 
 impl Space {
-    /// Looks at the markers hourly, and refills the stores that have lost something.
+    /// Looks at the markers every few minutes, and refills the stores that have lost something.
     pub(super) async fn watch_vaults(&self, passes: &mut Passes) -> Result<()> {
         for vault in self.with(State::kept_vaults) {
             if self.now() >= passes.inspect_at {
-                self.inspect_each_store(&vault).await;
+                // Each raise shows a later restore of a backup from before it.
+                let is_live = self.with(|state| state.live_vaults().any(|(id, _)| id == vault.id));
+                self.mark_each_store(&vault, is_live).await;
                 if self.with(|state| state.is_recalled(vault.id)) {
                     let _ = self.spread_ledgers(&vault).await;
                 }
@@ -38,7 +34,8 @@ impl Space {
                 let _ = self.complete_short_blobs(&vault).await;
             }
             let depleted = self.held(vault.id, |held| held.depleted.clone());
-            if !depleted.is_empty() && self.with(|state| state.is_recalled(vault.id)) {
+            let is_swept = self.held(vault.id, |held| held.restored.is_empty());
+            if !depleted.is_empty() && is_swept && self.with(|state| state.is_recalled(vault.id)) {
                 self.reach.rare("a store was refilled with vaulted blobs");
                 self.spread_ledgers(&vault).await?;
                 let (check, lost) = self.check_vault(&vault, Some(&depleted), true).await?;
@@ -67,133 +64,6 @@ impl Space {
             self.db.write(Batch::from([(Part::Short.key((vault.id, blob)).0, None)]), false)?;
         }
         Ok(())
-    }
-
-    /// Looks at the markers on the stores in use, and on the retired ones that have any. One that is
-    /// out is looked at when it comes back.
-    pub(super) async fn inspect_each_store(&self, vault: &Kept) {
-        let mut stores =
-            self.held(vault.id, |held| BTreeSet::from_iter(held.marks.keys().copied()));
-        stores.extend(&self.top().stratum.stores);
-        concurrently(
-            BLOBS_AT_ONCE,
-            stores.into_iter().map(|it| self.inspect_markers(vault, vec![it])),
-        )
-        .await;
-    }
-
-    /// Has a store swept that has brought common objects back. One that was retired before this device
-    /// lent has no marker to show that.
-    pub(crate) async fn doubt_vaults_on(&self, store: StoreId) -> Result<()> {
-        for vault in self.with(State::kept_vaults) {
-            if !self.held(vault.id, |held| held.marks.contains_key(&store)) {
-                self.edit_held(vault.id, |held| held.restored.extend([store]))?;
-            }
-        }
-        self.inspect_vaults_on(store).await
-    }
-
-    /// Looks at this lender's markers on a store that has come back.
-    pub(crate) async fn inspect_vaults_on(&self, store: StoreId) -> Result<()> {
-        for vault in self.with(State::kept_vaults) {
-            self.inspect_markers(&vault, vec![store]).await?;
-        }
-        Ok(())
-    }
-
-    /// Notes the stores whose markers are gone or old, and gives those and any new store a marker.
-    pub(super) async fn inspect_markers(&self, vault: &Kept, stores: Vec<StoreId>) -> Result<()> {
-        self.mark_stores(vault, self.reach.existing(&stores), false).await
-    }
-
-    /// Raises the markers after a deletion. Each is read first, since it may show an earlier loss.
-    pub(super) async fn raise_markers(
-        &self,
-        vault: &Kept,
-        stores: BTreeSet<StoreId>,
-    ) -> Result<()> {
-        self.mark_stores(vault, stores.into_iter().collect(), true).await
-    }
-
-    async fn mark_stores(&self, vault: &Kept, stores: Vec<StoreId>, raises: bool) -> Result<()> {
-        let _alone = self.desk.marking.lock().await;
-        let place = &self.keys.vault_marker(vault.id);
-        let read = async |store| {
-            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
-        };
-        let marks = stores.into_iter().map(async |store| {
-            let expected = self.held(vault.id, |held| held.marks.get(&store).copied());
-            let mut found = read(store).await?;
-            if found < expected {
-                self.clock().sleep_until(self.now() + self.staleness_on(&[store].into())).await;
-                found = read(store).await?;
-            }
-            if found < expected {
-                self.reach.rare("a store had lost a lender's marker");
-                self.edit_held(vault.id, |held| {
-                    held.restored.insert(store);
-                    held.depleted.insert(store);
-                    held.spread.retain(|(_, home), _| *home != store);
-                })?;
-            }
-            if !raises && found.is_some() && found == expected {
-                return Ok(None);
-            }
-            let count = found.max(expected).map_or(0, |count| count.saturating_add(1));
-            let marker = place.seal(&count, &mut self.rng());
-            self.reach.put(&Cover::READ_LEASE, store, place.name, marker, Traffic::Control).await?;
-            Ok(Some((store, count)))
-        });
-        let marks =
-            Vec::from_iter(try_concurrently(BLOBS_AT_ONCE, marks).await?.into_iter().flatten());
-        if marks.is_empty() {
-            Ok(())
-        } else {
-            self.edit_held(vault.id, |held| held.marks.extend(marks))
-        }
-    }
-
-    /// Deletes again, from the stores that may have brought them back, the places that revoked devices
-    /// may know. Until then this device shows none of their revocations as done.
-    pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<()> {
-        let stores = self.held(vault.id, |held| held.restored.clone());
-        if stores.is_empty() {
-            return Ok(());
-        }
-        let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
-        let (mut recalled, mut answers) = (Vacancies::new(), BTreeSet::new());
-        for state in [LoanState::Withdrawn, LoanState::Returned] {
-            for loan in self.loans(vault.id, state, ())? {
-                let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
-                let places = loan.places.into_iter().filter(is_known);
-                recalled.entry(loan.blob).or_default().extend(places);
-                if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
-                    answers.extend(existing.iter().map(|store| (*store, loan.answer)));
-                }
-            }
-        }
-        let places = self.sweep_places(vault, recalled, &existing);
-        tokio::try_join!(biased; self.destroy(vault, answers), places)?;
-        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
-        let (emptied_to, mut after) = (self.held(vault.id, |held| held.emptied_to), None);
-        while (is_emptied || after < emptied_to)
-            && let rows @ [.., last] = &self.next_rows(vault, after)?[..]
-        {
-            let rows = rows.iter().filter(|row| is_emptied || Some(row.id) <= emptied_to);
-            let places = rows.flat_map(|row| {
-                let places = |blob| self.with(|state| state.shelves(vault.id, row, blob));
-                row.blobs().map(move |blob| (blob, BTreeSet::from_iter(places(blob))))
-            });
-            self.sweep_places(vault, places.collect(), &existing).await?;
-            after = Some(last.id);
-        }
-        let homes = self.top().stratum.homes.clone();
-        let former =
-            Vec::from_iter(existing.into_iter().filter(|it| is_emptied || !homes.contains(it)));
-        self.destroy_ledgers(vault, &former).await?;
-        self.reach.rare("a restored store was swept of recalled places");
-        self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)
     }
 
     /// Deletes the places of the blobs that compaction has freed, in every vault of this lender's.

@@ -9,7 +9,8 @@
 //! | `recall` | moving what revoked devices borrowed |
 //! | `empty` | making everything common again |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
-//! | `rescue` | keeping the only copy from the sweep of a restored store |
+//! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
+//! | `rescue` | keeping the only copy from that sweep, and from a move |
 //! | `places`, `custody` | a blob's objects on the stores; what a lender's disk holds |
 //! | `report` | what the user is told |
 //!
@@ -21,14 +22,18 @@ mod custody;
 mod empty;
 mod ledger;
 mod lend;
+mod markers;
 mod mend;
 mod places;
 mod recall;
 mod report;
 mod rescue;
+mod restored;
 mod shelve;
 
 use std::time::Duration;
+
+use cranny_format::epoch::EpochId;
 
 pub(crate) use self::custody::{Custody, Part};
 pub use self::{
@@ -40,6 +45,7 @@ use crate::{Result, Space, state::State};
 /// What one run keeps about vaults.
 #[derive(Default)]
 pub(crate) struct Desk {
+    appointing: tokio::sync::Mutex<appoint::Attempts>,
     borrower: borrow::Borrower,
     lender: lend::Lender,
     ledgers: ledger::Ledgers,
@@ -51,22 +57,27 @@ pub(crate) struct Desk {
     catching_up: tokio::sync::Mutex<Duration>,
     /// Held while the markers are read or raised.
     marking: tokio::sync::Mutex<()>,
+    /// The latest move that has waited for a lender's word, and until when it does.
+    vouching: parking_lot::Mutex<(EpochId, Duration)>,
 }
 
 impl Space {
     /// Does all that is due of a lender now, as [`Self::run`] would in its own time: finishes recalls,
     /// vaults what is old enough and has its common copies deleted, or empties a closed vault.
     pub async fn tend_vault(&self) -> Result<()> {
+        if self.with(|state| state.kept_vaults().is_empty()) {
+            return Ok(());
+        }
         self.refresh().await?;
         // Others may save faster than this could ever catch up with.
         let wall = self.wall();
-        while self.with(|state| !state.kept_vaults().is_empty()) {
+        while self.with(|state| !state.live_kept_vaults().is_empty()) {
             self.bring_vault_to_rest().await?;
             if !self.shelve_now(wall).await? {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        self.tend_emptied_vaults().await
     }
 
     /// Performs every duty until the epochs have settled and every recall is finished.

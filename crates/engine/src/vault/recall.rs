@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// How long each lender leaves a recall to the one before it.
-const TURN: Duration = Duration::from_secs(10);
+pub(super) const TURN: Duration = Duration::from_secs(10);
 /// How long another lender is given to put back the ledger of a device that lends no more.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -119,18 +119,20 @@ impl Space {
     /// Takes each vault's recall or emptying one step on.
     pub(crate) async fn recall(&self) -> Result<Next> {
         let vaults = self.with(State::kept_vaults);
+        let mut next = self.review_appointments()?;
         if vaults.is_empty() || !self.is_caught_up() {
-            return Ok(Next::Idle);
+            return Ok(next);
         }
         let mut recalls = self.desk.recalling.lock().await;
-        let mut next = Next::Idle;
         for vault in &vaults {
             if self.with(|state| !state.knows_roster() || state.check_writable().is_err()) {
                 break;
             }
             self.sweep_restored_stores(vault).await?;
+            let is_live = self.with(|state| state.live_vaults().any(|(id, _)| id == vault.id));
             let step = match self.with(|state| state.is_vault_open(vault.id)) {
                 true => self.recall_step(vault, &mut recalls).await?,
+                false if !is_live => self.vouch_for_emptied(vault).await?,
                 false => self.empty_step(vault, &mut recalls).await?,
             };
             if !matches!((&step, &next), (Next::Idle, _) | (_, Next::Again)) {
@@ -157,8 +159,11 @@ impl Space {
         }
         if !due.has_read_ledgers {
             self.settle().await?;
-            let looks = self.inspect_markers(vault, self.top().stratum.stores.clone());
-            let read = tokio::try_join!(biased; self.read_ledgers(vault), looks);
+            self.inspect_for_word(vault).await?;
+            if self.held(vault.id, |held| !held.restored.is_empty()) {
+                return Ok(Next::Again);
+            }
+            let read = self.read_ledgers(vault).await;
             if read.is_err()
                 && self.now() > due.noticed_at + LEDGER_PATIENCE
                 && !self.with(|state| state.vaults.custody.wants_more_than(&state.standing.top))
@@ -175,6 +180,10 @@ impl Space {
         let closed = &self.with(|state| state.epochs.ancestors(below));
         if word == Recall::Done {
             let urgent = async {
+                // The move must not wait for these.
+                if !self.burnt_loans(vault, closed, LoanState::Open)?.is_empty() {
+                    self.say_waiting(vault).await?;
+                }
                 while let loans @ [_, ..] = &self.burnt_loans(vault, closed, LoanState::Open)?[..] {
                     self.take_back(vault, loans, LoanState::Withdrawn).await?;
                 }
@@ -220,6 +229,8 @@ impl Space {
         };
         former.retain(|store| self.with(since).iter().all(|it| !it.homes.contains(store)));
         self.destroy_ledgers(vault, &self.reach.existing(&former)).await?;
+        // A backup that has any sign of the emptied epochs then has an old marker too.
+        self.mark_each_store(vault, true).await;
         self.give_word(vault, below, Recall::Moved).await.map(|()| Next::Again)
     }
 

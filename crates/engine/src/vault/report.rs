@@ -2,19 +2,25 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use cranny_format::{
     DeviceId, DocPath, StoreId,
     document::{BlobId, Chunk},
+    epoch::Stratum,
     vault::{LoanState, Recall},
 };
 use cranny_protocol::vault::Exposure;
 use serde::{Deserialize, Serialize};
 
 use super::{custody::Kept, ledger::STATES};
-use crate::{Result, Space, VersionRef, state::State, tables::Table};
+use crate::{
+    Result, Space, VersionRef,
+    state::{State, epochs::must_leave},
+    tables::Table,
+};
 
 /// Where a space's content lies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +35,12 @@ pub struct VaultStatus {
     pub after: Option<Duration>,
     /// Whether some vault has no lender left, so that only the recovery kit leads to it.
     pub needs_kit: bool,
+    /// If a restored store may serve what an emptied vault held, the former lenders that can sweep it.
+    pub sweepers: Option<Vec<DeviceId>>,
     /// Whether a closed vault is still to be emptied.
     pub is_emptying: bool,
+    /// Whether a lender has yet to copy the vault to a store that was added to fewer than three.
+    pub lacks_copies: bool,
     /// Whether a lender has yet to finish what the latest change of keys asks of it: taking back
     /// revoked devices' loans, and moving blobs off stores that are retired.
     pub is_moving: bool,
@@ -57,19 +67,24 @@ impl State {
         let is_behind = self.live_vaults().any(|(_, vault)| {
             !vault.words().any(|it| it.below == top && it.recall == Recall::Moved)
         });
-        // Whoever is appointed to empty a vault has the key at once, and speaks only at the end.
-        let is_served = |id| {
-            let is_emptying =
-                !self.is_vault_open(id) && self.lenders(id).iter().any(|it| *it != self.me);
-            is_emptying || !self.serving_lenders(id).is_empty()
-        };
+        let mut unswept = self.vaults_in_need();
+        self.live_vaults().for_each(|(id, _)| _ = unswept.remove(&id));
+        let sweepers = BTreeSet::from_iter(unswept.iter().flat_map(|id| self.serving_lenders(*id)));
         VaultStatus {
-            needs_kit: !self.live_vaults().all(|(id, _)| is_served(id)),
+            sweepers: (!unswept.is_empty()).then(|| sweepers.into_iter().collect()),
+            needs_kit: self.vaults_in_need().iter().any(|id| self.serving_lenders(*id).is_empty()),
             common_bytes: self.totals.bytes.saturating_sub(self.vaults.bytes),
             vaulted_bytes: self.vaults.bytes,
             lenders: lenders.into_iter().collect(),
             after: (!self.live_kept_vaults().is_empty()).then_some(self.vaults.custody.after),
             is_emptying: self.live_vaults().any(|(id, _)| !self.is_vault_open(id)),
+            lacks_copies: self.live_vaults().any(|(id, vault)| {
+                let top = &self.standing.top.stratum;
+                let is_short =
+                    |it: &&Arc<Stratum>| it.stores.len() < top.stores.len() && must_leave(it, top);
+                let mut short = self.epochs.strata.values().filter(is_short);
+                short.any(|it| vault.predates(it.id) && self.is_shelf_in_use(id, it.id))
+            }),
             is_moving: is_behind,
         }
     }
@@ -88,11 +103,16 @@ impl State {
         })
     }
 
-    /// [`Self::vault_exposure`], which is worse while this lender has a restored store to sweep.
+    /// [`Self::vault_exposure`], which is worse until a lender has swept a restored store.
     pub(crate) fn exposure_here(&self, device: DeviceId) -> Exposure {
-        let is_restored = |vault: &Kept| !self.vaults.custody.held[&vault.id].restored.is_empty();
+        let is_restored = |vault: &Kept| {
+            let held = &self.vaults.custody.held[&vault.id];
+            !held.restored.is_disjoint(&held.depleted)
+        };
         let bound = self.kept_vaults().iter().any(is_restored).then_some(Exposure::Loans);
-        self.vault_exposure(device).min(bound.unwrap_or(Exposure::Nothing))
+        let since_restores = self.vaults_since_restores();
+        let bounds = since_restores.map(|(_, it)| it.exposure(device, self.authority.roster()));
+        bounds.chain(bound).fold(self.vault_exposure(device), Ord::min)
     }
 }
 

@@ -1,19 +1,170 @@
-//! Saving the only copy of a vaulted blob from the sweep of a restored store.
+//! Saving the only copy of a vaulted blob from the sweep of a restored store, and from a move (I6).
 //!
 //! A backup brings back the places that a blob has left, and takes away the one that it went to.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cranny_format::{StoreId, document::BlobId, epoch::EpochId};
+use cranny_format::{
+    StoreId,
+    document::BlobId,
+    epoch::EpochId,
+    manifest::{Fact, Job},
+    vault::Recall,
+};
 
 use super::{
     custody::Kept,
-    places::{Item, KEYS_CHANGED},
-    recall::Vacancies,
+    places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, size_of, take_batch},
+    recall::{TURN, Vacancies},
 };
-use crate::{Result, Space, Traffic, state::State};
+use crate::{
+    Result, Space, Traffic,
+    logs::Draft,
+    state::{State, uploads, uploads::UploadRow},
+    tasks::concurrently,
+};
+
+/// How long a move waits for a lender's word, beyond a turn and 3S.
+const WORD_PATIENCE: Duration = Duration::from_secs(10);
+
+impl State {
+    /// Whether one of these epochs may hold the common copy from which an upload was vaulted.
+    pub(super) fn has_first_copy(
+        &self,
+        row: &UploadRow,
+        epochs: impl IntoIterator<Item = EpochId>,
+    ) -> bool {
+        let Some((since, _)) = row.vaulted() else { return false };
+        epochs.into_iter().any(|it| !self.epochs.follows(it, since) && self.may_hold(row, it))
+    }
+
+    /// Whether a lender has looked at the stores of an upload's vault since a job's closing.
+    fn is_vouched_for(&self, row: &UploadRow, job: &Job) -> bool {
+        let Some((_, id)) = row.vaulted() else { return true };
+        let mut words = self.vaults.all.get(&id).into_iter().flat_map(|it| it.words());
+        words.any(|it| {
+            it.below >= job.below && (it.recall != Recall::Waiting || self.is_vault_open(id))
+        })
+    }
+}
 
 impl Space {
+    /// Makes uploads common again whose first copies a job would delete with no lender's word that the
+    /// vault still has them. It looks at the blobs that `is_due` accepts.
+    pub(crate) async fn secure_first_copies(
+        &self,
+        job: &Job,
+        is_due: impl Fn(&BlobId) -> bool,
+    ) -> Result<()> {
+        let mut doubted = Vec::new();
+        for row in
+            uploads::stored(&self.db).take_while(|_| job.moves && self.with(State::has_vault))
+        {
+            let row = row?;
+            if self.with(|it| {
+                it.has_first_copy(&row, job.from.clone()) && !it.is_vouched_for(&row, job)
+            }) {
+                let blob = row.blobs().find(|blob| row.is_kept(blob.index) && is_due(blob));
+                doubted.extend(blob.map(|blob| (Arc::new(row), blob)));
+            }
+        }
+        self.await_word(job, &doubted).await;
+        doubted.retain(|(row, _)| !self.with(|state| state.is_vouched_for(row, job)));
+        if doubted.is_empty() {
+            return Ok(());
+        }
+        let sites = |blob| {
+            let all = job.from.iter().map(|epoch| self.blob_sites(&self.stratum(*epoch), blob));
+            let spread = |(name, at): (_, Vec<_>)| {
+                self.reach.existing(&at).into_iter().map(move |it| (it, name))
+            };
+            Vec::from_iter(all.flat_map(spread))
+        };
+        let looks = doubted.into_iter().map(|(row, blob)| (row.id, sites(blob)));
+        let left = self.present(looks.collect(), &self.stores_of(job.from.clone())).await?;
+        if left.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a move carried what no lender vouched for");
+        let draft = |state: &State| {
+            let epoch = state.standing.top.id();
+            Ok(Draft::from(Vec::from_iter(
+                left.into_iter().map(|upload| Fact::Copied { upload, epoch }),
+            )))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await
+    }
+
+    /// Gives the lenders of these blobs a while to speak, once for each job.
+    async fn await_word(&self, job: &Job, items: &[Item]) {
+        let is_awaited = |state: &State| {
+            items.iter().any(|(row, _)| {
+                let lends =
+                    |(_, id)| state.is_vault_open(id) && !state.serving_lenders(id).is_empty();
+                row.vaulted().is_some_and(lends) && !state.is_vouched_for(row, job)
+            })
+        };
+        let latest = (job.below, self.now() + TURN + WORD_PATIENCE + 3 * self.staleness());
+        let until = {
+            let mut waiting = self.desk.vouching.lock();
+            *waiting = if waiting.0 == job.below { *waiting } else { latest };
+            waiting.1
+        };
+        loop {
+            let changes = self.reach.changed.get();
+            let Some(left) =
+                until.checked_sub(self.now()).filter(|it| !it.is_zero() && self.with(is_awaited))
+            else {
+                return;
+            };
+            self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
+        }
+    }
+
+    /// Puts again the blobs that these stores may have lost, and whose first copies a move is yet to delete.
+    pub(super) async fn shelve_again(&self, vault: &Kept, lossy: &[StoreId]) -> Result<()> {
+        let mut after = None;
+        while !lossy.is_empty()
+            && let rows @ [.., last] = &self.next_rows(vault, after)?[..]
+        {
+            after = Some(last.id);
+            let rows = rows.iter().filter(|row| {
+                row.vaulted().is_some_and(|(_, id)| id == vault.id)
+                    && self.with(|state| state.has_first_copy(row, state.live_epochs()))
+            });
+            let kept = rows.flat_map(|row| {
+                row.blobs().filter(|it| row.is_kept(it.index)).map(|blob| (row.clone(), blob))
+            });
+            let looks = Vec::from_iter(kept)
+                .into_iter()
+                .map(async |it| (!self.is_on_shelf(vault, &it).await).then_some(it));
+            let mut lost = concurrently(BLOBS_AT_ONCE, looks).await.into_iter().flatten();
+            while let batch @ [_, ..] = &take_batch(&mut lost, size_of)[..] {
+                self.reach.rare("a vaulted blob was put again from its first copy");
+                self.shelve_batch(vault, batch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the stores serve enough pieces at one of a blob's places. It fetches none whole.
+    pub(super) async fn is_on_shelf(&self, vault: &Kept, (row, blob): &Item) -> bool {
+        for epoch in self.with(|state| state.shelves(vault.id, row, *blob)) {
+            let mut lacking = self.vault_layout(vault, epoch, *blob).scheme.needed;
+            for (store, name) in self.vault_sites(vault, epoch, *blob) {
+                if !self.is_ailing(store)
+                    && self.reach.holds(store, name, Traffic::Move).await == Ok(true)
+                {
+                    lacking -= 1;
+                }
+                if lacking == 0 {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
     /// Deletes these places from some stores, once each kept blob that they hold lies elsewhere.
     pub(super) async fn sweep_places(
         &self,

@@ -26,7 +26,7 @@ use crate::{
     content::offload,
     state::{State, doubts::Evidence, uploads, uploads::UploadRow},
     tables::{self, Table},
-    tasks::concurrently,
+    tasks::try_concurrently,
     upkeep::Next,
 };
 
@@ -78,7 +78,8 @@ impl Space {
         if std::mem::replace(&mut passes.after, after) != after {
             passes.next_at = Duration::ZERO;
         }
-        if let Some(wait) = passes.next_at.checked_sub(self.now()).filter(|it| !it.is_zero()) {
+        let due = passes.next_at.min(passes.inspect_at);
+        if let Some(wait) = due.checked_sub(self.now()).filter(|it| !it.is_zero()) {
             return Ok(Next::After(wait));
         }
         self.watch_vaults(&mut passes).await?;
@@ -130,7 +131,10 @@ impl Space {
     /// Makes a pass as of a wall time, and asks for any sweep at once. Returns whether another should follow.
     pub(super) async fn shelve_now(&self, wall: u64) -> Result<bool> {
         let mut passes = self.desk.shelving.lock().await;
-        passes.inspect_at = Duration::ZERO;
+        for vault in self.with(State::kept_vaults).iter().filter(|_| self.now() < passes.inspect_at)
+        {
+            self.inspect_each_store(vault).await;
+        }
         self.watch_vaults(&mut passes).await?;
         self.with(State::check_writable)?;
         Ok(self.pass(&mut passes, wall, true).await? || self.with(State::owes_recall))
@@ -209,8 +213,8 @@ impl Space {
                 space.with(|state| match state.common_until(&row) {
                     Some(_) => {
                         survey.vaulted_blobs += blobs;
-                        let is_swept = !state.live_epochs().any(|it| state.may_hold(&row, it));
-                        survey.unswept_blobs += if is_swept { 0 } else { blobs };
+                        let is_unswept = state.has_first_copy(&row, state.live_epochs());
+                        survey.unswept_blobs += if is_unswept { blobs } else { 0 };
                     }
                     None => common.extend((blobs > 0 && state.may_vault(&row)).then_some(row.id)),
                 });
@@ -249,12 +253,22 @@ impl Space {
                 whole.push((row.id, checks));
                 continue;
             }
-            for blob in row.blobs().filter(|blob| row.is_kept(blob.index)) {
-                lacking.extend(shelved(blob)?.is_none().then(|| (row.clone(), blob)));
-            }
+            let kept = row.blobs().filter(|blob| row.is_kept(blob.index));
+            lacking.extend(kept.map(|blob| (row.clone(), blob)));
             begun.push(row);
         }
-        let mut lacking = lacking.into_iter();
+        // A store may have been restored since an earlier pass put a blob.
+        let looks = lacking.into_iter().map(async |item| {
+            if shelved(item.1)?.is_some() {
+                if self.is_on_shelf(vault, &item).await {
+                    return Ok(None);
+                }
+                let note = (Part::Shelved.key((vault.id, item.1)).0, None);
+                self.db.write(Batch::from([note]), false)?;
+            }
+            Ok(Some(item))
+        });
+        let mut lacking = try_concurrently(BLOBS_AT_ONCE, looks).await?.into_iter().flatten();
         while let batch @ [_, ..] = &take_batch(&mut lacking, size_of)[..] {
             self.shelve_batch(vault, batch).await?;
         }
@@ -269,7 +283,7 @@ impl Space {
         Ok(whole)
     }
 
-    async fn shelve_batch(&self, vault: &Kept, batch: &[Item]) -> Result<()> {
+    pub(super) async fn shelve_batch(&self, vault: &Kept, batch: &[Item]) -> Result<()> {
         let recipes = Arc::new(self.recipes_of(batch).await?);
         let epoch = self.announce_shelving(vault, batch).await?;
         let copy = |space: Space, item: Item| {
@@ -297,8 +311,7 @@ impl Space {
         };
         self.for_each_blob(batch, copy).await?;
         // A backup from before now lacks these. A store that is out has been given none.
-        let stores = self.reach.existing(&self.top().stratum.stores).into_iter();
-        concurrently(BLOBS_AT_ONCE, stores.map(|it| self.raise_markers(vault, [it].into()))).await;
+        self.mark_each_store(vault, true).await;
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Loot, Served};
+use cranny_engine::Space;
 use cranny_format::{DeviceId, Name};
 use tokio::time::timeout;
 
@@ -56,7 +57,11 @@ impl Cluster {
     /// Does as `status` asks when a vault has no lender left: makes an admin one with the kit.
     pub(super) async fn keep_a_lender(&self, admin: &Node) -> Result<(), String> {
         let Some(vault) = admin.try_space().map(|it| it.status().vault) else { return Ok(()) };
-        if !vault.needs_kit {
+        // Only the device that has found a restored store asks for the kit in case a former lender is gone.
+        let roster = admin.space().devices();
+        let is_in = |it: &Space| roster.iter().any(|d| d.id == it.device() && !d.revoked);
+        let open = self.nodes().into_iter().filter_map(|node| node.try_space());
+        if !vault.needs_kit && open.filter(is_in).all(|it| it.status().vault.sweepers.is_none()) {
             self.history().lenderless_since = None;
             return match vault.is_emptying {
                 true => Err(format!("a vault is not emptied: {vault:?}")),

@@ -11,6 +11,9 @@ use serde_json::json;
 use super::{carry_out, locate, place, restate, try_store, typed_store_for};
 use crate::{context::Context, failure::Failure, when, words};
 
+const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
+const NOT_MOVED: &str = "a lender has yet to move the older files off that store";
+
 /// Try a store, and add it to a space
 #[derive(clap::Args)]
 pub struct Add {
@@ -73,6 +76,9 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
             return Err(failure.hint("Add another path on the same server.").into());
         }
     }
+    let copied = cx
+        .retry(|| await_lender(&session, || session.space.status().vault.lacks_copies, NOT_COPIED));
+    cx.showing(|| "Copying the vault to it".to_owned(), copied).await?;
     announce(&spec, "added", "is part of the space.", cx);
     if session.staleness() > staleness_before {
         let bound = humantime::format_duration(session.staleness());
@@ -105,7 +111,8 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     }
     let state = store.state.max(StoreState::Retired);
     restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
-    let moved = cx.retry(|| await_lender(&session, &store.url));
+    let is_due = || is_in_use(&session, &store.url) && session.space.status().vault.is_moving;
+    let moved = cx.retry(|| await_lender(&session, is_due, NOT_MOVED));
     cx.showing(|| "Moving the vault off it".to_owned(), moved).await?;
     if is_in_use(&session, &store.url) {
         let failure = Failure::unfinished("some data is still on that store");
@@ -126,14 +133,18 @@ fn is_in_use(session: &Session, url: &str) -> bool {
     session.space.status().stores.iter().any(|status| status.url == url)
 }
 
-/// Fails while a vault may have something on a removed store, which only a lender can move.
-async fn await_lender(session: &Session, url: &str) -> cranny_engine::Result<()> {
-    let is_due = || is_in_use(session, url) && session.space.status().vault.is_moving;
+/// Fails while something is due that only a lender can do.
+async fn await_lender(
+    session: &Session,
+    is_due: impl Fn() -> bool,
+    cause: &'static str,
+) -> cranny_engine::Result<()> {
     if is_due() {
+        session.space.refresh().await?;
         session.space.tend_vault().await?;
     }
     match is_due() {
-        true => Err(Error::Waiting("a lender has yet to move the older files off that store")),
+        true => Err(Error::Waiting(cause)),
         false => Ok(()),
     }
 }

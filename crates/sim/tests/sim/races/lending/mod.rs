@@ -1,6 +1,8 @@
 //! Races in a space with lenders, `v01` to `v13`. The twelfth is among the forgeries.
 
+mod deeds;
 mod loans;
+mod restores;
 mod vaulting;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -59,6 +59,37 @@ fn v07_a_vaulting_that_a_thief_erased_and_the_lender_carried_leaves_no_common_co
 }
 
 #[test]
+fn a_vaulting_that_is_heard_of_only_after_the_emptying_is_emptied_too() {
+    play(setup(), async |cluster| {
+        let (lender, [admin, witness]) = library(cluster, [Admin, Writer]).await;
+        lender.write("plan", "a source").await.unwrap();
+        sees(cluster, &admin, "plan").await;
+        admin.machine().pause();
+        let (end, before) = (log_end(cluster, &lender), lender.vault().vaulted_bytes);
+        lender.lend(Duration::ZERO).await.unwrap();
+        until(cluster, "it is vaulted", || witness.vault().vaulted_bytes > before).await;
+        witness.go_away();
+        cluster.node(3).go_away();
+        let log = log_of(&lender);
+        lender.steal_keys();
+        lender.go_away();
+        for name in &log[end..end + 4] {
+            lender.tamper(*name, None).await;
+        }
+        cluster.world().sleep(secs(30)).await;
+        let loot = lender.steal_keys().unwrap();
+        admin.machine().resume();
+        admin.revoke(&lender).await.unwrap();
+        admin.lend(NEVER).await.unwrap();
+        admin.reach(&lender, Stage::Done).await;
+        witness.revive();
+        cluster.settle().await;
+        assert!(haul(cluster, loot).await.served.iter().all(|it| it.kind != Kind::Blob));
+        assert!(took(cluster, "a closed vault had an upload that came late"));
+    });
+}
+
+#[test]
 fn v08_a_helper_that_sleeps_through_its_job_and_a_vaulting_leaves_no_common_copy() {
     play_needing(Safeguard::VaultedOnce, Promise::Revocation, setup(), async |cluster| {
         let (lender, [helper, first, second]) = team(cluster, [Writer, ReadOnly, ReadOnly]).await;

@@ -1,0 +1,202 @@
+//! A store that a backup has given a vault's deleted places back.
+//!
+//! Only a lender can sweep it. A lender looks at its markers before each word, so any other device that
+//! finds such a store goes only by the words of later epochs (I8).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    StoreId, VaultId,
+    epoch::{EpochId, StoreState},
+    vault::{LoanState, Recall},
+};
+use cranny_protocol::vault::Vault;
+
+use super::{
+    custody::{Kept, Part},
+    ledger::LEDGER_LOST,
+    recall::Vacancies,
+};
+use crate::{Result, Space, revocation::Search, state::State, upkeep::Next};
+
+/// How soon the keeper of an emptied vault looks again at a store that was out.
+const RETRY_PAUSE: Duration = Duration::from_secs(15);
+
+impl State {
+    /// Each vault as it stands since a store was found restored, unless that store is destroyed.
+    pub(super) fn vaults_since_restores(&self) -> impl Iterator<Item = (VaultId, Vault)> {
+        self.vaults.restores.iter().filter_map(|((id, store), epoch)| {
+            self.standing.stores.get(store).filter(|it| it.state != StoreState::Destroyed)?;
+            Some((*id, self.vaults.all.get(id)?.as_heard_after(*epoch)))
+        })
+    }
+
+    /// The vaults that may hold something, or that no lender has spoken of since a restore.
+    pub(super) fn vaults_in_need(&self) -> BTreeSet<VaultId> {
+        let unswept = self.vaults_since_restores();
+        let unswept = unswept.filter(|(_, vault)| !vault.is_emptied(self.authority.roster()));
+        unswept.map(|(id, _)| id).chain(self.live_vaults().map(|(id, _)| id)).collect()
+    }
+
+    /// Whether a restored store waits for a lender's word, which comes only after a closing.
+    pub(crate) fn awaits_vault_sweep(&self) -> bool {
+        self.vaults_since_restores().any(|(_, vault)| vault.words().next().is_none())
+    }
+
+    /// The latest closing, if this keeper of an emptied vault has not spoken since.
+    fn word_due_on_emptied(&self, vault: &Kept) -> Option<EpochId> {
+        let below = self.closed_below().filter(|_| !self.owes_move())?;
+        let mut words = self.vaults.all[&vault.id].words();
+        let is_said = words.any(|it| it.recall == Recall::Emptied && it.below >= below);
+        (!is_said).then_some(below)
+    }
+}
+
+impl Space {
+    /// Withdraws what rests on lenders' words, since a store has brought objects of `epoch` back.
+    pub(crate) async fn doubt_vaults_on(&self, store: StoreId, epoch: EpochId) -> Result<()> {
+        let doubted = self.with(|state| {
+            let is_doubted = |(id, vault): &(&VaultId, &Vault)| {
+                let was_empty = state.live_vaults().all(|(it, _)| it != **id)
+                    && vault.words().any(|it| it.recall == Recall::Emptied && it.below < epoch);
+                let earlier = state.vaults.restores.get(&(**id, store));
+                let is_awaited = earlier.is_some_and(|at| vault.words().all(|it| it.below <= *at));
+                let is_own = state.kept_vaults().iter().any(|it| it.id == **id)
+                    && state.vaults.custody.held[*id].marks.contains_key(&store);
+                vault.predates(epoch) && !was_empty && !is_awaited && !is_own
+            };
+            Vec::from_iter(state.vaults.all.iter().filter(is_doubted).map(|(id, _)| *id))
+        });
+        if !doubted.is_empty() {
+            let newest = self.recheck_epoch().await?.epoch.id();
+            self.update(|state, update| {
+                state.vaults.restores.extend(doubted.iter().map(|id| ((*id, store), newest)));
+                update.tx.put(Part::Restores.key(()), &state.vaults.restores);
+                if state.is_acting_admin() {
+                    let top = state.standing.top.id();
+                    state.edit_local(update, |local| local.rotate_from = Some(top));
+                }
+                update.standing_changed = true;
+                Ok(())
+            })?;
+        }
+        self.inspect_vaults_on(store).await
+    }
+
+    /// Has an admin begin an epoch in which lenders speak again, for those who have seen a restore.
+    pub(crate) fn call_for_words(&self) -> Result<()> {
+        if self.with(|state| state.has_vault() && state.is_acting_admin()) {
+            let top = self.top().id();
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+        }
+        Ok(())
+    }
+
+    /// Says after each closing that an emptied vault is still empty.
+    pub(super) async fn vouch_for_emptied(&self, vault: &Kept) -> Result<Next> {
+        if self.empty_late_upload(vault).await? {
+            return Ok(Next::Again);
+        }
+        let Some(below) = self.with(|state| state.word_due_on_emptied(vault)) else {
+            return Ok(Next::Idle);
+        };
+        let said = async {
+            self.inspect_for_word(vault).await?;
+            self.give_word(vault, below, Recall::Emptied).await
+        };
+        match said.await {
+            // A store that is out holds up nothing else.
+            Err(error) if error.is_transient() => self.clock().sleep(RETRY_PAUSE).await,
+            said => said?,
+        }
+        Ok(Next::Again)
+    }
+
+    /// Does now what is due of the keeper of emptied vaults, as far as the stores answer.
+    pub(super) async fn tend_emptied_vaults(&self) -> Result<()> {
+        for vault in &self.with(State::kept_vaults) {
+            self.inspect_each_store(vault).await;
+            self.work_while(|| Ok(self.with(State::owes_recall))).await?;
+            while self.empty_late_upload(vault).await? {}
+            if let Some(below) = self.with(|state| state.word_due_on_emptied(vault))
+                && self.inspect_for_word(vault).await.is_ok()
+                && self.with(State::check_writable).is_ok()
+            {
+                self.give_word(vault, below, Recall::Emptied).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes again, from the stores that may have brought them back, the places that revoked devices
+    /// may know. Until then this device shows none of their revocations as done.
+    pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<()> {
+        let stores = self.held(vault.id, |held| held.restored.clone());
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
+        let lossy = self.held(vault.id, |held| &held.depleted & &stores);
+        let lossy = self.reach.existing(&Vec::from_iter(lossy));
+        if self.with(|state| state.is_vault_open(vault.id)) {
+            if self.with(|state| state.last_recall(vault.id).is_none()) {
+                let read = self.read_ledgers(vault).await;
+                read.or_else(|error| (error == LEDGER_LOST).then_some(()).ok_or(error))?;
+            }
+            self.doubt_ledgers(vault, &lossy).await?;
+            self.shelve_again(vault, &lossy).await?;
+        }
+        self.sweep_loans(vault, &existing).await?;
+        self.sweep_shelves(vault, &existing).await?;
+        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
+        let homes = self.top().stratum.homes.clone();
+        let former =
+            Vec::from_iter(existing.into_iter().filter(|it| is_emptied || !homes.contains(it)));
+        self.destroy_ledgers(vault, &former).await?;
+        for store in &lossy {
+            // Whoever found the other signs after this lender's next word would wait for one more.
+            self.sweep_emptied_epochs(*store, Search::Markers).await?;
+            self.call_for_words()?;
+        }
+        self.reach.rare("a restored store was swept of recalled places");
+        self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)
+    }
+
+    /// Deletes the places of the loans that were taken back, and the answers that named them.
+    async fn sweep_loans(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
+        let (mut recalled, mut answers) = (Vacancies::new(), BTreeSet::new());
+        for state in [LoanState::Withdrawn, LoanState::Returned] {
+            for loan in self.loans(vault.id, state, ())? {
+                let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
+                let places = loan.places.into_iter().filter(is_known);
+                recalled.entry(loan.blob).or_default().extend(places);
+                if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
+                    answers.extend(stores.iter().map(|store| (*store, loan.answer)));
+                }
+            }
+        }
+        let places = self.sweep_places(vault, recalled, stores);
+        tokio::try_join!(biased; self.destroy(vault, answers), places).map(drop)
+    }
+
+    /// Deletes the places that an emptying has passed, and those of the epochs whose stores were left.
+    async fn sweep_shelves(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
+        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
+        let (emptied_to, mut after) = (self.held(vault.id, |held| held.emptied_to), None);
+        while let rows @ [.., last] = &self.next_rows(vault, after)?[..] {
+            let mut doomed = Vacancies::new();
+            for (row, blob) in rows.iter().flat_map(|row| row.blobs().map(move |it| (row, it))) {
+                let is_passed = is_emptied || Some(row.id) <= emptied_to;
+                let mut places = row.vaulting.places(vault.id, blob.index);
+                self.with(|state| {
+                    places.retain(|it| state.epochs.strata.contains_key(it));
+                    places.retain(|it| is_passed || !state.is_shelf_in_use(vault.id, *it));
+                });
+                doomed.extend((!places.is_empty()).then(|| (blob, places.into_iter().collect())));
+            }
+            self.sweep_places(vault, doomed, stores).await?;
+            after = Some(last.id);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,10 @@
+# Two `lender on` at once made two vaults
+
+- **Found by:** the tester of lenders, links and compaction, a model.
+- **How it showed:** `status` listed both lenders, and each could serve only its own part.
+- **Cause:** Each drew a new vault, and two open vaults were never merged.
+- **Fix:** An appointment to a new vault is dropped once the chain has an open one, and the command joins that.
+  Where there are two already, with different lenders, the younger is closed and emptied.
+- **Cost:** A device that lent only from the younger vault needs `lender on` again.
+- **Tests:** `tests/cases/lenders-on-together-split-vault.py`, `tests/cases/split-vault-of-earlier-release.py`;
+  `crates/sim/tests/sim/races/lending/deeds.rs`.

@@ -1,0 +1,55 @@
+"""Two `lender on` at once made two vaults under the last release, so each lender could serve only its own part.
+
+Right: after the upgrade, whichever lenders `status` lists, any one of them serves every file.
+CONTROL=1: the second command starts when the first has ended.
+"""
+
+import os
+
+import rig
+from folders import put, use_program
+from rig import CONTROL, after
+from vaults import await_vaulted, fetches, join, lend
+from world import Device, World, thread
+
+
+@rig.bar
+def check() -> str:
+    with World(3) as world:
+        world.degrade(0.04, 0, False)
+        ana = world.found("ana", 0)
+        ben = join(world, ana, "ben", "--names-only", role=["--admin"])
+        readers = [join(world, ana, name, "--names-only") for name in ("cy", "dee")]
+
+        def restart(device: Device, program: str) -> None:
+            device.kill()
+            use_program(device, program)
+            device.start()
+            device.do("sync")
+
+        commands = []
+        for device in (ana, ben):
+            restart(device, rig.release(2))
+        for device in (ana, ben):
+            commands.append(thread(lend, world, device))
+            if CONTROL:
+                commands[-1].join()
+        for command in commands:
+            command.join()
+        data = os.urandom(2_000_000)
+        put(ana, "archive", data)
+        ana.do("sync")
+        await_vaulted(world, ana, 2_000_000)
+        for device in (ana, ben):
+            restart(device, rig.program("cranny"))
+        rig.wait_until(lambda: after(10) and not ana.do("status")[0]["vault_is_emptying"], 90, "a vault is never emptied")
+        await_vaulted(world, ana, 2_000_000)
+        for down, reader in zip((ana, ben), readers):
+            reader.do("sync")
+            if all(name.endswith(down.name) for name in reader.do("status")[0]["lenders"]):
+                continue
+            down.kill()
+            rig.expect(fetches(reader, "archive", data), f"with only {down.name} down, an older file does not arrive")
+            down.start()
+            down.do("sync")
+    return "any listed lender serves the older files"
