@@ -5,7 +5,7 @@
 
 mod route;
 
-use std::{collections::BTreeMap, io, pin::pin, process::Stdio, time::Duration};
+use std::{collections::BTreeMap, io, pin::pin, process::Stdio, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use hyper::{
     header::{LAST_MODIFIED, SERVER},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tokio::{process::Command, sync::Mutex, time::timeout};
+use tokio::{process::Command, sync::Mutex, time::{Instant, timeout}};
 
 use super::{Answer, Backend, Failure, Flaw, Power, Retry, Trial, Verb, foregone, web};
 use crate::{
@@ -46,12 +46,27 @@ const LEASE_CHECK_PAUSE: Duration = Duration::from_millis(250);
 /// The most objects of one name that one delete removes. The next try goes on from there.
 const NAMESAKES_MAX: usize = 8;
 
-type Sender = http2::SendRequest<Full<Bytes>>;
+/// An rclone that has answered nothing for this long gets no more requests. It keeps connections
+/// that a change of network has silenced, and only a new process makes new ones.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+/// One rclone. It ends with the last request that holds it.
+struct Process {
+    sender: http2::SendRequest<Full<Bytes>>,
+    /// When the first request since its latest answer was sent.
+    asked_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Process {
+    fn is_of_use(&self) -> bool {
+        !self.sender.is_closed() && self.asked_at.lock().is_none_or(|at| at.elapsed() < SILENCE_MAX)
+    }
+}
 
 pub(super) struct Rclone {
     remote: String,
     proxies: BTreeMap<String, String>,
-    running: Mutex<Option<Sender>>,
+    running: Mutex<Option<Arc<Process>>>,
     /// The remote's type, as of the latest start.
     kind: parking_lot::Mutex<String>,
 }
@@ -62,20 +77,24 @@ impl Rclone {
         Self { remote: remote.to_owned(), proxies: proxies.clone(), running, kind }
     }
 
-    async fn sender(&self) -> Result<Sender, StoreError> {
+    async fn process(&self) -> Result<Arc<Process>, StoreError> {
         let mut running = self.running.lock().await;
-        match running.as_ref().filter(|sender| !sender.is_closed()) {
-            Some(sender) => Ok(sender.clone()),
-            None => Ok(running.insert(self.start().await?).clone()),
+        match running.as_ref().filter(|process| process.is_of_use()) {
+            Some(process) => Ok(process.clone()),
+            None => Ok(running.insert(self.start().await?.into()).clone()),
         }
     }
 
-    async fn start(&self) -> Result<Sender, StoreError> {
+    async fn start(&self) -> Result<Process, StoreError> {
         let (name, path) = self.remote.split_once(':').unwrap_or_default();
         let remotes = rclone().args(["listremotes", "--long"]).output().await.map_err(unstarted)?;
         let kind = kind_of(name, &String::from_utf8_lossy(&remotes.stdout));
         let kind = kind.ok_or_else(|| self.stopped())?;
-        let route = route::route(&kind, &self.proxies).map_err(unreachable)?;
+        let endpoint = match self.proxies.is_empty() {
+            true => None,
+            false => endpoint_of(name, &kind).await?,
+        };
+        let route = route::route(&kind, endpoint.as_deref(), &self.proxies).map_err(unreachable)?;
         *self.kind.lock() = kind;
         let mut command = rclone();
         command.args(ARGUMENTS).args(route.option).envs(route.variables);
@@ -90,7 +109,7 @@ impl Rclone {
             let _ = connection.await;
             drop(child);
         });
-        Ok(sender)
+        Ok(Process { sender, asked_at: Default::default() })
     }
 
     fn stopped(&self) -> StoreError {
@@ -104,10 +123,12 @@ impl Rclone {
             _ => (verb.method(), terms.limit),
         };
         let request = http::request(method, &format!("http://rclone/{key}"), verb.body())?;
+        let mut asked = None;
         let exchange = async {
-            let mut sender = self.sender().await?;
+            let process = asked.insert(self.process().await?);
             terms.lease.hold().await;
-            let mut response = pin!(sender.send_request(http::outgoing(request)));
+            process.asked_at.lock().get_or_insert_with(Instant::now);
+            let mut response = pin!(process.sender.clone().send_request(http::outgoing(request)));
             // rclone may sit on a put. If the lease ends, this is dropped, and rclone gives it up.
             let response = loop {
                 match timeout(LEASE_CHECK_PAUSE, &mut response).await {
@@ -115,9 +136,14 @@ impl Rclone {
                     Err(_) => terms.lease.hold().await,
                 }
             };
+            process.asked_at.lock().take();
             http::read(response.map_err(|_| self.stopped())?, &terms).await
         };
         let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
+        if let Some(process) = asked.filter(|_| reply.is_err()) {
+            // Some of its connections may answer, and others never.
+            self.running.lock().await.take_if(|running| Arc::ptr_eq(running, &process));
+        }
         let reply = reply.map_err(|_| timed_out())??;
         if reply.headers.get(SERVER).is_some_and(|name| is_too_old(name.as_bytes())) {
             return Err(Failure::last(unreachable("this store needs rclone 1.66 or later")));
@@ -173,6 +199,23 @@ fn rclone() -> Command {
     command.env("AWS_EC2_METADATA_DISABLED", "true").kill_on_drop(true);
     command.stdin(Stdio::null()).stderr(Stdio::null());
     command
+}
+
+/// The address that a remote's settings give, if any. rclone hides its login, and some addresses too.
+async fn endpoint_of(name: &str, kind: &str) -> Result<Option<String>, StoreError> {
+    const KEYS: [&str; 2] = ["url", "endpoint"];
+    let variable = |prefix: String| {
+        let name = |key| format!("RCLONE_{prefix}_{key}").to_uppercase();
+        KEYS.iter().find_map(|key| std::env::var(name(key)).ok())
+    };
+    // Variables go before the file.
+    if let Some(url) = variable(format!("CONFIG_{name}")).or_else(|| variable(kind.to_owned())) {
+        return Ok(Some(url));
+    }
+    let shown = rclone().args(["config", "redacted", "--", name]).output().await.map_err(unstarted)?;
+    let shown = String::from_utf8_lossy(&shown.stdout);
+    let mut settings = shown.lines().filter_map(|line| line.split_once(" = "));
+    Ok(settings.find(|(key, _)| KEYS.contains(key)).map(|(_, url)| url.to_owned()))
 }
 
 fn failed() -> Failure {

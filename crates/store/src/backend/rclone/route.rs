@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use url::Url;
+use hyper_util::client::proxy::matcher::Matcher;
+use url::{Host, Url};
 
 /// The kinds of remote that send everything through rclone's own HTTP client, or nothing at all. A
 /// kind that wraps another remote is not among them, since that one could be anything.
@@ -24,6 +25,9 @@ const HTTP_KINDS: [&str; 15] = [
     "yandex",
 ];
 
+/// What rclone shows in place of a setting that it takes for private.
+const HIDDEN: &str = "XXX";
+
 /// How to start rclone.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Route {
@@ -34,8 +38,8 @@ pub(super) struct Route {
     pub variables: BTreeMap<String, String>,
 }
 
-/// The route to a remote of `kind`, given the proxy variables by their lower-case names.
-pub(super) fn route(kind: &str, settings: &BTreeMap<String, String>) -> Result<Route, String> {
+/// The route to a remote of `kind` at `endpoint`, given the proxy variables by their lower-case names.
+pub(super) fn route(kind: &str, endpoint: Option<&str>, settings: &BTreeMap<String, String>) -> Result<Route, String> {
     let (mut route, exempt) = (Route::default(), settings.get("no_proxy"));
     if settings.is_empty() || exempt.is_some_and(|hosts| hosts.trim() == "*") {
         return Ok(route);
@@ -47,7 +51,9 @@ pub(super) fn route(kind: &str, settings: &BTreeMap<String, String>) -> Result<R
     let [http, https] = ["http_proxy", "https_proxy"].map(|name| proxy(&[name, "all_proxy"]));
     let (http, https) = (http?.map(String::from), https?.map(String::from));
     // Go's client otherwise passes the proxy by for this machine's own names.
-    if let Some(url) = http.clone().filter(|_| http == https && exempt.is_none()) {
+    let for_all = http.clone().filter(|_| http == https && exempt.is_none());
+    let for_local = || proxy_of_local(endpoint?, [&http, &https], exempt);
+    if let Some(url) = for_all.or_else(for_local) {
         route.variables.insert("RCLONE_HTTP_PROXY".into(), url);
     }
     for (name, value) in
@@ -80,6 +86,27 @@ pub(super) fn route(kind: &str, settings: &BTreeMap<String, String>) -> Result<R
     Ok(route)
 }
 
+/// Which of the proxies for `http` and `https` is due for an endpoint that is, or may be, on this machine.
+fn proxy_of_local(
+    endpoint: &str,
+    [http, https]: [&Option<String>; 2],
+    exempt: Option<&String>,
+) -> Option<String> {
+    let text = if endpoint.contains("://") { endpoint.into() } else { format!("https://{endpoint}") };
+    let Some(url) = Url::parse(&text).ok().filter(|_| endpoint != HIDDEN) else {
+        return https.clone().or(http.clone());
+    };
+    let is_local = match url.host()? {
+        Host::Domain(name) => name == "localhost",
+        Host::Ipv4(address) => address.is_loopback(),
+        Host::Ipv6(address) => address.to_canonical().is_loopback(),
+    };
+    let proxy = if url.scheme() == "http" { http } else { https }.clone()?;
+    let rules = Matcher::builder().all(proxy.clone()).no(exempt.cloned().unwrap_or_default()).build_lossy();
+    let is_exempt = url.as_str().parse().is_ok_and(|uri| rules.intercept(&uri).is_none());
+    (is_local && !is_exempt).then_some(proxy)
+}
+
 /// rclone connects directly if it cannot make sense of a proxy's URL.
 fn parse(text: &str) -> Result<Url, String> {
     let text = match text.split_once("://") {
@@ -99,7 +126,7 @@ mod tests {
     use super::*;
 
     fn through(kind: &str, proxy: &str) -> Result<Route, String> {
-        route(kind, &[("all_proxy".into(), proxy.into())].into())
+        route(kind, None, &[("all_proxy".into(), proxy.into())].into())
     }
 
     #[test]
@@ -111,10 +138,26 @@ mod tests {
     }
 
     #[test]
+    fn a_remote_on_this_machine_goes_by_the_same_rules_as_any_store() {
+        let is_forced = |endpoint, exempt: &str| {
+            let settings = [("http_proxy", "http://proxy.test"), ("no_proxy", exempt)];
+            let settings = settings.map(|(name, value)| (name.into(), value.into())).into();
+            let route = route("webdav", Some(endpoint), &settings).unwrap();
+            route.variables.contains_key("RCLONE_HTTP_PROXY")
+        };
+        for endpoint in ["http://127.0.0.1:80/dav", "http://LOCALHOST", "http://[::1]:80", HIDDEN] {
+            assert!(is_forced(endpoint, "nas.test"), "{endpoint}");
+        }
+        assert!(!is_forced("http://127.0.0.1:80/dav", "127.0.0.1"));
+        assert!(!is_forced("https://127.0.0.1/dav", "nas.test"));
+        assert!(!is_forced("http://nas.test/dav", "nas.test"));
+    }
+
+    #[test]
     fn what_could_go_around_the_proxy_is_refused() {
         for kind in ["ftp", "smb", "crypt", "alias", "storj", ""] {
             assert!(through(kind, "socks5://tor.test").is_err(), "{kind}");
-            assert_eq!(route(kind, &BTreeMap::new()), Ok(Route::default()));
+            assert_eq!(route(kind, None, &BTreeMap::new()), Ok(Route::default()));
         }
         for proxy in ["socks4://tor.test", "http://[", "socks5://"] {
             assert!(through("drive", proxy).is_err(), "{proxy}");

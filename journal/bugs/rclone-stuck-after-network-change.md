@@ -1,0 +1,12 @@
+# rclone kept its dead connections after a change of network
+
+**Found by.** The tester of real stores, a model.
+
+**How it showed.** Nothing was saved or heard for two to five minutes, while a new rclone reached the store at once.
+
+**Cause.** rclone was started again only if it had exited.
+
+**Fix.** One that has answered nothing for 10 s, or lets a request time out, gets no more requests. It ends with its
+last one, and a new process takes over. The file now arrives after 22 s.
+
+**Tests.** The case `rclone-stuck-after-network-change`.
