@@ -29,6 +29,11 @@ const QUEUE_TIME_USUAL: Duration = Duration::from_millis(500);
 /// requests at random, and slowing down would not help with those.
 const REFUSALS_APART_MAX: u32 = 3;
 
+/// Refusals that are no further apart than this belong to one episode.
+const EPISODE_GAP: Duration = Duration::from_secs(15);
+/// Where an outage begins or ends, answers and refusals may arrive out of order for this long.
+const CROSSING_TIME: Duration = Duration::from_secs(1);
+
 /// A store that has served nothing for this long is not merely short of requests.
 const IN_SERVICE_FOR: Duration = Duration::from_secs(10);
 
@@ -59,7 +64,18 @@ struct Ledger {
     answered_at: Option<Instant>,
     answers_since_refusal: Option<u32>,
     refused_at: Option<Instant>,
+    /// What the latest refusals have shown, and when the last of them came.
+    episode: Option<(Episode, Instant)>,
     shortages: u64,
+}
+
+/// A store is rationing its requests if it asks for brief pauses, or serves some between those that it
+/// refuses. Until then it may just be out, and devices must not settle in for a shortage.
+#[derive(Clone, Copy, PartialEq)]
+enum Episode {
+    RefusingSince(Instant),
+    ServingSince(Instant),
+    Rationing,
 }
 
 /// The waiting requests of one urgency.
@@ -118,15 +134,27 @@ impl Allowance {
     /// Notes that the store carried out a request.
     pub fn note_answer(&self) {
         let mut ledger = self.0.lock();
-        ledger.answered_at = Some(Instant::now());
+        let now = *ledger.answered_at.insert(Instant::now());
+        if let Some((episode, _)) = &mut ledger.episode
+            && matches!(*episode, Episode::RefusingSince(at) if now >= at + CROSSING_TIME)
+        {
+            *episode = Episode::ServingSince(now);
+        }
         ledger.answers_since_refusal = ledger.answers_since_refusal.map(|it| it.saturating_add(1));
     }
 
     /// Notes that the store asked for fewer requests.
     pub fn note_refusal(&self) {
-        let mut ledger = self.0.lock();
+        let (mut ledger, now) = (self.0.lock(), Instant::now());
+        let episode = match ledger.episode.filter(|(_, last)| now <= *last + EPISODE_GAP) {
+            None => Episode::RefusingSince(now),
+            Some((Episode::ServingSince(at), _)) if now >= at + CROSSING_TIME => Episode::Rationing,
+            Some((episode, _)) => episode,
+        };
+        ledger.episode = Some((episode, now));
         if ledger.answers_since_refusal.replace(0).is_some_and(|it| it < REFUSALS_APART_MAX) {
-            (ledger.refused_at, ledger.shortages) = (Some(Instant::now()), ledger.shortages + 1);
+            ledger.refused_at = Some(now);
+            ledger.shortages += u64::from(episode == Episode::Rationing);
         }
     }
 
@@ -134,6 +162,9 @@ impl Allowance {
     pub fn pause(&self, duration: Duration) {
         let mut ledger = self.0.lock();
         ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX)));
+        if duration <= BRIEF_PAUSE_MAX {
+            ledger.episode = Some((Episode::Rationing, Instant::now()));
+        }
     }
 
     fn pause_left(&self, patience: Duration) -> Result<Option<Duration>, StoreError> {
@@ -253,6 +284,7 @@ mod tests {
     async fn only_refusals_close_together_hold_requests_off() {
         let (allowance, start) = (Arc::<Allowance>::default(), Instant::now());
         allowance.note_refusal();
+        allowance.pause(Duration::ZERO);
         (0..REFUSALS_APART_MAX).for_each(|_| allowance.note_answer());
         allowance.note_refusal();
         allowance.stay_away(Urgency::Move, PATIENCE).await.unwrap();
@@ -262,6 +294,23 @@ mod tests {
             .map(|it| allowance.stay_away(it, PATIENCE).map(move |_| it));
         assert_eq!(FuturesUnordered::from_iter(turns).next().await, Some(Urgency::CutOff));
         assert_eq!(allowance.shortages(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_is_no_shortage() {
+        let runs_short = async |answers_at: &[u32], refusals_at: &[u32]| {
+            let allowance = Allowance::default();
+            for tenth in 0..400 {
+                answers_at.contains(&tenth).then(|| allowance.note_answer());
+                refusals_at.contains(&tenth).then(|| allowance.note_refusal());
+                sleep(Duration::from_millis(100)).await;
+            }
+            allowance.shortages() > 0
+        };
+        assert!(runs_short(&[25], &[10, 20, 40]).await);
+        // An answer crosses its beginning, and a refusal its end.
+        assert!(!runs_short(&[11, 100, 110], &[10, 30, 60, 90, 101]).await);
+        assert!(!runs_short(&[50, 100], &[10, 30, 300, 320]).await);
     }
 
     #[tokio::test(start_paused = true)]

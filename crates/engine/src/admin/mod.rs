@@ -32,7 +32,7 @@ use crate::{
     waits::Wait,
 };
 
-/// How long, beyond 3S, each admin leaves a decision to the one before it in the queue.
+/// How long, beyond 3S, the second admin in the queue leaves a decision to the first.
 const TAKEOVER_STEP: Duration = Duration::from_secs(4);
 
 /// What one run keeps as an admin.
@@ -111,8 +111,7 @@ impl Space {
             return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
-        let step = 3 * self.staleness() + TAKEOVER_STEP;
-        if let Some(wait) = self.wait_left(step * turn, Wait::Decide, epoch) {
+        if let Some(wait) = self.wait_left(self.deference(turn), Wait::Decide, epoch) {
             return Ok(Next::After(wait));
         }
         if turn > 0 && self.give_way(Chore::Rotation(0)).await {
@@ -132,6 +131,17 @@ impl Space {
             self.waits.reset_all(Wait::Decide);
         }
         Ok(Next::Again)
+    }
+
+    /// How long this admin leaves the next record to the `turn` admins before it. They may all be
+    /// absent, so however many they are, that is less than twice what it leaves to one.
+    fn deference(&self, turn: u32) -> Duration {
+        // While saves wait, a ballot gets only the time to show. One that does is then let finish.
+        let step = match self.with(|state| state.is_committed() && !state.standing.is_clean()) {
+            true => self.step_time() + TAKEOVER_STEP / 4,
+            false => 3 * self.staleness() + TAKEOVER_STEP,
+        };
+        step.checked_div(turn).map_or(Duration::ZERO, |last| 2 * step - last)
     }
 
     /// Reads this admin's letters to itself once in a run, and returns whether it has just done so.

@@ -39,6 +39,10 @@ const READ_SPREAD: Duration = Duration::from_secs(4);
 const SHOWS_MAX: Duration = Duration::from_secs(3);
 /// They step in between these times after a sweep was due.
 const STEP_IN_AFTER: [Duration; 2] = [Duration::from_secs(9), Duration::from_secs(19)];
+/// Stores that have not run short for this long have requests to spare. Each device then sweeps by
+/// itself once only this much of the promise is left.
+const AT_EASE_AFTER: Duration = Duration::from_secs(24);
+const LAST_SWEEP_TIME: Duration = Duration::from_secs(4);
 /// The pause before another look at a board that is late.
 const RETRY_PAUSE: Duration = Duration::from_secs(4);
 /// A device's own sweep that takes this long for want of requests is given up for a shared one.
@@ -203,6 +207,11 @@ impl Space {
             }
             false => pool.vacant_since.unwrap_or(vacant_at) + deference(rank, count),
         };
+        // Waiting for another device is worth a late file only while the stores have no request to spare.
+        let short_at = self.reach.short_at(&self.top().stratum.homes);
+        let at_ease_from = short_at.map_or(Duration::ZERO, |at| at + AT_EASE_AFTER);
+        let last_moment = swept_at + PROMISE.saturating_sub(self.news_delay() + LAST_SWEEP_TIME);
+        let turn = turn.min(last_moment.max(at_ease_from).max(swept_at + pause));
         if self.now() >= turn {
             // Everyone's news waits for this.
             return Ok(Urgency::Save.over(self.sweep_for_all(pool, listener)).await? + pause);

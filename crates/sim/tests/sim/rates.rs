@@ -194,6 +194,32 @@ fn another_device_sweeps_for_all_when_the_one_that_did_is_gone() {
 }
 
 #[test]
+fn a_sweeper_that_goes_after_a_limit_is_lifted_makes_no_news_late() {
+    for seed in 1..=4 {
+        simulate(seed, async |world| {
+            let (cluster, limit) = on_one_store(&world, secs(3)).await;
+            let (admin, [lost, others @ ..]) = team(&cluster, [Writer; 7]).await;
+            let mut nodes = Vec::from(others);
+            let board = named([epoch_key(&admin).board(0).name]);
+            let posts = world.rule(Action::Watch, move |it| it.verb == Verb::Put && board(it));
+            limit.per_second.store(10, Relaxed);
+            for turn in 0..3 {
+                deliver(&world, &nodes[0], &nodes, format!("note-{turn}")).await;
+            }
+            limit.per_second.store(u32::MAX, Relaxed);
+            admin.crash();
+            lost.crash();
+            let sweeper = posts.caught().last().expect("the devices share a sweep").from;
+            // Those that would step in first are gone too.
+            nodes.sort_by_key(|it| (it.machine().id() != sweeper, it.id()));
+            nodes.drain(..4).for_each(|it| it.crash());
+            let wait = deliver(&world, &nodes[0], &nodes, "after".into()).await;
+            assert!(wait <= secs(30), "seed {seed}: it took {wait:.0?}");
+        });
+    }
+}
+
+#[test]
 fn news_is_quick_again_once_a_limit_is_lifted() {
     simulate(1, async |world| {
         let (cluster, limit) = on_one_store(&world, Duration::ZERO).await;
