@@ -126,12 +126,15 @@ impl Folder {
     /// After a transient error, [`Self::status`] shows what is queued. Skipped files, held
     /// deletions and files that keep changing are not errors: the status lists them.
     pub async fn sync(&self) -> Result<FolderStatus> {
-        if let Err(error) = self.0.space.refresh().await {
+        if let Err(error) = self.0.space.read_saved().await {
             self.scan().await?;
             return Err(error.into());
         }
         self.0.rescan();
-        let status = self.pass().await?;
+        // Stores that refuse what is queued must not keep others' files from arriving.
+        let (flushed, status) = tokio::join!(biased; self.0.space.flush(), self.pass());
+        flushed?;
+        let status = status?;
         match status.queued > status.waiting.len() as u64 {
             true => self.pass().await,
             false => Ok(status),

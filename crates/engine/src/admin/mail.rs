@@ -251,10 +251,9 @@ impl Space {
             let letters = self.letters((peer, true), from, Need::All).await?;
             for (position, found) in (from..).zip(&letters).filter(|(_, it)| !it.lacking.is_empty())
             {
-                let (name, stores) = (self.letter(peer, true, position).name, &found.lacking);
-                self.reach
-                    .put_until(&Cover::READ_LEASE, stores, name, found.bytes.clone(), stores.len())
-                    .await?;
+                let (name, bytes) = (self.letter(peer, true, position).name, found.bytes.clone());
+                let stores = (&peer.homes[..], &found.lacking[..]);
+                self.reach.put_everywhere(&Cover::READ_LEASE, stores, name, bytes).await?;
             }
             self.update(|_, update| {
                 update.tx.put(self.row(Table::Sent, peer), &(from + letters.len() as u64));

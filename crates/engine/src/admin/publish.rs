@@ -251,8 +251,11 @@ impl Space {
         let cover = self.cover_grants(to).await?.repeatable();
         let mut rests = Vec::new();
         for homes in places {
-            let needed = if everywhere { homes.len() } else { write_quorum(homes.len()) };
-            rests.push(self.reach.put_until(&cover, homes, name, bytes.clone(), needed).await?);
+            let bytes = bytes.clone();
+            rests.push(match everywhere {
+                true => self.reach.put_everywhere(&cover, (homes, homes), name, bytes).await?,
+                false => self.reach.put_quorum(&cover, homes, name, bytes).await?,
+            });
         }
         Ok(rests)
     }

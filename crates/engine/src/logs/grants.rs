@@ -107,8 +107,19 @@ pub(crate) async fn walk(
     for ((branch, found), read_at) in commits {
         let Epoch { stratum, settings, .. } = &found.values[0].epoch;
         // A commit that something follows may be half deleted, and must not be put back.
-        if !followed.contains(&stratum.id) {
-            put_commit_back(reach, &found, read_at).await?;
+        if !followed.contains(&stratum.id)
+            && let Err(error) = put_commit_back(reach, &found, read_at).await
+        {
+            let place = stratum.key.commit();
+            let is_authentic = |bytes| place.open::<Commit>(bytes).is_ok();
+            // One that full stores have refused is not committed yet.
+            let is_committed = match error.is_full() {
+                true => reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await,
+                false => None,
+            };
+            if !is_committed.ok_or(error)? {
+                continue;
+            }
         }
         let genuine = wardens.iter().find(|secret| WardenKey::of(secret) == settings.warden);
         walk.warden = genuine.cloned().or(walk.warden);

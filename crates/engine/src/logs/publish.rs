@@ -181,7 +181,7 @@ impl Space {
     }
 
     /// Puts every manifest that is in the outbox now.
-    pub(crate) async fn flush(&self) -> Result<()> {
+    pub async fn flush(&self) -> Result<()> {
         if !self.has_unsaved() {
             return Ok(());
         }

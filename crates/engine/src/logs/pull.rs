@@ -73,6 +73,12 @@ impl State {
 impl Space {
     /// Sees everything that was saved before this call, and publishes what is queued.
     pub async fn refresh(&self) -> Result<()> {
+        self.read_saved().await?;
+        self.flush().await
+    }
+
+    /// Sees everything that was saved before this call.
+    pub async fn read_saved(&self) -> Result<()> {
         let (ends, visible) = (self.latest_ends(), self.now() + self.staleness());
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
@@ -80,8 +86,7 @@ impl Space {
         self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
-        caught_up.and(mended)?;
-        self.flush().await
+        caught_up.and(mended)
     }
 
     /// Sees all that a running device is promised to, without waiting out the stores' staleness. It
@@ -382,11 +387,20 @@ impl Space {
                 let cover = self.cover(&lease);
                 let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
                 if let Err(error) = self.sweep_rest_if_late(&lease, place.name, put).await {
-                    // Full stores take no copy, and the one that was not asked may have its own.
-                    let all = self.clock().timeout(self.reach.lease_length(), find(Need::Present));
-                    let copies = all.await.and_then(Result::ok).map_or(0, |it| it.holders.len());
-                    if copies < read_quorum(stratum.homes.len()) {
-                        return Err(error);
+                    // A cut-off wants whatever any store has, and the closing that follows it will too.
+                    let is_lost = |state: &State| {
+                        state.standing.revoked.contains(&device)
+                            || state.cuts_owed().contains(&device)
+                    };
+                    if need == Need::All && device != self.me && self.with(is_lost) {
+                        return Ok(found.values);
+                    }
+                    let is_authentic = |bytes| open(bytes).is_some();
+                    match self.reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await {
+                        Some(true) => {}
+                        // It is not saved, and must not hide the entries before it, which are.
+                        Some(false) if device != self.me => return Ok(Vec::new()),
+                        _ => return Err(error),
                     }
                 }
             }

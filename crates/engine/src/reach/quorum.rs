@@ -5,6 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
+    epoch::StoreState,
     pickup::{read_quorum, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -176,6 +177,36 @@ impl Reach {
         Ok(Rest(receiver))
     }
 
+    /// Puts a control object on those of its `homes` that are `lacking` it, and returns once all have it.
+    ///
+    /// A full store that the space is leaving does without, if the others make a quorum. It gets room
+    /// only from the move, which waits for this.
+    pub async fn put_everywhere(
+        &self,
+        cover: &Cover,
+        (homes, lacking): (&[StoreId], &[StoreId]),
+        name: Name,
+        bytes: Bytes,
+    ) -> Result<Rest> {
+        let put = self.put_until(cover, lacking, name, bytes.clone(), lacking.len()).await;
+        let is_excused = |home: &StoreId| match (&put, self.spec(*home)) {
+            (Err(error @ Error::Unavailable { url, .. }), Some(store)) => {
+                error.is_full() && store.url == *url && store.state == StoreState::Retired
+            }
+            _ => false,
+        };
+        let (excused, others): (Vec<_>, Vec<_>) =
+            self.existing(homes).into_iter().partition(is_excused);
+        if excused.is_empty() || others.len() < write_quorum(homes.len()) {
+            return put;
+        }
+        let rest = Vec::from_iter(others.into_iter().filter(|home| lacking.contains(home)));
+        if !rest.is_empty() {
+            self.put_until(cover, &rest, name, bytes, rest.len()).await?;
+        }
+        Ok(Rest(oneshot::channel().1))
+    }
+
     /// Finishes the last copies of a put in the background. Closing the space waits for them.
     pub fn trail(&self, size: usize, work: impl Future<Output = ()> + Send + 'static) {
         let reach = self.clone();
@@ -201,6 +232,31 @@ impl Reach {
             return Ok(None);
         }
         self.put_until(cover, &others, name, found.bytes.clone(), missing).await.map(Some)
+    }
+
+    /// Settles what to make of an object that could not be written back, as to full stores: whether a
+    /// quorum has it after all, or a quorum denies it. A read that asked only those would have said
+    /// the same. `None` leaves it open.
+    pub async fn is_on_a_quorum(
+        &self,
+        homes: &[StoreId],
+        name: Name,
+        is_authentic: impl Fn(Bytes) -> bool,
+    ) -> Option<bool> {
+        let (quorum, open) = (read_quorum(homes.len()), |bytes| is_authentic(bytes).then_some(()));
+        let recount = async {
+            let found = self.find(homes, name, Need::Present, Traffic::Control, open).await.ok()?;
+            if found.holders.len() >= quorum {
+                return Some(true);
+            }
+            // A store that was wiped, or has a corrupt copy, may have acknowledged it.
+            let (discounted, mut denials) = (self.discounted(), 0);
+            for home in found.lacking.iter().filter(|home| !discounted.contains(home)) {
+                denials += usize::from(self.holds(*home, name, Traffic::Control).await == Ok(false));
+            }
+            (denials >= quorum && self.anchor().is_some()).then_some(false)
+        };
+        self.runtime().timeout(self.lease_length(), Box::pin(recount)).await.flatten()
     }
 
     /// Deletes a name from every one of `stores` that is not destroyed.

@@ -3,6 +3,9 @@
 //! A version is garbage once it is past the history period and every device that can still write
 //! has said that it saw it superseded. A writer reuses chunks only from versions that it sees live,
 //! so garbage stays garbage, and a compactor may pause anywhere.
+//!
+//! A change of keys may need the room, so garbage is dropped and deleted during one too. Only the word
+//! that it is freed waits for the end, since a move may copy it meanwhile.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +29,7 @@ use super::{
 use crate::{
     Compaction, Error, Result, Safeguard, Space, Traffic,
     logs::Draft,
+    reach::Need,
     state::{
         State,
         calendar::Reading,
@@ -55,9 +59,22 @@ const UNFINISHED: u64 = 0;
 /// How soon that is tried again.
 const UNFINISHED_PAUSE: Duration = Duration::from_secs(15);
 
+/// What one compaction has found out and done, over all its tries.
+#[derive(Default)]
+struct Run {
+    /// The devices that were cut off before its last reading of their logs. Their views hold nothing back.
+    silenced: BTreeSet<DeviceId>,
+    versions_dropped: u64,
+    files_repacked: u64,
+    /// The size of each blob that it has deleted.
+    deleted: BTreeMap<BlobId, u64>,
+}
+
 /// What is garbage at one moment.
 struct Survey {
     top: EpochId,
+    /// Whether no change of keys is under way.
+    is_still: bool,
     seen: Vector,
     /// The uploads that nobody adds to, and that no archive needs.
     uploads: Vec<UploadRow>,
@@ -89,15 +106,38 @@ impl Space {
     pub async fn compact(&self) -> Result<Compaction> {
         let _alone = self.duties.compacting.lock().await;
         self.abandon_uploads()?;
-        let (mut result, mut relieved) = (Compaction::default(), BTreeSet::new());
-        while let Err(error) = self.compact_in_order(&mut result).await {
+        let mut run = Run { silenced: self.hear_cut_devices_out().await, ..Run::default() };
+        let mut relieved = BTreeSet::new();
+        while let Err(error) = self.compact_in_order(&mut run).await {
             let Some(store) = self.full_store(&error).filter(|it| relieved.insert(*it)) else {
                 return Err(error);
             };
             self.reach.rare("a full store was compacted");
-            self.make_room(store, &mut result).await?;
+            self.make_room(store, &mut run).await?;
         }
-        Ok(Compaction { held: self.held_garbage()?, ..result })
+        Ok(Compaction {
+            versions_dropped: run.versions_dropped,
+            blobs_freed: run.deleted.len() as u64,
+            bytes_freed: run.deleted.values().sum(),
+            files_repacked: run.files_repacked,
+            held: self.held_garbage()?,
+        })
+    }
+
+    /// Reads on every home store the last words of the devices that this one has cut off and no
+    /// closing has yet shut out, and returns those devices. The closing may need the room that they hold.
+    async fn hear_cut_devices_out(&self) -> BTreeSet<DeviceId> {
+        let mut cut = BTreeSet::from_iter(self.viewers());
+        self.with(|state| cut.retain(|id| state.cut_reaches(*id, |cut| cut.quorum)));
+        if cut.is_empty() {
+            return cut;
+        }
+        self.clock().sleep(self.staleness()).await;
+        let heard = async {
+            self.catch_up_once().await?;
+            self.scan_all(|state| state.logs_of(cut.iter().copied()), Need::All).await
+        };
+        if Box::pin(heard).await.is_ok() { cut } else { BTreeSet::new() }
     }
 
     /// The devices that have not seen some garbage superseded, with the bytes that each holds back.
@@ -126,10 +166,11 @@ impl Space {
         Ok(held)
     }
 
-    /// Publishes what a compaction has deleted from full stores, as soon as they take puts.
+    /// Publishes what a compaction has deleted, as soon as the stores take puts and the keys have changed.
     pub(crate) async fn finish_compaction(&self) -> Result<Next> {
-        let is_due =
-            |state: &State| state.local.compacted_at == UNFINISHED && state.is_acting_admin();
+        let is_due = |state: &State| {
+            state.local.compacted_at == UNFINISHED && state.is_acting_admin() && state.is_still()
+        };
         if !self.with(is_due) {
             return Ok(Next::Idle);
         }
@@ -137,7 +178,7 @@ impl Space {
         if !self.with(is_due) {
             return Ok(Next::Idle);
         }
-        match self.compact_in_order(&mut Compaction::default()).await {
+        match self.compact_in_order(&mut Run::default()).await {
             Err(error) if error.is_transient() => Ok(Next::After(UNFINISHED_PAUSE)),
             outcome => outcome.map(|()| Next::Idle),
         }
@@ -154,8 +195,8 @@ impl Space {
         Ok(())
     }
 
-    /// Says what goes before deleting it, and adds what it does to `result`.
-    async fn compact_in_order(&self, result: &mut Compaction) -> Result<()> {
+    /// Says what goes before deleting it.
+    async fn compact_in_order(&self, run: &mut Run) -> Result<()> {
         self.settle().await?;
         self.refresh().await?;
         if self.with(|state| state.role(self.me)) < Role::Writer {
@@ -168,35 +209,45 @@ impl Space {
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
-        self.close_older_epochs().await?;
-        let survey = self.survey(self.view_of(self.me)?)?;
+        match self.close_older_epochs().await {
+            Err(error) if error.is_full() => {}
+            closed => closed?,
+        }
+        let survey = self.survey(self.view_of(self.me)?, &run.silenced)?;
         for (draft, versions) in survey.drops() {
             let count = |_: &mut _, _: &mut _| {
-                result.versions_dropped += versions;
+                run.versions_dropped += versions;
                 Ok(())
             };
             self.publish_with(|_| Ok(draft), count).await?;
         }
-        for batch in survey.unneeded_blobs().chunks(BLOBS_PER_MANIFEST) {
-            self.delete_blobs(batch, None, result).await?;
+        let unneeded = survey.unneeded_blobs();
+        if !survey.is_still {
+            self.edit_local(|local| {
+                local.compacted_at = UNFINISHED;
+                local.trim |= run.versions_dropped > 0;
+            })?;
+            return self.delete_blobs(&unneeded, None, run).await;
+        }
+        for batch in unneeded.chunks(BLOBS_PER_MANIFEST) {
+            self.delete_blobs(batch, None, run).await?;
             self.publish_freed(batch, survey.top).await?;
-            for size in batch.iter().filter_map(|(row, blob)| row.blob_size(blob.index)) {
-                result.add_blob(size);
-            }
+            let sizes = batch.iter().map(|(row, blob)| Some((*blob, row.blob_size(blob.index)?)));
+            run.deleted.extend(sizes.flatten());
         }
         self.free_vaulted().await?;
         match self.repack(&sparse_blobs(&survey.uploads, &survey.census)).await {
             // What was freed may not be enough to make room for that.
             Err(error) if error.is_full() => {}
-            repacked => result.files_repacked += repacked?,
+            repacked => run.files_repacked += repacked?,
         }
         self.archive_long_logs()?;
         self.update(|state, update| {
             let (wall, is_admin) = (update.wall, state.is_acting_admin());
             state.edit_local(update, |local| {
                 local.compacted_at = wall;
-                local.trim |= is_admin && result.versions_dropped > 0;
-                if is_admin && result.versions_dropped > DROPS_WORTH_TRIMMING {
+                local.trim |= is_admin && run.versions_dropped > 0;
+                if is_admin && run.versions_dropped > DROPS_WORTH_TRIMMING {
                     local.rotate_from = Some(survey.top);
                 }
             });
@@ -214,7 +265,7 @@ impl Space {
     /// Deletes garbage from one store that has no room to be told of it first. The drop is queued
     /// before, so it is saved as soon as the stores take a put, whatever has happened by then. Until
     /// then the other stores keep their copies.
-    async fn make_room(&self, store: StoreId, result: &mut Compaction) -> Result<()> {
+    async fn make_room(&self, store: StoreId, run: &mut Run) -> Result<()> {
         self.settle().await?;
         self.catch_up().await?;
         let mut abandoned = Vec::new();
@@ -224,13 +275,13 @@ impl Space {
         // One may have been finished just as the list was read.
         abandoned.retain(|row| row.complete.is_none());
         let blobs = abandoned.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
-        self.delete_blobs(&Vec::from_iter(blobs), Some(store), result).await?;
+        self.delete_blobs(&Vec::from_iter(blobs), Some(store), run).await?;
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
         // This device needs no published view to know what it will not build on.
         let view = if self.claims.is_reusing() { self.view_of(self.me)? } else { self.heads() };
-        let survey = self.survey(view)?;
+        let survey = self.survey(view, &run.silenced)?;
         for (draft, versions) in survey.drops() {
             let note = |state: &mut State, update: &mut _| {
                 state.edit_local(update, |local| {
@@ -239,28 +290,30 @@ impl Space {
                 Ok(())
             };
             self.enqueue(|_| Ok(draft), note).await?;
-            result.versions_dropped += versions;
+            run.versions_dropped += versions;
         }
         let garbage = survey.unneeded_blobs();
-        self.delete_blobs(&garbage, Some(store), result).await?;
+        self.delete_blobs(&garbage, Some(store), run).await?;
         self.make_room_in_vaults(&garbage, store).await
     }
 
     /// Finds the garbage, given this device's own view.
-    fn survey(&self, own_view: Vector) -> Result<Survey> {
+    fn survey(&self, own_view: Vector, silenced: &BTreeSet<DeviceId>) -> Result<Survey> {
         // These are read before the catalogue, so nothing that arrives during the pass is a candidate.
         let drop_seen = || {
             Ok::<Vector, Error>(
                 tables::get(&*self.db, &Table::DropSeen.key(()))?.unwrap_or_default(),
             )
         };
-        let (others_saw, floor) = (drop_seen()?, self.common_view(own_view)?);
+        let (others_saw, floor) = (drop_seen()?, self.common_view(own_view, silenced)?);
         let (top, seen) = (self.top().id(), self.heads());
+        let was_still = self.with(State::is_still);
         let mut uploads = Vec::new();
         for row in uploads::stored(&self.db) {
             let row = row?;
-            let orphaned =
-                row.reserved.is_some_and(|(owner, ..)| self.with(|state| state.is_gone(owner)));
+            // Until the move is over, a manifest that the closing missed may still finish one.
+            let orphaned = was_still
+                && row.reserved.is_some_and(|(owner, ..)| self.with(|state| state.is_gone(owner)));
             if (row.complete.is_some() || row.released || orphaned)
                 && row.freed.len() < row.blobs().count()
             {
@@ -277,7 +330,8 @@ impl Space {
         if drop_seen()? != others_saw {
             return Err(Error::Waiting("another device is compacting"));
         }
-        Ok(Survey { top, seen, uploads, census })
+        let is_still = was_still && self.with(State::is_still);
+        Ok(Survey { top, is_still, seen, uploads, census })
     }
 
     /// Publishes this device's view daily, and compacts daily if it is an admin.
@@ -292,7 +346,10 @@ impl Space {
         let is_due = |last: u64| self.wall().abs_diff(last) >= DAY_SECONDS;
         let (viewed_at, compacted_at) =
             self.with(|state| (state.local.viewed_at, state.local.compacted_at));
-        if self.with(State::is_acting_admin) && is_due(compacted_at) {
+        // A move has to look several times for each blob that is deleted under it.
+        let lacks_room = self.duties.troubles().values().any(Error::is_full);
+        let is_welcome = |it: &State| it.is_acting_admin() && (it.is_still() || lacks_room);
+        if self.with(is_welcome) && is_due(compacted_at) {
             self.compact().await?;
         } else if is_due(viewed_at) || self.has_unstated_holdings()? {
             self.publish_view().await?;
@@ -300,14 +357,17 @@ impl Space {
         Ok(Next::Again)
     }
 
-    /// Deletes blobs, and adds to `result` those of unfinished uploads that were there. No record
-    /// gives their sizes. Those of finished uploads can go from `only` one store.
+    /// Deletes blobs. Those of finished uploads can go from `only` one store.
+    ///
+    /// It counts those that were there if no record will: the blobs of unfinished uploads, and all
+    /// during a change of keys.
     async fn delete_blobs(
         &self,
         blobs: &[(&UploadRow, BlobId)],
         only: Option<StoreId>,
-        result: &mut Compaction,
+        run: &mut Run,
     ) -> Result<()> {
+        let is_still = self.with(State::is_still);
         let holders = |row| self.with(|state| state.holders(row));
         let sites = blobs
             .iter()
@@ -315,23 +375,22 @@ impl Space {
         let deletions = sites.map(|(row, blob, epoch)| async move {
             let layout = Layout::new(&self.stratum(epoch), blob);
             let mut stores = layout.stores.clone();
-            let found = match row.complete {
-                None => self.stored_size(&layout, row, blob).await,
-                Some(_) => {
-                    stores.retain(|store| only.is_none_or(|only| only == *store));
-                    None
-                }
+            stores.retain(|store| row.complete.is_none() || only.is_none_or(|only| only == *store));
+            let found = match row.complete.is_some() && is_still {
+                true => None,
+                false => self.stored_size(&layout, row, blob).await.map(|size| (blob, size)),
             };
             self.reach.delete_all(&stores, layout.name(), Traffic::Move).await.map(|()| found)
         });
         let found = try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
-        found.into_iter().flatten().for_each(|size| result.add_blob(size));
+        run.deleted.extend(found.into_iter().flatten());
         Ok(())
     }
 
-    /// The size of a blob of an unfinished upload, if a store has it. Only the last can be short.
+    /// The size of a blob, if a store has it. Of an unfinished upload only the last can be short.
     async fn stored_size(&self, layout: &Layout, row: &UploadRow, blob: BlobId) -> Option<u64> {
-        let is_last = row.reserved.is_some_and(|(_, blobs, _)| blobs == blob.index + 1);
+        let is_last = row.complete.is_none()
+            && row.reserved.is_some_and(|(_, blobs, _)| blobs == blob.index + 1);
         for store in self.reach.existing(&layout.stores) {
             if is_last {
                 let piece =
@@ -342,7 +401,7 @@ impl Space {
                     );
                 }
             } else if self.reach.holds(store, layout.name(), Traffic::Move).await == Ok(true) {
-                return Some(row.id.blob_size() as u64);
+                return row.blob_size(blob.index).or(Some(row.id.blob_size() as u64));
             }
         }
         None
@@ -370,10 +429,11 @@ impl Space {
     }
 
     /// What every such device has seen, as far as the stores hold it.
-    fn common_view(&self, own_view: Vector) -> Result<Vector> {
+    fn common_view(&self, own_view: Vector, silenced: &BTreeSet<DeviceId>) -> Result<Vector> {
         let mut floor = self.heads();
         floor.insert(self.me, self.with(|state| state.chains.surely_saved()));
-        for device in self.viewers().into_iter().filter(|_| self.keeps(Safeguard::ViewPins)) {
+        let pins = |device: &DeviceId| !silenced.contains(device) && self.keeps(Safeguard::ViewPins);
+        for device in self.viewers().into_iter().filter(pins) {
             let view = if device == self.me { own_view.clone() } else { self.view_of(device)? };
             floor.iter_mut().for_each(|(author, seen)| {
                 *seen = view.get(author).copied().unwrap_or(0).min(*seen)
@@ -421,12 +481,6 @@ impl Space {
     }
 }
 
-impl Compaction {
-    fn add_blob(&mut self, size: u64) {
-        (self.blobs_freed, self.bytes_freed) = (self.blobs_freed + 1, self.bytes_freed + size);
-    }
-}
-
 impl State {
     /// Whether the open logs are worth archiving.
     pub(super) fn has_long_logs(&self) -> bool {
@@ -434,9 +488,16 @@ impl State {
         entries > ENTRIES_WORTH_ARCHIVING + ENTRIES_PER_DEVICE * self.roster.devices.len() as u64
     }
 
-    /// Whether this device knows enough, and the blobs lie still enough, to delete any.
+    /// Whether the blobs lie still: no change of keys, and no move, is under way.
+    fn is_still(&self) -> bool {
+        self.standing.is_settled() && !self.owes_move()
+    }
+
+    /// Whether this device knows enough to delete any blob.
     fn check_compactable(&self, others_saw: &Vector) -> Result<()> {
-        if !self.standing.is_settled() || self.owes_move() {
+        // Devices that this one does not hear may be building on anything.
+        let is_divided = self.authority.is_forked || !self.standing.contested.is_empty();
+        if !self.is_still() && (is_divided || self.awaits_upgrade() || self.is_abandoned()) {
             return Err(Error::Waiting("a change of keys is under way; compact when it is done"));
         }
         // Another compactor may have dropped a version because it saw a later one reuse its chunks.

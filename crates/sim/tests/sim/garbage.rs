@@ -197,6 +197,38 @@ fn a_pickup_that_moves_unwarned_during_a_cut_off_is_destroyed_too() {
     }
 }
 
+#[test]
+fn garbage_that_is_compacted_at_any_moment_of_a_revocation_goes_for_good() {
+    for delay_ms in (0..24_000).step_by(1500) {
+        play(setup(), async |cluster| {
+            let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
+            for size in [300_000, 300_001, 300_002] {
+                writer.write("film", noise(size)).await.unwrap();
+            }
+            state_views(cluster, [&writer, &laptop, &admin]).await;
+            let moves = cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_move(it));
+            admin.revoke(&laptop).await.unwrap();
+            cluster.world().sleep(Duration::from_millis(delay_ms)).await;
+            let freed = admin.insist(async |space| space.compact().await).await.unwrap();
+            assert_eq!((freed.versions_dropped, freed.blobs_freed), (2, 2), "at {delay_ms} ms");
+            admin.reach(&laptop, Stage::Done).await;
+            cluster.world().sleep(secs(60)).await;
+            assert!(stored(cluster, &moves) < 400_000, "at {delay_ms} ms");
+            assert!(writer.read("film").await.unwrap() == noise(300_002));
+            assert_eq!(admin.space().lost_files().unwrap(), []);
+        });
+    }
+}
+
+/// Has each device say that it has seen all that was saved.
+async fn state_views<const N: usize>(cluster: &Cluster, nodes: [&Node; N]) {
+    for node in nodes {
+        node.sync().await.unwrap();
+        node.call(async |space| space.publish_view().await).await.unwrap();
+    }
+    cluster.world().sleep(STALENESS).await;
+}
+
 /// The bytes of these puts that the first store still holds.
 fn stored(cluster: &Cluster, puts: &Rule) -> usize {
     let names = BTreeSet::from_iter(puts.caught().into_iter().map(|put| put.name));
