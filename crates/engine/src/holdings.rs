@@ -43,7 +43,7 @@ impl Space {
         self.reach.check_running()?;
         let is_declared = |path: &Option<DocPath>| {
             let is_saved = |it: &Option<DocPath>| {
-                Ok::<_, Error>(self.has(stated(self.me, it))? && !self.has(unconfirmed(it))?)
+                Ok::<_, Error>(self.has(stated(self.me, it))? && self.is_confirmed(it)?)
             };
             lineage(path).try_fold(false, |found, it| Ok::<_, Error>(found || is_saved(&it)?))
         };
@@ -76,6 +76,13 @@ impl Space {
         let confirmed = rows.map(|row| Ok((row?.0, None))).collect::<Result<Batch>>()?;
         self.flush().await?;
         Ok(self.db.write(confirmed, false)?)
+    }
+
+    /// Whether the manifest that stated a path is saved, whatever is queued behind it. The rows of
+    /// earlier releases do not say which that was.
+    fn is_confirmed(&self, path: &Option<DocPath>) -> Result<bool> {
+        let Some(row) = self.db.get(&unconfirmed(path).0)? else { return Ok(true) };
+        Ok(tables::parse::<u64>(&row).is_ok_and(|it| it <= self.with(|state| state.chains.saved)))
     }
 
     /// Whether a path, or a folder above it, has a row.
@@ -117,13 +124,13 @@ impl Space {
         tables::any(&*self.db, &Table::UnstatedHolding.key(()))
     }
 
-    /// Takes the statement for the manifest that `update` writes, if there is one to make.
-    pub(crate) fn state_holdings(&self, update: &mut Update) -> Result<Option<Fact>> {
+    /// Takes the statement for the manifest of this `sequence`, if there is one to make.
+    pub(crate) fn state_holdings(&self, update: &mut Update, sequence: u64) -> Result<Option<Fact>> {
         let noted = tables::values(&self.db, Table::UnstatedHolding.key(()));
         let paths: Vec<_> = noted.take(STATED_PATHS_MAX).collect::<Result<_>>()?;
         for path in &paths {
             update.tx.remove(unstated(path));
-            update.tx.put(unconfirmed(path), &());
+            update.tx.put(unconfirmed(path), &sequence);
         }
         Ok((!paths.is_empty()).then_some(Fact::Holds(paths)))
     }

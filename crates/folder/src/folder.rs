@@ -132,7 +132,8 @@ impl Folder {
         }
         self.0.rescan();
         // Stores that refuse what is queued must not keep others' files from arriving.
-        let (flushed, status) = tokio::join!(biased; self.0.space.flush(), self.pass());
+        let (flush, pass) = (Box::pin(self.0.space.flush()), Box::pin(self.pass()));
+        let (flushed, status) = tokio::join!(biased; flush, pass);
         flushed?;
         let status = status?;
         match status.queued > status.waiting.len() as u64 {

@@ -202,7 +202,7 @@ impl Reach {
         }
         let rest = Vec::from_iter(others.into_iter().filter(|home| lacking.contains(home)));
         if !rest.is_empty() {
-            self.put_until(cover, &rest, name, bytes, rest.len()).await?;
+            Box::pin(self.put_until(cover, &rest, name, bytes, rest.len())).await?;
         }
         Ok(Rest(oneshot::channel().1))
     }

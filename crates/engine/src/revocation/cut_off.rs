@@ -224,13 +224,25 @@ impl Space {
         };
         let place = ticket.notice();
         let (cover, notice) = (Cover::READ_LEASE, place.seal(&Notice, &mut self.rng()));
-        let notice = self.reach.put_until(&cover, &homes, place.name, notice, needed);
+        let notice = async {
+            match everywhere {
+                true => {
+                    let stores = (&ticket.homes[..], &homes[..]);
+                    self.reach.put_everywhere(&cover, stores, place.name, notice).await
+                }
+                false => self.reach.put_until(&cover, &homes, place.name, notice, needed).await,
+            }
+        };
         let deletions = async {
             let shares = ticket.homes.iter().enumerate().filter(|(_, home)| homes.contains(home));
             let mut flight = FuturesUnordered::new();
             for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
                 flight.push(async move {
-                    self.reach.erase(store, name, Traffic::Control).await.map(|()| (store, name))
+                    // A deletion is of use only on a store that will answer when it is read back.
+                    let answers = self.reach.holds(store, ticket.slow_flag().name, Traffic::Control);
+                    let erased = self.reach.erase(store, name, Traffic::Control);
+                    let (erased, answers) = tokio::join!(biased; erased, answers);
+                    erased.and(answers).map(|_| (store, name))
                 });
             }
             let mut deleted = Vec::new();

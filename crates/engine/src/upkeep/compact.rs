@@ -178,7 +178,7 @@ impl Space {
         if !self.with(is_due) {
             return Ok(Next::Idle);
         }
-        match self.compact_in_order(&mut Run::default()).await {
+        match Box::pin(self.compact_in_order(&mut Run::default())).await {
             Err(error) if error.is_transient() => Ok(Next::After(UNFINISHED_PAUSE)),
             outcome => outcome.map(|()| Next::Idle),
         }
