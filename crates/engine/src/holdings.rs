@@ -125,7 +125,11 @@ impl Space {
     }
 
     /// Takes the statement for the manifest of this `sequence`, if there is one to make.
-    pub(crate) fn state_holdings(&self, update: &mut Update, sequence: u64) -> Result<Option<Fact>> {
+    pub(crate) fn state_holdings(
+        &self,
+        update: &mut Update,
+        sequence: u64,
+    ) -> Result<Option<Fact>> {
         let noted = tables::values(&self.db, Table::UnstatedHolding.key(()));
         let paths: Vec<_> = noted.take(STATED_PATHS_MAX).collect::<Result<_>>()?;
         for path in &paths {

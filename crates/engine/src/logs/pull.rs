@@ -396,7 +396,8 @@ impl Space {
                         return Ok(found.values);
                     }
                     let is_authentic = |bytes| open(bytes).is_some();
-                    match self.reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await {
+                    match self.reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await
+                    {
                         Some(true) => {}
                         // It is not saved, and must not hide the entries before it, which are.
                         Some(false) if device != self.me => return Ok(Vec::new()),

@@ -252,7 +252,8 @@ impl Reach {
             // A store that was wiped, or has a corrupt copy, may have acknowledged it.
             let (discounted, mut denials) = (self.discounted(), 0);
             for home in found.lacking.iter().filter(|home| !discounted.contains(home)) {
-                denials += usize::from(self.holds(*home, name, Traffic::Control).await == Ok(false));
+                denials +=
+                    usize::from(self.holds(*home, name, Traffic::Control).await == Ok(false));
             }
             (denials >= quorum && self.anchor().is_some()).then_some(false)
         };

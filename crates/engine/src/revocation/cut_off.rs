@@ -239,7 +239,8 @@ impl Space {
             for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
                 flight.push(async move {
                     // A deletion is of use only on a store that will answer when it is read back.
-                    let answers = self.reach.holds(store, ticket.slow_flag().name, Traffic::Control);
+                    let answers =
+                        self.reach.holds(store, ticket.slow_flag().name, Traffic::Control);
                     let erased = self.reach.erase(store, name, Traffic::Control);
                     let (erased, answers) = tokio::join!(biased; erased, answers);
                     erased.and(answers).map(|_| (store, name))

@@ -432,7 +432,8 @@ impl Space {
     fn common_view(&self, own_view: Vector, silenced: &BTreeSet<DeviceId>) -> Result<Vector> {
         let mut floor = self.heads();
         floor.insert(self.me, self.with(|state| state.chains.surely_saved()));
-        let pins = |device: &DeviceId| !silenced.contains(device) && self.keeps(Safeguard::ViewPins);
+        let pins =
+            |device: &DeviceId| !silenced.contains(device) && self.keeps(Safeguard::ViewPins);
         for device in self.viewers().into_iter().filter(pins) {
             let view = if device == self.me { own_view.clone() } else { self.view_of(device)? };
             floor.iter_mut().for_each(|(author, seen)| {

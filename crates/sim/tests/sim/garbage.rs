@@ -206,7 +206,8 @@ fn garbage_that_is_compacted_at_any_moment_of_a_revocation_goes_for_good() {
                 writer.write("film", noise(size)).await.unwrap();
             }
             state_views(cluster, [&writer, &laptop, &admin]).await;
-            let moves = cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_move(it));
+            let moves =
+                cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_move(it));
             admin.revoke(&laptop).await.unwrap();
             cluster.world().sleep(Duration::from_millis(delay_ms)).await;
             let freed = admin.insist(async |space| space.compact().await).await.unwrap();

@@ -17,7 +17,11 @@ use hyper::{
     header::{LAST_MODIFIED, SERVER},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tokio::{process::Command, sync::Mutex, time::{Instant, timeout}};
+use tokio::{
+    process::Command,
+    sync::Mutex,
+    time::{Instant, timeout},
+};
 
 use super::{Answer, Backend, Failure, Flaw, Power, Retry, Trial, Verb, foregone, web};
 use crate::{
@@ -212,7 +216,8 @@ async fn endpoint_of(name: &str, kind: &str) -> Result<Option<String>, StoreErro
     if let Some(url) = variable(format!("CONFIG_{name}")).or_else(|| variable(kind.to_owned())) {
         return Ok(Some(url));
     }
-    let shown = rclone().args(["config", "redacted", "--", name]).output().await.map_err(unstarted)?;
+    let shown =
+        rclone().args(["config", "redacted", "--", name]).output().await.map_err(unstarted)?;
     let shown = String::from_utf8_lossy(&shown.stdout);
     let mut settings = shown.lines().filter_map(|line| line.split_once(" = "));
     Ok(settings.find(|(key, _)| KEYS.contains(key)).map(|(_, url)| url.to_owned()))

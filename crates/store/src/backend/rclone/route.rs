@@ -39,7 +39,11 @@ pub(super) struct Route {
 }
 
 /// The route to a remote of `kind` at `endpoint`, given the proxy variables by their lower-case names.
-pub(super) fn route(kind: &str, endpoint: Option<&str>, settings: &BTreeMap<String, String>) -> Result<Route, String> {
+pub(super) fn route(
+    kind: &str,
+    endpoint: Option<&str>,
+    settings: &BTreeMap<String, String>,
+) -> Result<Route, String> {
     let (mut route, exempt) = (Route::default(), settings.get("no_proxy"));
     if settings.is_empty() || exempt.is_some_and(|hosts| hosts.trim() == "*") {
         return Ok(route);
@@ -92,7 +96,8 @@ fn proxy_of_local(
     [http, https]: [&Option<String>; 2],
     exempt: Option<&String>,
 ) -> Option<String> {
-    let text = if endpoint.contains("://") { endpoint.into() } else { format!("https://{endpoint}") };
+    let text =
+        if endpoint.contains("://") { endpoint.into() } else { format!("https://{endpoint}") };
     let Some(url) = Url::parse(&text).ok().filter(|_| endpoint != HIDDEN) else {
         return https.clone().or(http.clone());
     };
@@ -102,7 +107,8 @@ fn proxy_of_local(
         Host::Ipv6(address) => address.to_canonical().is_loopback(),
     };
     let proxy = if url.scheme() == "http" { http } else { https }.clone()?;
-    let rules = Matcher::builder().all(proxy.clone()).no(exempt.cloned().unwrap_or_default()).build_lossy();
+    let rules =
+        Matcher::builder().all(proxy.clone()).no(exempt.cloned().unwrap_or_default()).build_lossy();
     let is_exempt = url.as_str().parse().is_ok_and(|uri| rules.intercept(&uri).is_none());
     (is_local && !is_exempt).then_some(proxy)
 }
