@@ -61,7 +61,7 @@ impl Space {
         }
         self.settle().await?;
         self.catch_up_once().await?;
-        let mut transfer = Transfer::new(self);
+        let mut transfer = Transfer::to_save(self);
         let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
 
         // Until the manifest is in the chain, no view may release the chunks that it reuses.
@@ -88,7 +88,6 @@ impl Space {
         let stored = tokio::join!(biased; stored, self.look_ahead()).0?;
 
         let uploaded = !stored.uploads.is_empty();
-        let mut facts: Vec<_> = stored.uploads.into_iter().map(Fact::Upload).collect();
         let (mut contents, mut ready) = (stored.contents.into_iter(), Vec::new());
         for (change, plan) in changes.into_iter().zip(plans) {
             ready.push(plan.and_then(|plan| {
@@ -110,6 +109,19 @@ impl Space {
                 }
             }
         }
+        let nodes = ready.iter().flatten().filter_map(|(_, node)| node.as_ref());
+        let chunks = nodes.flat_map(|node| match &node.body {
+            Body::File(content, _) => &content.chunks[..],
+            Body::Folder => &[],
+        });
+        let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.upload));
+        let mut facts = Vec::new();
+        for upload in stored.uploads {
+            match used.contains(&upload.id) || upload.blobs.is_empty() {
+                true => facts.push(Fact::Upload(upload)),
+                false => transfer.give_up(upload.id)?,
+            }
+        }
         let mut write = |(plan, node): (Plan, _)| plan.write(self.me, node, &mut facts, &mut rng);
         let outcomes: Vec<_> = ready.into_iter().map(|one| one.map(&mut write)).collect();
         if facts.is_empty() {
@@ -126,7 +138,9 @@ impl Space {
         };
         let draft = |state: &State| {
             confirm()?;
-            transfer.clearance.check(state, self.now()).map(|()| Draft::from(facts))
+            transfer.clearance.check(state, self.now())?;
+            transfer.keep(&used);
+            Ok(Draft::from(facts))
         };
         self.publish_with(draft, commit).await?;
         spare.into_iter().for_each(|spare| transfer.keep_spare(spare));

@@ -178,8 +178,8 @@ impl Space {
         if exposes_nothing { Ok(lease) } else { self.hold_clean_epoch().await }
     }
 
-    /// Arranges to delete what failed puts left in other epochs, of which no record will tell.
-    fn discard_tries(&self, sites: Vec<(Name, Vec<StoreId>)>) -> Result<()> {
+    /// Arranges to delete what was put in vain, of which no record will tell.
+    pub(super) fn discard_tries(&self, sites: Vec<(Name, Vec<StoreId>)>) -> Result<()> {
         if sites.is_empty() {
             return Ok(());
         }

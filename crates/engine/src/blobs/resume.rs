@@ -3,7 +3,12 @@
 //! The same file, document and reusable chunks give the same stream. So an upload that is resumed
 //! reads the file again, keeps its reservation, and puts only the blobs that the stores lack.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -14,17 +19,25 @@ use cranny_format::{
     layout::Layout,
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use tokio::sync::OnceCell;
 
 use crate::{
     Batch, Error, LocalFiles, Result, Source, Space, Traffic,
     content::{Extent, Item, offload, rebuild},
     state::uploads::UploadRow,
     tables::{self, Table},
+    tasks::concurrently,
 };
 
 /// How often progress is made durable. An upload that is over sooner costs no write.
 const RECORD_PAUSE: Duration = Duration::from_secs(2);
+
+/// For this long a store's word that it has a blob stands, as it does while an upload sits out an
+/// outage. Asking again for every blob would let no attempt get further than the last.
+const WORD_STANDS_SECONDS: u64 = 600;
+
+const SAMPLES_AT_ONCE: usize = 16;
 
 /// How far an upload has come.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +47,14 @@ struct Progress {
     recipe: Option<Hash>,
     doc: DocId,
     blobs: BTreeMap<u32, Put>,
+    /// The blobs that the stores were lately seen to have, in that order, with the wall clock's time.
+    #[serde(deserialize_with = "or_empty")]
+    seen: Vec<(u32, u64)>,
+}
+
+/// Older rows end before this field.
+fn or_empty<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(u32, u64)>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// A blob that enough stores have acknowledged.
@@ -53,6 +74,8 @@ pub(crate) struct LargeFile {
     /// It is there once the upload is reserved.
     progress: Mutex<Option<Progress>>,
     recorded_at: Mutex<Duration>,
+    /// The blobs that this attempt need not ask for.
+    vouched: OnceCell<BTreeSet<u32>>,
     /// Where each blob's chunks lie in the file.
     extents: Mutex<BTreeMap<u32, Vec<Extent>>>,
 }
@@ -85,6 +108,7 @@ impl LargeFile {
             doc: item.doc,
             progress: Mutex::new(progress),
             recorded_at: Mutex::new(space.now()),
+            vouched: OnceCell::new(),
             extents: Mutex::default(),
         })
     }
@@ -96,7 +120,19 @@ impl LargeFile {
 
     pub fn begin(&self, upload: UploadId) {
         let (recipe, doc) = (self.recipe, self.doc);
-        *self.progress.lock() = Some(Progress { upload, recipe, doc, blobs: BTreeMap::new() });
+        let (blobs, seen) = Default::default();
+        *self.progress.lock() = Some(Progress { upload, recipe, doc, blobs, seen });
+    }
+
+    /// Whether a later save could go on with it.
+    pub fn is_resumable(&self) -> bool {
+        self.progress.lock().as_ref().is_some_and(|it| it.recipe.is_some() && !it.blobs.is_empty())
+    }
+
+    /// Makes sure that no later save goes on with it.
+    pub fn give_up(&self, space: &Space) -> Result<()> {
+        let upload = self.progress.lock().take().map(|progress| progress.upload);
+        space.forget_progress(upload)
     }
 
     pub fn note_chunk(&self, offset: u64, chunk: &Chunk) {
@@ -117,25 +153,61 @@ impl LargeFile {
         blob: BlobId,
         hash: Hash,
     ) -> Result<Option<EpochId>> {
+        let vouched = self.vouched.get_or_try_init(|| self.vouch(space)).await?;
         let Some(put) = self.put_of(blob) else { return Ok(None) };
         if put.hash != hash {
             // No name may be put with two contents, so the next attempt makes a new upload.
-            *self.progress.lock() = None;
-            space.forget_progress([blob.upload])?;
+            self.give_up(space)?;
             return Err(Error::Waiting("a file has changed since its upload was interrupted"));
         }
         let top = space.top().id();
+        if put.epoch == top && vouched.contains(&blob.index) {
+            space.reach.rare("an upload was resumed");
+            return Ok(Some(top));
+        }
         for epoch in [put.epoch].into_iter().chain((top != put.epoch).then_some(top)) {
             if space.has_quorum_of(blob, epoch).await {
                 space.reach.rare("an upload was resumed");
-                return Ok(Some(epoch));
+                return self.note_put(space, blob, put).map(|()| Some(epoch));
             }
         }
         Ok(None)
     }
 
+    /// The blobs that were lately seen in the stores, if each store still has the first and the last
+    /// of them that it got. So none has lost its disk since, or been restored from a backup.
+    async fn vouch(&self, space: &Space) -> Result<BTreeSet<u32>> {
+        let (top, wall) = (space.top(), space.wall());
+        let seen = self.progress.lock().as_mut().map_or_else(Vec::new, |progress| {
+            let Progress { upload, blobs, seen, .. } = progress;
+            seen.retain(|(index, at)| {
+                wall.abs_diff(*at) <= WORD_STANDS_SECONDS
+                    && blobs.get(index).is_some_and(|put| put.epoch == top.id())
+            });
+            seen.iter().map(|(index, _)| upload.blob(*index)).collect()
+        });
+        let mut ends = BTreeMap::new();
+        for layout in seen.iter().map(|blob| Layout::new(&top.stratum, *blob)) {
+            for store in layout.stores.iter().take(layout.scheme.kept) {
+                ends.entry(*store).or_insert([layout.name(); 2])[1] = layout.name();
+            }
+        }
+        let samples = ends.into_iter().flat_map(|(store, names)| names.map(|name| (store, name)));
+        let looks = BTreeSet::from_iter(samples).into_iter();
+        let looks = looks.map(|(store, name)| space.reach.holds(store, name, Traffic::Content));
+        if concurrently(SAMPLES_AT_ONCE, looks).await.iter().all(|holds| *holds == Ok(true)) {
+            return Ok(seen.iter().map(|blob| blob.index).collect());
+        }
+        // Before anything is put again, which would hide the loss from the next attempt.
+        self.progress.lock().iter_mut().for_each(|progress| progress.seen.clear());
+        self.record(space).map(|()| BTreeSet::new())
+    }
+
     pub fn note_put(&self, space: &Space, blob: BlobId, put: Put) -> Result<()> {
-        self.progress.lock().as_mut().map(|progress| progress.blobs.insert(blob.index, put));
+        if let Some(progress) = &mut *self.progress.lock() {
+            progress.blobs.insert(blob.index, put);
+            progress.seen.push((blob.index, space.wall()));
+        }
         let mut recorded_at = self.recorded_at.lock();
         if space.now() < *recorded_at + RECORD_PAUSE {
             return Ok(());
@@ -148,10 +220,7 @@ impl LargeFile {
     /// Makes its progress durable, or forgets that if the upload is over.
     pub fn record(&self, space: &Space) -> Result<()> {
         let progress = self.progress.lock().clone();
-        let Some(progress) = progress.filter(|it| it.recipe.is_some() && !it.blobs.is_empty())
-        else {
-            return Ok(());
-        };
+        let Some(progress) = progress.filter(|_| self.is_resumable()) else { return Ok(()) };
         if !space.is_unfinished(progress.upload)? {
             return space.forget_progress([progress.upload]);
         }

@@ -1,6 +1,10 @@
 //! One save's or one fetch's use of blobs.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -31,13 +35,17 @@ const BLOBS_WORTH_RESUMING: usize = 8;
 const OUTAGE_WAIT: Duration = Duration::from_secs(600);
 
 /// The content layer's way to the stores, for one save or fetch. Reservations that it still holds
-/// when it is dropped are released by the next manifest.
+/// when it is dropped are released by the next manifest. A save also deletes what it has put of the
+/// uploads that it neither completes nor leaves to be resumed.
 pub(crate) struct Transfer {
     space: Space,
     pub clearance: Clearance,
     /// Uploads whose records are in the very archive that is being read.
     described: Vec<Upload>,
     reserved: Mutex<Vec<UploadId>>,
+    /// Of a save's own uploads that no manifest may complete yet, how many blobs it has begun to put.
+    /// One that it took up is not its own: a copy of this disk may be completing that.
+    loose: Option<Mutex<BTreeMap<UploadId, u32>>>,
     blobs_put: Arc<Mutex<usize>>,
     /// The files that have uploads to themselves, by their positions among the items.
     large: BTreeMap<usize, Arc<LargeFile>>,
@@ -49,6 +57,13 @@ pub(crate) struct Transfer {
 impl Transfer {
     pub fn new(space: &Space) -> Self {
         Self::of_archive(space, &[])
+    }
+
+    /// For saving documents.
+    pub fn to_save(space: &Space) -> Self {
+        let mut transfer = Self::new(space);
+        transfer.loose = Some(Mutex::default());
+        transfer
     }
 
     /// For writing an archive's pages.
@@ -66,6 +81,7 @@ impl Transfer {
             space,
             described,
             reserved,
+            loose: None,
             blobs_put,
             large,
             lane,
@@ -89,6 +105,39 @@ impl Transfer {
             }
             self.large.insert(position, file);
         }
+        Ok(())
+    }
+
+    /// Has nothing go on with an upload whose files have all failed.
+    pub fn give_up(&self, upload: UploadId) -> Result<()> {
+        self.large_file(upload).map_or(Ok(()), |file| file.give_up(&self.space))
+    }
+
+    /// Keeps the blobs of the uploads that a manifest is about to complete.
+    pub fn keep(&self, uploads: &BTreeSet<UploadId>) {
+        self.loose.iter().for_each(|loose| loose.lock().retain(|it, _| !uploads.contains(it)));
+    }
+
+    /// Deletes what was put in vain. A put that lands later is left to compaction.
+    fn discard_loose(&mut self) -> Result<()> {
+        let (mut loose, space) = (self.loose.take().unwrap_or_default().into_inner(), &self.space);
+        loose.retain(|upload, blobs| *blobs > 0 && !space.may_resume(*upload));
+        if loose.is_empty() {
+            return Ok(());
+        }
+        let mut sites = Vec::new();
+        for (upload, blobs) in loose {
+            let row = tables::get::<UploadRow>(&*space.db, &Table::Upload.key(upload))?;
+            for epoch in row.iter().flat_map(|row| space.with(|state| state.holders(row))) {
+                let stratum = space.stratum(epoch);
+                sites
+                    .extend((0..blobs).map(|index| space.blob_sites(&stratum, upload.blob(index))));
+            }
+        }
+        space.discard_tries(sites)?;
+        // A command may end before its next look at the litter.
+        let sweeper = space.clone();
+        space.reach.trail(1, async move { drop(sweeper.sweep_litter().await) });
         Ok(())
     }
 
@@ -183,6 +232,7 @@ impl Blobs for Transfer {
             let resumed = file(one).and_then(|file| file.upload());
             resumed.unwrap_or_else(|| {
                 let upload = new.next().expect("each that is not resumed was reserved");
+                self.loose.iter().for_each(|loose| _ = loose.lock().insert(upload, 0));
                 if let Some(file) = file(one) {
                     file.begin(upload);
                     self.space.claims.large.lock().insert(upload, file.clone());
@@ -205,6 +255,12 @@ impl Blobs for Transfer {
             return Ok(epoch);
         }
         let pass = self.space.freight.uplink.admit(&self.lane, size.into()).await;
+        if let Some(loose) = &self.loose {
+            loose
+                .lock()
+                .entry(blob.upload)
+                .and_modify(|blobs| *blobs = (*blobs).max(blob.index + 1));
+        }
         let began = self.space.now();
         let (space, blobs_put) = (self.space.clone(), self.blobs_put.clone());
         let clearance = self.clearance.clone();
@@ -255,6 +311,8 @@ impl Drop for Transfer {
     fn drop(&mut self) {
         // If this fails, the upload only starts from further back.
         self.large.values().for_each(|file| drop(file.record(&self.space)));
+        // If this fails, an admin's compaction frees them.
+        let _ = self.discard_loose();
         let held = self.reserved.get_mut();
         self.space.claims.large.lock().retain(|upload, _| !held.contains(upload));
         self.space.claims.reserved.lock().retain(|upload| !held.contains(upload));

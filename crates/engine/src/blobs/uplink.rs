@@ -11,7 +11,7 @@ use crate::tasks::Signal;
 const WINDOW_BYTES_MIN: u64 = 8 << 20;
 /// More than the transfers' memory allows anyway.
 const WINDOW_BYTES_MAX: u64 = 256 << 20;
-/// While blobs arrive this quickly, the window grows fourfold with each round of them.
+/// While blobs arrive this quickly, the window grows up to fourfold with each round of them.
 const QUICK: Duration = Duration::from_secs(1);
 /// It shrinks once they take longer than this, and twice as long as they do with no queue.
 const SLOW: Duration = Duration::from_secs(2);
@@ -39,6 +39,8 @@ pub(super) struct Lane {
 pub(super) struct Pass {
     flow: Arc<Signal<Flow>>,
     bytes: u64,
+    /// The bytes that were on their way once it had set out, its own included.
+    queue: u64,
     lane: Option<Arc<()>>,
 }
 
@@ -55,14 +57,15 @@ impl Uplink {
         let is_idle = || Arc::strong_count(&lane.passes) == 1;
         self.0.wait_for(|flow| is_idle() || flow.in_flight + bytes <= flow.window).await;
         self.0.change(|flow| flow.in_flight += bytes);
-        Pass { flow: self.0.clone(), bytes, lane: Some(lane.passes.clone()) }
+        let queue = self.0.get().in_flight;
+        Pass { flow: self.0.clone(), bytes, queue, lane: Some(lane.passes.clone()) }
     }
 }
 
 impl Pass {
     /// Notes how long the blob took to arrive.
     pub fn arrived(self, took: Duration) {
-        self.flow.change(|flow| flow.adapt(self.bytes, took));
+        self.flow.change(|flow| flow.adapt(self.bytes, self.queue, took));
     }
 }
 
@@ -74,15 +77,17 @@ impl Drop for Pass {
 }
 
 impl Flow {
-    fn adapt(&mut self, bytes: u64, took: Duration) {
+    fn adapt(&mut self, bytes: u64, queue: u64, took: Duration) {
         let pace = took.as_secs_f64() / bytes.max(1) as f64;
         let is_queueing = took > SLOW && pace > 2.0 * self.pace;
         // With the least window, a slower blob shows a slower link.
         let is_new_link = is_queueing && self.window == WINDOW_BYTES_MIN;
         self.pace = if is_new_link { self.pace * 1.25 } else { self.pace.min(pace) };
+        // Blobs that set out early arrive quickly however long the queue behind them has grown.
+        let carried = (queue as f64 * SLOW.div_duration_f64(took)) as u64;
         let window = match (is_queueing, self.in_flight >= self.window / 2) {
             (true, _) => self.window.saturating_sub(bytes),
-            (false, true) if took < QUICK => self.window + 3 * bytes,
+            (false, true) if took < QUICK => carried.clamp(self.window, self.window + 3 * bytes),
             (false, true) => self.window + bytes / 2,
             // A window that is not in use proves nothing.
             (false, false) => self.window,
@@ -103,7 +108,7 @@ mod tests {
         let mut flow = Uplink::default().0.get();
         let step = |_| {
             flow.in_flight = flow.window;
-            flow.adapt(BLOB, Duration::from_secs_f64(took(flow.window as f64)));
+            flow.adapt(BLOB, flow.window, Duration::from_secs_f64(took(flow.window as f64)));
             flow.window
         };
         (0..200).map(step).collect()

@@ -8,7 +8,6 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{
     Hash, StoreId,
     epoch::{EpochId, Stratum},
-    limits::RECORD_BYTES_MAX,
     news::{Bulletin, DIGEST_SLOTS},
 };
 use futures::future::{join_all, select_ok};
@@ -208,7 +207,7 @@ impl Space {
         (series, number): (Series, u32),
     ) -> Result<Option<Bulletin>> {
         let place = stratum.key.digest(series.lane, number % DIGEST_SLOTS);
-        let bytes = self.reach.get(store, place.name, RECORD_BYTES_MAX, Traffic::Control).await?;
+        let bytes = self.reach.get_in_turn(store, place.name, Traffic::Control).await?;
         let bulletin = bytes.and_then(|bytes| place.open::<Bulletin>(bytes).ok());
         Ok(bulletin.filter(|it| (it.digest.term, it.digest.number) == (series.term, number)))
     }

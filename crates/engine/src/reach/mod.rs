@@ -219,6 +219,17 @@ impl Reach {
         self.under_lease(self.get_unleased(store, name, limit, traffic)).await
     }
 
+    /// [`Self::get`] for a control object, which waits for a turn if it is large.
+    pub async fn get_in_turn(
+        &self,
+        store: StoreId,
+        name: Name,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        self.give_way(store, traffic).await;
+        self.get_record(store, name, traffic, &Room::default()).await
+    }
+
     /// Whether a store serves anything at all under a name.
     pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
         self.give_way(store, traffic).await;

@@ -121,9 +121,13 @@ impl Authority {
     }
 
     pub fn note<T>(&mut self, update: &mut Update, edit: impl FnOnce(&mut Notes) -> T) -> T {
+        let before = cranny_format::encode(&self.notes);
         let result = edit(&mut self.notes);
-        update.tx.put(Table::Authority.key(true), &self.notes);
-        update.standing_changed = true;
+        // A duty that waits is woken by any change, also by one of its own.
+        if cranny_format::encode(&self.notes) != before {
+            update.tx.put(Table::Authority.key(true), &self.notes);
+            update.standing_changed = true;
+        }
         result
     }
 

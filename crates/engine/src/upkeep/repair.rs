@@ -8,7 +8,6 @@ use cranny_format::{
     chain::Commit,
     epoch::{Epoch, EpochId, Stratum},
     former,
-    limits::RECORD_BYTES_MAX,
     manifest::LogEntry,
 };
 use cranny_protocol::proven::Proven;
@@ -237,7 +236,7 @@ impl Space {
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
         for store in self.reach.existing(homes) {
-            match self.reach.get(store, name, RECORD_BYTES_MAX, Traffic::Move).await {
+            match self.reach.get_in_turn(store, name, Traffic::Move).await {
                 Ok(copy) => match copy.filter(&is_good) {
                     Some(copy) => good = Some(copy),
                     None => bad.push(store),

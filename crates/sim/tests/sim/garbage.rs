@@ -113,9 +113,12 @@ fn the_bytes_freed_include_what_an_interrupted_upload_left() {
             is_content(request) && room < 0
         });
         let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        // The writer would delete them itself.
+        let kept = on(cluster, Action::Fail(Full), (&admin, Verb::Delete), |_| true);
         admin.write("film", noise(6 << 20)).await.unwrap_err();
         full.release();
         cluster.world().sleep(STALENESS).await;
+        kept.release();
         let left = BTreeSet::from_iter(puts.caught().into_iter().map(|put| put.name)).len() as u64;
         let freed = compact(cluster, &admin).await;
         assert!(left > 0);

@@ -123,6 +123,54 @@ fn a_resumed_upload_puts_again_what_the_store_has_lost_meanwhile() {
 }
 
 #[test]
+fn after_some_minutes_a_resumed_upload_asks_for_every_blob() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        let puts = interrupt(cluster, &admin).await.caught();
+        puts[1..3].iter().for_each(|put| cluster.store(0).poke(put.name, None));
+        cluster.world().sleep(secs(601)).await;
+        let version = save(&admin, film()).await.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn a_file_that_fails_at_its_end_leaves_nothing_in_the_stores() {
+    struct Spoiled(Vec<u8>);
+    impl Source for Spoiled {
+        fn size(&self) -> u64 {
+            self.0.size()
+        }
+
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            self.0.read_at(offset, buffer)
+        }
+
+        fn identity(&self) -> Option<Hash> {
+            Some(Hash::default())
+        }
+
+        fn finish(&self) -> io::Result<()> {
+            Err(io::ErrorKind::Other.into())
+        }
+    }
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let (path, source) = (DocPath::new("film").unwrap(), Arc::new(Spoiled(film())));
+        let target = Target::File { path, attributes: Default::default(), source };
+        let changes = vec![Change { base: Vec::new(), target }];
+        let saved = admin.call(async |space| space.save(changes, |_| Default::default()).await);
+        saved.await.unwrap().remove(0).unwrap_err();
+        cluster.world().sleep(secs(5)).await;
+        assert!(puts.caught().len() >= BLOBS - 2);
+        assert!(puts.caught().iter().all(|put| cluster.store(0).peek(put.name).is_none()));
+        let version = save(&admin, film()).await.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
 fn an_upload_starts_over_if_its_bytes_have_changed_unnoticed() {
     unchecked(async |cluster| {
         let admin = cluster.node(0);
