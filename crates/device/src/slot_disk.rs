@@ -60,7 +60,9 @@ impl Disk for SlotDisk {
 
     fn mark_revoked(&self) -> Result<(), DiskError> {
         self.set_state(SlotState::Revoked)?;
-        self.close();
+        if let Some(database) = self.database.lock().take() {
+            database.close_with(DiskError::wiped());
+        }
         Ok(self.home.remove_database(self.slot.id)?)
     }
 }

@@ -50,10 +50,32 @@ pub enum Error {
     Invalid(String),
     /// The local disk failed.
     #[error("the local disk failed: {0}")]
-    Disk(#[from] DiskError),
+    Disk(#[source] DiskError),
     /// Authentic bytes did not parse.
     #[error("a stored object cannot be used: {0}")]
     Format(#[from] FormatError),
+}
+
+impl DiskError {
+    /// What a database answers once its space is closed. The disk is sound.
+    pub fn closed() -> Self {
+        Self(Error::Closed.to_string())
+    }
+
+    /// What it answers once a revocation has wiped it.
+    pub fn wiped() -> Self {
+        Self(Error::Revoked.to_string())
+    }
+}
+
+impl From<DiskError> for Error {
+    fn from(error: DiskError) -> Self {
+        match error {
+            _ if error == DiskError::closed() => Self::Closed,
+            _ if error == DiskError::wiped() => Self::Revoked,
+            _ => Self::Disk(error),
+        }
+    }
 }
 
 impl Error {

@@ -71,7 +71,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     } else {
         survey_some(shared, &tree, scopes)?;
     }
-    list_unsaved(shared)?;
+    list_unsaved(shared, scopes.contains(&None))?;
     let mut state = shared.state.lock();
     if state.paused.take().is_some() {
         state.emit(Event::Resumed);
@@ -80,9 +80,11 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
 }
 
 /// Finds the changes that are in the chain and not in the stores, and that no job of this run
-/// reported: an earlier run's, a merge or a restore.
-fn list_unsaved(shared: &Shared) -> Result<()> {
-    if !shared.state.lock().has_unlisted {
+/// reported: an earlier run's, a merge or a restore. A verdict rests on a full survey, so one that
+/// `is_full` asks the chain even if no such change is known of.
+fn list_unsaved(shared: &Shared, is_full: bool) -> Result<()> {
+    let has_unlisted = shared.state.lock().has_unlisted;
+    if !has_unlisted && !is_full {
         return Ok(());
     }
     let (space, mut found) = (&shared.space, BTreeMap::<_, Vec<_>>::new());
@@ -104,10 +106,15 @@ fn list_unsaved(shared: &Shared) -> Result<()> {
     let mut state = shared.state.lock();
     let listed = state.unsaved.iter().flat_map(|(_, items)| items);
     let listed: HashSet<_> = listed.map(|item| item.version).collect();
-    found.values_mut().for_each(|items| items.retain(|item| !listed.contains(&item.version)));
+    // A job that is under way reports its own.
+    let is_counted = |item: &Item| {
+        listed.contains(&item.version) || !has_unlisted && state.queued.contains_key(&item.path)
+    };
+    found.values_mut().for_each(|items| items.retain(|item| !is_counted(item)));
+    found.retain(|_, items| has_unlisted || !items.is_empty());
     state.unsaved.extend(found);
     state.unsaved.make_contiguous().sort_by_key(|(sequence, _)| *sequence);
-    state.has_unlisted = false;
+    state.has_unlisted &= !has_unlisted;
     Ok(())
 }
 

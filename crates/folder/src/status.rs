@@ -5,18 +5,9 @@ use std::collections::{BTreeMap, HashSet};
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Folder, FolderStatus, Progress, SkipReason, Skipped, WaitReason, Waiting, job::Meter,
+    Error, FolderStatus, Progress, SkipReason, Skipped, WaitReason, Waiting, job::Meter,
     limits::LISTED_PATHS_MAX, state::State,
 };
-
-impl Folder {
-    /// Whether its watcher, if one runs, is known to miss nothing. If not, only a survey can tell
-    /// that all is saved.
-    pub fn hears_every_change(&self) -> bool {
-        let state = self.0.state.lock();
-        state.watch_failure.is_none() && !state.has_blind_spots
-    }
-}
 
 impl State {
     pub fn status(&self, meter: &Meter) -> FolderStatus {

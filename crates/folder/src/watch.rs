@@ -131,7 +131,11 @@ fn try_start(shared: &Arc<Shared>) -> notify::Result<RecommendedWatcher> {
 /// Acts on one report from the watcher.
 pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>) {
     let event = match event {
-        Ok(event) if event.need_rescan() => return shared.rescan(),
+        Ok(event) if event.need_rescan() => {
+            // The directories that were made meanwhile have no watches, so it takes a new watcher.
+            shared.state.lock().returns += 1;
+            return shared.rescan();
+        }
         Ok(event) => event,
         Err(error) => return fail(shared, &error),
     };

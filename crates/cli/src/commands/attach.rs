@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::{context::Context, words};
+use crate::{context::Context, report::check_in_step, words};
 
 /// Sync a space's folder again after it was moved, emptied or replaced
 ///
@@ -22,7 +22,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let session = cx.session(args.from.as_ref().unwrap_or(&args.folder)).await?;
     cx.confirm_adoption(&cx.path(&args.folder), session.space.id()).await?;
     let session = cx.device().reattach(session, &cx.path(&args.folder)).await?;
-    super::sync::pass(cx, &session).await?;
+    check_in_step(&session, &super::sync::pass(cx, &session).await?)?;
     let folder = session.root();
     cx.say(
         json!({"folder": folder.to_string_lossy()}),

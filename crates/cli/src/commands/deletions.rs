@@ -1,9 +1,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_folder::WaitReason::{DeletionBrake, OverwriteBrake};
 use serde_json::json;
 
-use crate::{context::Context, words::count};
+use crate::{context::Context, report::check_placed, words::count};
 
 /// Confirm or undo a mass deletion or overwriting that Cranny is holding back
 #[derive(clap::Args)]
@@ -35,7 +36,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     } else if args.undo {
         let files = cx.retry(|| folder.undo_deletions()).await?
             + cx.retry(|| folder.undo_overwrites()).await?;
-        super::sync::pass(cx, &session).await?;
+        let is_held = |reason| matches!(reason, DeletionBrake | OverwriteBrake);
+        let others = Vec::from_iter(status.waiting.iter().filter(|it| !is_held(it.reason)));
+        let after = super::sync::pass(cx, &session).await?;
+        check_placed(&session, &after, |path| others.iter().all(|it| it.path != *path))?;
         cx.say(json!({"undone": files}), format!("Brought back {}.", count(files, "file")));
     } else {
         let (deleted, overwritten) = (status.held_deletions, status.held_overwrites());

@@ -5,7 +5,7 @@ use cranny_device::Session;
 use cranny_format::DocPath;
 use serde_json::json;
 
-use crate::{context::Context, words};
+use crate::{context::Context, report::check_placed, words};
 
 /// Keep a subfolder, or the whole space, on this device from now on
 #[derive(clap::Args)]
@@ -19,6 +19,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let followed = cx.retry(|| session.folder.follow(path.as_ref()));
     cx.showing(|| super::sync::progress(&session), followed).await?;
+    let is_followed = |other: &DocPath| path.as_ref().is_none_or(|path| other.is_within(path));
+    check_placed(&session, &session.folder.status(), is_followed)?;
     cx.say(
         json!({"following": path}),
         format!("{} is now kept on this device.", words::path(&args.path)),

@@ -12,6 +12,7 @@ use crate::{
     codes,
     context::Context,
     failure::{Failure, Kind},
+    report::check_in_step,
     words,
 };
 
@@ -62,15 +63,20 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     {
         synced = super::sync::pass(cx, &session).await;
     }
+    let synced = synced
+        .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
+        .map(|files| check_in_step(&session, &files));
+    let how = if matches!(synced, Ok(Ok(()))) { "restored" } else { "NOT FULLY restored yet" };
     cx.say(
         json!({"folder": session.root().to_string_lossy(), "role": "admin"}),
-        format!("{} is restored, and this device is an admin.", words::path(session.root())),
+        format!("{} is {how}, and this device is an admin.", words::path(session.root())),
     );
     cx.explain(
         "The old devices are still in it: see `cranny devices`, and revoke those that are lost.",
     );
-    synced.map_err(|failure| failure.hint("Run `cranny sync` to finish."))?;
-    super::store::shed_shared(cx).await
+    let in_step = synced?;
+    super::store::shed_shared(cx).await?;
+    Ok(in_step?)
 }
 
 async fn check(kit: &Kit, cx: &Context) -> Result<()> {

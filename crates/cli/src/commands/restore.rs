@@ -1,7 +1,8 @@
-use std::path::PathBuf;
+use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
+use cranny_device::Session;
 use cranny_folder::{Fate, Restored, Rewind};
 use serde_json::json;
 
@@ -9,6 +10,7 @@ use super::{exposure::change, sync::progress};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
+    report::check_placed,
     when::{self, When},
     words,
 };
@@ -47,11 +49,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());
         }
     };
-    report(&done, cx)
+    report(&session, &done, cx)
 }
 
 /// Says what was brought back, and fails if something could not be.
-pub fn report(done: &Restored, cx: &Context) -> Result<()> {
+pub fn report(session: &Session, done: &Restored, cx: &Context) -> Result<()> {
     for (verb, paths) in [("restored", &done.restored), ("removed", &done.removed)] {
         for path in paths {
             let text = words::sentence(&format!("{verb} {}", words::safe(path)));
@@ -76,5 +78,6 @@ pub fn report(done: &Restored, cx: &Context) -> Result<()> {
         "{} could not be restored",
         words::count(done.failed.len(), "file")
     );
-    Ok(())
+    let changed = HashSet::<_>::from_iter(done.restored.iter().chain(&done.removed));
+    Ok(check_placed(session, &session.folder.status(), |path| changed.contains(path))?)
 }

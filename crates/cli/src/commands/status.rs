@@ -11,9 +11,6 @@ use crate::{
     report::{self, Report},
 };
 
-/// Looking at this many files takes a few hundredths of a second.
-const QUICK_LOOK_FILES_MAX: u64 = 5000;
-
 /// Looking at more than this takes over half a second, so it waits to be asked for.
 const UNASKED_LOOK_FILES_MAX: u64 = 100_000;
 
@@ -81,17 +78,17 @@ async fn look(
         let session = opened?;
         let held = session.held_garbage()?;
         let last_seen = session.files_when_last_seen()?;
-        let mut files = session.folder.status();
-        if !in_any_case && !cx.is_running() && last_seen > UNASKED_LOOK_FILES_MAX {
-            let files = FolderStatus { files: last_seen, fetching: 0, ..files };
+        let files = session.folder.status();
+        // No watcher hears of every change, so only a look can tell that all is saved.
+        if !in_any_case && last_seen.max(files.files) > UNASKED_LOOK_FILES_MAX {
+            let files = match cx.is_running() {
+                true => files,
+                false => FolderStatus { files: last_seen, fetching: 0, ..files },
+            };
             return Ok(Report::of_open(&session, files, Some(held)).unchecked());
         }
-        // The daemon hears of a change a moment after it is made, and a look closes that gap.
-        let is_trusted = cx.is_running() && session.folder.hears_every_change();
-        if in_any_case || !is_trusted || files.files <= QUICK_LOOK_FILES_MAX {
-            let looked = cx.showing(|| "Looking for changes".to_owned(), session.folder.scan());
-            files = FolderStatus { scanning: false, ..looked.await? };
-        }
+        let looked = cx.showing(|| "Looking for changes".to_owned(), session.folder.scan());
+        let files = FolderStatus { scanning: false, ..looked.await? };
         Ok(Report::of_open(&session, files, Some(held)))
     };
     match looked.await {

@@ -2,14 +2,14 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Session, Slot};
-use cranny_folder::{FolderStatus, SkipReason};
+use cranny_folder::FolderStatus;
 use futures::{FutureExt, future::join_all};
 use serde_json::json;
 
 use crate::{
     context::Context,
-    failure::{Failure, Kind},
-    report::{Notices, Report},
+    failure::Failure,
+    report::{Notices, Report, check_in_step},
     words,
 };
 
@@ -70,31 +70,20 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
-    let synced = async { pass(cx, &cx.open(slot).await?).await }.await;
+    let synced = async {
+        let session = cx.open(slot).await?;
+        pass(cx, &session).await.map(|files| (session, files))
+    };
+    let synced = synced.await;
     let report = match (cx.device().open_session(slot.id), &synced) {
-        (Some(session), Ok(files)) => {
+        (_, Ok((session, files))) => {
             // The pass has looked at everything. Any later look is the daemon's.
-            Report::of_open(&session, FolderStatus { scanning: false, ..files.clone() }, None)
+            Report::of_open(session, FolderStatus { scanning: false, ..files.clone() }, None)
         }
         (session, Err(failure)) => Report::of_troubled(slot, session.as_ref(), failure).await,
-        (None, Ok(_)) => return Ok(()),
     };
     cx.say_once(&slot.id.to_string(), report.json(), report.brief());
-    synced.and_then(|files| report.unfinished().and(check_transfers(&files)))
-}
-
-/// Fails if a file that can sync did not. What never syncs, such as a link, is no failure.
-fn check_transfers(files: &FolderStatus) -> Result<(), Failure> {
-    let reasons = files.skipped.iter().map(|skipped| &skipped.reason);
-    let failed: Vec<_> = reasons.filter(|why| why.is_failure()).collect();
-    if failed.is_empty() {
-        return Ok(());
-    }
-    // Waiting does not bring back content that the stores have lost.
-    let kind = if failed.contains(&&SkipReason::Missing) { Kind::Error } else { Kind::Unfinished };
-    let files = words::count(failed.len(), "file");
-    Err(Failure::new(kind, format!("{files} could not be read or written"))
-        .hint("Mend the cause, and run this again."))
+    synced.and_then(|(session, files)| check_in_step(&session, &files))
 }
 
 /// One pass over a space, with progress.

@@ -2,6 +2,7 @@
 
 mod details;
 mod notices;
+mod outcome;
 mod requests;
 pub mod vault;
 
@@ -17,6 +18,7 @@ use self::details::{DELETIONS_HINT, Details};
 pub use self::{
     details::{awaited_admin, held_garbage},
     notices::{Notices, SIGNPOST_OWED, cause_name, notice_in_words},
+    outcome::{check_in_step, check_placed},
     requests::{request_in_words, warn_of_requests},
 };
 use crate::{
@@ -43,7 +45,6 @@ pub struct Report {
 enum State {
     InSync,
     Fetching,
-    Looking,
     Unchecked,
     Queued,
     NeedsAttention,
@@ -64,7 +65,7 @@ impl Report {
         let state = match &files {
             FolderStatus { paused: Some(_), .. } => State::Stopped,
             _ if files.queued > files.held_deletions => State::Queued,
-            FolderStatus { scanning: true, .. } => State::Looking,
+            FolderStatus { scanning: true, .. } => State::Unchecked,
             _ if files.needs_attention() || has_lost_files => State::NeedsAttention,
             _ if !files.is_in_sync() => State::Fetching,
             _ => State::InSync,
@@ -78,9 +79,12 @@ impl Report {
         }
     }
 
-    /// The same, for a folder that has not been looked at.
+    /// The same, for a folder that has not been looked at. What is known to be unsaved stays so.
     pub fn unchecked(self) -> Self {
-        Self { state: State::Unchecked, queued: None, ..self }
+        match self.state {
+            State::Queued | State::Stopped => self,
+            _ => Self { state: State::Unchecked, queued: None, ..self },
+        }
     }
 
     /// A space that could not open, or could not finish its work.
@@ -115,8 +119,7 @@ impl Report {
                 Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
             }
             (_, Some(FolderStatus { waiting, .. })) if !waiting.is_empty() => {
-                Failure::unfinished(format!("{} waiting", count(waiting.len(), "file")))
-                    .hint("Nothing is lost. `cranny status` says what each waits for.")
+                outcome::waiting(waiting.len())
             }
             _ => return Ok(()),
         };
@@ -165,7 +168,6 @@ impl Report {
             State::Fetching => {
                 "SAFE. All your work is saved, and others' is on its way.".to_owned()
             }
-            State::Looking => "LOOKING for changes. None is waiting so far.".to_owned(),
             State::Unchecked => {
                 "NOT CHECKED. It is large: `cranny status --look` looks for unsaved changes."
                     .to_owned()

@@ -45,7 +45,7 @@ const DIRECT_LOG_BYTES: usize = 16 << 20;
 /// An ordered map of bytes in one SQLCipher file and its write-ahead log.
 pub struct Database {
     /// `None` once closed.
-    open: Mutex<Option<Open>>,
+    open: Mutex<Result<Open, DiskError>>,
 }
 
 struct Open {
@@ -65,7 +65,7 @@ impl Database {
         tables
             .replay(|batch| largest_batch_bytes = overlay.apply(&batch).max(largest_batch_bytes))?;
         let open = Open { tables, overlay, largest_batch_bytes, recent_batch_bytes: 0 };
-        Ok(Self { open: Mutex::new(Some(open)) })
+        Ok(Self { open: Mutex::new(Ok(open)) })
     }
 
     /// Removes a closed database's files.
@@ -90,15 +90,22 @@ impl Database {
 
     /// Closes the files and wipes the key. Later calls fail.
     pub fn close(&self) {
-        if let Some(mut open) = self.open.lock().take() {
+        self.close_with(DiskError::closed());
+    }
+
+    /// [`Self::close`], with the error that they get.
+    pub(crate) fn close_with(&self, error: DiskError) {
+        if let Ok(mut open) = std::mem::replace(&mut *self.open.lock(), Err(error)) {
             // This only makes the next open quick. If it fails, the journal still holds everything.
             let _ = open.fold_past(OVERLAY_BYTES_MIN).and_then(|()| open.tables.save_filter());
         }
     }
 
     fn lock(&self) -> Result<MappedMutexGuard<'_, Open>, DiskError> {
-        MutexGuard::try_map(self.open.lock(), Option::as_mut)
-            .map_err(|_| DiskError("the database is closed".to_owned()))
+        let open = MutexGuard::try_map_or_err(self.open.lock(), |open| {
+            open.as_mut().map_err(|it| it.clone())
+        });
+        open.map_err(|(_, error)| error)
     }
 }
 
