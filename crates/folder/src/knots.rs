@@ -4,7 +4,10 @@ use std::collections::HashMap;
 
 use cranny_format::DocPath;
 
-use crate::limits::{JOB_BYTES_MAX, ROUND_PATHS_MAX, SMALL_FILE_BYTES_MAX};
+use crate::limits::{
+    JOB_BYTES_MAX, NOTE_BYTES_MAX, NOTES_MAX, PROMPT_FILE_BYTES_MAX, ROUND_PATHS_MAX,
+    SMALL_FILE_BYTES_MAX,
+};
 
 /// Sorts items into knots: those that name a common path, directly or by way of others.
 pub fn tie<T>(items: Vec<T>, paths: impl Fn(&T) -> Vec<DocPath>) -> Vec<Vec<T>> {
@@ -36,10 +39,18 @@ fn leader(leaders: &mut [usize], mut at: usize) -> usize {
 /// Packs whole knots into jobs, with each job's bytes. Small ones stay apart from large ones.
 pub fn pack<T>(knots: Vec<Vec<T>>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64)> {
     let sized = knots.into_iter().map(|knot| (knot.iter().map(&size).sum(), knot));
-    let (small, large): (Vec<(u64, _)>, _) =
-        sized.partition(|(bytes, _)| *bytes <= SMALL_FILE_BYTES_MAX);
+    let (mut rest, mut classes): (Vec<(u64, _)>, _) = (sized.collect(), Vec::new());
+    // A job ends with its last byte, so the largest are taken out for as long as it would be long.
+    for limit in [SMALL_FILE_BYTES_MAX, PROMPT_FILE_BYTES_MAX, NOTE_BYTES_MAX] {
+        let is_long = rest.iter().map(|(bytes, _)| bytes).sum::<u64>() > SMALL_FILE_BYTES_MAX;
+        let staying = rest.iter().filter(|(bytes, _)| *bytes <= limit).count();
+        if is_long && (limit > NOTE_BYTES_MAX || staying <= NOTES_MAX) {
+            classes.push(Vec::from_iter(rest.extract_if(.., |(bytes, _)| *bytes > limit)));
+        }
+    }
+    classes.push(rest);
     let mut jobs: Vec<(Vec<T>, u64)> = Vec::new();
-    for knots in [small, large] {
+    for knots in classes.into_iter().rev() {
         let first = jobs.len();
         for (bytes, mut knot) in knots {
             let fits = |(job, total): &&mut (Vec<T>, u64)| {

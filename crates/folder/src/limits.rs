@@ -15,6 +15,14 @@ pub const URGENT_PATHS_MAX: usize = 256;
 /// A file above this size is read apart from small ones, which would otherwise wait for it.
 pub const SMALL_FILE_BYTES_MAX: u64 = 4 << 20;
 
+/// A file of up to this size is promised within 30 s, so it waits for no batch of larger ones.
+pub const PROMPT_FILE_BYTES_MAX: u64 = 1 << 20;
+
+/// A few files of up to this size go ahead of any batch: they are what a person has typed. Each may
+/// cost a blob that the batch fetches too.
+pub const NOTE_BYTES_MAX: u64 = 128 << 10;
+pub const NOTES_MAX: usize = 32;
+
 /// The most bytes in a job of several files. It bounds the work that an outage wastes.
 pub const JOB_BYTES_MAX: u64 = 256 << 20;
 
