@@ -19,6 +19,7 @@ use crate::{
     lookup::{Known, Lookup},
     plan::{Facts, Step, plan},
     remnant::{self, Verdict},
+    setbacks::Trial,
     workers::map_all,
 };
 
@@ -189,6 +190,11 @@ impl Examiner<'_> {
         if step == Step::Save && facts.stamp().is_none() && self.is_emptied_by_job(path) {
             step = Step::Rest;
         }
+        // A database waits for its program instead, and never goes without its other parts.
+        let upload = facts.stamp().filter(|_| step == Step::Save && database.is_none());
+        if let Some(finding) = self.put_off(path, upload) {
+            return Ok(finding);
+        }
         let others = copies.into_iter().chain(held_copies);
         let mut related: Vec<_> = others.map(|path| (path, false)).collect();
         let is_new_file = step == Step::Save && facts.record.is_none() && facts.stamp().is_some();
@@ -202,6 +208,23 @@ impl Examiner<'_> {
         let case =
             Case { path, facts, step, trusted, has_rivals, holder, database, logs, related, rules };
         Ok(Finding::Case(Box::new(case)))
+    }
+
+    /// What keeps a file from being uploaded now, if its last upload was in vain.
+    fn put_off(&self, path: &DocPath, upload: Option<Stamp>) -> Option<Finding> {
+        let mut state = self.shared.state.lock();
+        let Some(stamp) = upload.filter(|stamp| stamp.size > SMALL_FILE_BYTES_MAX) else {
+            state.setbacks.end(path);
+            return None;
+        };
+        let trial = state.setbacks.trial(path, stamp, self.shared.runtime.now());
+        drop(state);
+        match trial.filter(|_| self.acting)? {
+            Trial::HoldStill => Some(Finding::Trouble(path.clone(), Trouble::Changed)),
+            Trial::Read => {
+                (self.hash(path, stamp) == Ok(None)).then(|| Finding::Unhashed(path.clone(), stamp))
+            }
+        }
     }
 
     /// The sides of a conflict are shown wherever its file is, and nowhere else.

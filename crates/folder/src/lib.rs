@@ -58,6 +58,7 @@ mod round;
 mod rules;
 mod schedule;
 mod selection;
+mod setbacks;
 mod shuffles;
 mod sides;
 mod state;

@@ -27,6 +27,7 @@ use crate::{
 };
 
 const PARTNER_MISSING: &str = "another file that changes places with it could not be fetched";
+const NO_ROOM: cranny_engine::Error = cranny_engine::Error::Waiting("the disk has no room");
 const PART_MISSING: &str = "another file of the same database could not be fetched";
 
 /// A path to fetch, retouch, clear or set aside.
@@ -261,8 +262,19 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
     }
-    let results =
+    if let Some(mut room) = tree.room() {
+        let mut smallest_first = Vec::from_iter(&downloads);
+        smallest_first.sort_by_key(|(change, _)| change.size());
+        smallest_first.into_iter().for_each(|(_, staged)| staged.claim_room(&mut room));
+    }
+    let fits = Vec::from_iter(downloads.iter().map(|(_, staged)| staged.trouble().is_none()));
+    let fetches = fetches.into_iter().zip(&fits).filter_map(|(one, fits)| fits.then_some(one));
+    let fetches = Vec::from_iter(fetches);
+    let fetched =
         if fetches.is_empty() { Vec::new() } else { shared.space.fetch_to_keep(fetches).await };
+    let mut fetched = fetched.into_iter();
+    let result = |fits: bool| fits.then(|| fetched.next()).flatten().unwrap_or(Err(NO_ROOM));
+    let results = Vec::from_iter(fits.into_iter().map(result));
 
     let shared = shared.clone();
     offload(&*shared.runtime.clone(), move || {

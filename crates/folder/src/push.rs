@@ -150,6 +150,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
     let knots = knots::tie(Vec::from_iter(0..all.len()), |at| all[*at].ties());
     let planned = Planned::of(all.iter().flat_map(Outgoing::cases));
     let confirm = || if planned.is_overruled(shared) { Err(OVERRULED) } else { Ok(()) };
+    let began = shared.runtime.now();
     let saving = shared.space.save_tied(changes, &knots, confirm, remember);
     let saved = match select(pin!(saving), pin!(planned.overruled(shared))).await {
         Either::Left((saved, _)) => saved,
@@ -169,6 +170,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
     for ((change, outcome), source) in all.iter().zip(outcomes).zip(sources) {
         match outcome {
             Ok(written) => {
+                shared.state.lock().setbacks.end(&change.case.path);
                 items.push(change.item(&written));
                 moved.extend(
                     change.moved_from.iter().map(|it| (written.version.doc, it.path.clone())),
@@ -184,6 +186,12 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             }
             Err(error) => {
                 let trouble = source.and_then(|source| source.trouble());
+                if let Some(trouble) = &trouble {
+                    let (path, took) = (&change.case.path, shared.runtime.now() - began);
+                    let mut state = shared.state.lock();
+                    state.setbacks.add(path, trouble, took);
+                    state.hashes.remove(path);
+                }
                 let trouble = trouble.unwrap_or_else(|| match error {
                     cranny_engine::Error::Waiting(_) => Trouble::Changed,
                     error => SkipReason::Failed(error.to_string()).into(),

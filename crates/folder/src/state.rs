@@ -30,6 +30,7 @@ use crate::{
     overwrites::Overwrites,
     plan::Wish,
     queue::{Queue, Retry, Touches},
+    setbacks::Setbacks,
     shuffles::Shuffles,
     succession::Arrivals,
     tally::{self, Fingerprint},
@@ -106,6 +107,7 @@ pub struct State {
     pub restless: Retry,
     pub troubled: Retry,
     pub patient: Retry,
+    pub setbacks: Setbacks,
 
     /// Local changes that are not in the chain yet, each with whether a synced file was there.
     pub queued: BTreeMap<DocPath, bool>,
@@ -181,6 +183,7 @@ impl State {
             restless: Retry::new(RESTLESS_WAIT_MAX),
             troubled: Retry::new(SKIPPED_WAIT_MAX),
             patient: Retry::new(PATIENT_WAIT_MAX),
+            setbacks: Setbacks::default(),
             queued: BTreeMap::new(),
             doubted: HashSet::new(),
             has_unlisted: true,
@@ -351,6 +354,9 @@ impl State {
 
     /// Marks the failed paths whose wait is over, or with `None` all of them.
     pub fn retry(&mut self, now: Option<Duration>) {
+        if now.is_none() {
+            self.setbacks.excuse();
+        }
         let is_due = |deadline| now.is_none_or(|now| deadline <= now);
         let due =
             self.retries().map(|retry| retry.deadline.is_some_and(is_due).then(|| retry.take()));

@@ -104,6 +104,17 @@ impl Staged {
         self
     }
 
+    /// Takes what a large download needs from the disk's free bytes, or fails it before it begins.
+    /// Finding out by writing would leave other files and programs no room meanwhile.
+    pub fn claim_room(&self, room: &mut u64) {
+        let Some(doc) = self.doc else { return };
+        let kept = self.tree.staging.stat(&partial::kept_name(doc)).map_or(0, |node| node.size);
+        match room.checked_sub(self.size.saturating_sub(kept)) {
+            Some(left) => *room = left,
+            None => drop(self.cause.note::<()>(Err(SkipReason::DiskFull.into()))),
+        }
+    }
+
     /// Stands for a file that was moved out of the folder, and never deletes it.
     pub fn reuse(tree: Arc<Tree>, moved: &Displaced) -> Self {
         let staged = Self::new(tree, moved.stamp.attributes(), None);
@@ -199,17 +210,25 @@ impl Staged {
         } else {
             let in_bay = self.is_new && !self.flush && self.doc.is_none();
             let created = self.tree.create_staged(name, in_bay)?;
-            self.write_directly(name, &created)?;
+            // A disk may keep the blocks that it found before it ran out.
+            self.write_directly(name, &created).inspect_err(|_| drop(created.set_len(0)))?;
             created
         };
         Ok(file.insert(opened.into()).clone())
     }
 
     fn write_directly(&self, name: &str, file: &File) -> io::Result<()> {
-        if self.size >= DIRECT_FILE_BYTES_MIN
-            && let Ok(direct) = self.tree.staging.open_direct(name, self.size)
-        {
-            *self.direct.lock() = Some(DirectWriter::new(file.try_clone()?, direct).into());
+        if self.size < DIRECT_FILE_BYTES_MIN {
+            return Ok(());
+        }
+        match self.tree.staging.open_direct(name, self.size) {
+            Ok(it) => *self.direct.lock() = Some(DirectWriter::new(file.try_clone()?, it).into()),
+            Err(error)
+                if [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind()) =>
+            {
+                return Err(error);
+            }
+            Err(_) => {}
         }
         Ok(())
     }
