@@ -78,7 +78,8 @@ fn a_lender_that_died_before_it_had_the_key_does_not_pass_for_one_that_empties()
             _ = second.lend(NEVER) => panic!("the first lender is away"),
         }
         admin.revoke(&first).await.unwrap();
-        until(cluster, "the kit is asked for", || admin.vault().needs_kit).await;
+        cluster.world().sleep(secs(120)).await;
+        assert!(admin.vault().needs_kit);
         admin.lend(NEVER).await.unwrap();
         admin.reach(&first, Stage::Done).await;
         second.revive();
