@@ -248,9 +248,7 @@ These remain. The numbers are those of the five things that [such stores make im
 | A demoted, stolen admin dates a drop back (`thief` 31404570). | A reader that saw it before the closing shows other files than the closer. | Not fixed. |
 | A thief names a credential that does not exist (`thief` 31400745). | A member stays at `cut off`, and asks for it to be cancelled. | A loud stop. |
 | The kit's device waits for papers that are in no store (`thief` 31404322). | It stays at `cut off` and says why. The run never ended: its time goes in the checker's `Harm::assess`. | Not traced. |
-| With `--lenders` at `18e69dc`: a store is restored from a backup after a vault was emptied or the store was retired (`faults` 40046312, 40063011, 40067635). | `done` is shown while it serves vaulted content, or a record of loans. | Only a lender can sweep the vault's places. In 40067635 one was running, and missed it. |
-| With `--lenders`: a read, a revocation or the emptying of a vault waits for ever (`faults` 40047918, 40048368, 40063473, 40064876, 40067904; `thief` 40210117, 40222149). | A stop. In 40048368 and 40063473 no lender is listed, and `needs_kit` is false. | Not traced. |
-| With `--lenders`: a vault that was turned off still counts 4 kB (`thief` 40222849, which forges an upload). | `status` shows vaulted bytes and no lender. | Not traced. |
+| With `--lenders` at `18e69dc`: a thief's rotation makes an admin that lacks the warden key, and that admin lends (`thief` 40210117). | A stop: its vault is not emptied. | `status` names the cause, and the way out is `cranny recover`. Traced, and not scripted. |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 | A file is moved onto its own conflict copy, and a new one is made under the old name before the move is saved. Seed 1804 of the folder's random test, one in 3,000. | The two copies hold the same bytes for a moment, and are merged. The moved text is then only in the history. | Found too late to change how versions merge. |
 | A version shows under two names for a second after it is renamed during a conflict. Seed 2052 of the same test. | Overwriting one name in that second removes the other too. The history has the text. | The same. |
