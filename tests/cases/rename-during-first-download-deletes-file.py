@@ -19,8 +19,8 @@ from world import World
 STORY = b"the story\n"
 
 
-@rig.bar
-def check() -> str:
+def once() -> str | None:
+    """Gives up if the recording takes the whole link before the story has come."""
     with World(1) as world:
         ana = found(world, "ana", world.stores)
         put(ana, "story.txt", STORY)
@@ -34,8 +34,9 @@ def check() -> str:
             ben.do("sync")
         world.bytes_per_s["ben"] = 130_000
         ben.start()
-        rig.wait_until((ben.folder / "final.txt").exists, 60, "setting up: the story")
-        time.sleep(2)
+        time.sleep(8)
+        if not (ben.folder / "final.txt").exists():
+            return None
         rig.expect(CONTROL or not (ben.folder / "interview.wav").exists(), "setting up: the download has ended")
         (ben.folder / "final.txt").rename(ben.folder / "story.txt")
         time.sleep(6)
@@ -45,3 +46,10 @@ def check() -> str:
         figure = f"ana has {sorted(tree(ana))}, and ben {sorted(tree(ben))}"
         rig.expect(STORY in tree(ana).values(), figure)
         return figure
+
+
+@rig.bar
+def check() -> str:
+    figure = next(filter(None, (once() for _ in range(20))), "")
+    rig.expect(figure, "setting up: the story never came first")
+    return figure

@@ -42,10 +42,19 @@ const CONFLICT_DIGITS: usize = 8;
 pub enum Grounds {
     /// The index is of another age.
     OtherAge,
-    /// The files are new to this device, or were ignored.
+    /// The files are new to this device.
     Unseen,
     /// The folder has been synced before, and its files may be copies whose times say nothing.
     Copied,
+    /// The ignore rules have changed, and only what the earlier ones left out is in question.
+    Uncovered,
+}
+
+impl Grounds {
+    /// Whether the folder may lack what the index has recorded, or the reverse.
+    pub fn are_of_age(self) -> bool {
+        matches!(self, Self::OtherAge | Self::Copied)
+    }
 }
 
 /// How far a folder has come with the files that it found.
@@ -144,16 +153,20 @@ impl Shared {
 
     /// Has unrecorded files judged, if the ignore rules are not those of the last survey.
     pub fn adopt_if_uncovered(&self, ignores: &Ignores) -> Result<()> {
-        let (before, now) = (self.index.rules()?, ignores.digest());
-        if before.is_some_and(|before| before != now) {
-            let grounds = self.index.adopting()?.unwrap_or(Grounds::Unseen);
+        let mut texts = self.index.rules()?;
+        if texts.last().is_some_and(|last| last == ignores.text()) {
+            return Ok(());
+        }
+        if !texts.is_empty() {
+            let going = self.index.adopting()?;
+            texts.drain(..if going.is_some() { 0 } else { texts.len() - 1 });
+            let grounds = going.unwrap_or(Grounds::Uncovered);
             self.index.set_adopting(Some(grounds))?;
             self.state.lock().adoption = Adoption::Going(grounds, Arc::default());
         }
-        if before != Some(now) {
-            // If this is not stored, the same files are judged again.
-            let _ = self.index.set_rules(now);
-        }
+        texts.push(ignores.text().to_owned());
+        // If this is not stored, the same files are judged again.
+        let _ = self.index.set_rules(&texts);
         Ok(())
     }
 }
@@ -220,6 +233,12 @@ impl Examiner<'_> {
                     || is_bond(file.attributes.modified_ns)
                     || self.shared.state.lock().was_synced_before(path, stamp))
         };
+        let rules = self.shared.index.rules()?.into_iter();
+        let rules = Vec::from_iter(rules.map(|text| Ignores::parse(text, &self.shared.root)));
+        let is_in_question = |path: &&DocPath, is_folder| {
+            grounds != Grounds::Uncovered
+                || rules.iter().any(|it| it.covers(path.as_str(), is_folder))
+        };
         let mut found = Likenesses { is_complete: true, ..Likenesses::default() };
         each_history(&self.shared.space, |history| {
             let kept: HashSet<_> = history.iter().map(|one| one.version.id).collect();
@@ -228,7 +247,8 @@ impl Examiner<'_> {
             for one in history {
                 let copy =
                     (!copies.is_empty()).then(|| format!("{:.CONFLICT_DIGITS$}", one.version.id));
-                for path in one.path.iter().chain(copy.and_then(|id| copies.get(&id))) {
+                let paths = one.path.iter().chain(copy.and_then(|id| copies.get(&id)));
+                for path in paths.filter(|path| is_in_question(path, one.file.is_none())) {
                     let is_there = match (self.tree.look(path), &one.file) {
                         (Local::File(stamp), Some(file)) => is_like(path, file, &stamp),
                         (local, file) => file.is_none() && local == Local::Folder { empty: true },
@@ -238,7 +258,7 @@ impl Examiner<'_> {
                         Likeness { version, file, mine: one.author == self.shared.device, live };
                     if is_there {
                         found.paths.entry(path.clone()).or_default().push(like);
-                    } else if grounds != Grounds::Unseen
+                    } else if grounds.are_of_age()
                         && let Some(above) = self.tree.nearest_folder(path)
                         && self.tree.look(&above) == (Local::Folder { empty: true })
                     {

@@ -67,7 +67,7 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     if forgotten_after.is_none() && !queued.values().any(|held_file| *held_file) {
         return Ok(false);
     }
-    if shared.index.adopting()?.is_some_and(|grounds| grounds != Grounds::Unseen) {
+    if shared.index.adopting()?.is_some_and(Grounds::are_of_age) {
         // The disk is no witness of what this index has forgotten.
         return Ok(shared.space.clear_forgotten().map(|()| false)?);
     }

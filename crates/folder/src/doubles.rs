@@ -11,6 +11,7 @@ use cranny_format::DocPath;
 use crate::{
     Result,
     disk::{Local, Tree},
+    examine::Case,
     folder::Shared,
     plan::Facts,
     pull::Incoming,
@@ -37,15 +38,38 @@ impl Shared {
     }
 }
 
+/// A change to the disk, before or after it is paired with a removal.
+pub trait Change {
+    /// Its own case first.
+    fn cases(&self) -> impl Iterator<Item = &Case>;
+}
+
+impl Change for Case {
+    fn cases(&self) -> impl Iterator<Item = &Case> {
+        std::iter::once(self)
+    }
+}
+
+impl Change for Incoming {
+    fn cases(&self) -> impl Iterator<Item = &Case> {
+        self.case.cases().chain(self.moved_from.as_deref())
+    }
+}
+
 /// Takes out the fetches whose holder is not cleared by another of these changes, or has changed.
-pub fn take_doubles<T>(tree: &Tree, all: &mut Vec<T>, change: impl Fn(&T) -> &Incoming) -> Vec<T> {
+pub fn take_doubles<T, C: Change>(
+    tree: &Tree,
+    all: &mut Vec<T>,
+    change: impl Fn(&T) -> &C,
+) -> Vec<T> {
+    let holder = |one: &T| change(one).cases().next()?.holder.clone();
     let mut taken = Vec::new();
-    while all.iter().any(|one| change(one).case.holder.is_some()) {
-        let clearing = all.iter().map(&change).filter(|one| one.case.step.displaces());
-        let (cleared, before) =
-            (HashSet::<_>::from_iter(clearing.flat_map(Incoming::paths)), taken.len());
-        let stays = |(path, local): &Holder| !cleared.contains(path) || tree.look(path) != *local;
-        taken.extend(all.extract_if(.., |one| change(one).case.holder.as_ref().is_some_and(stays)));
+    while all.iter().any(|one| holder(one).is_some()) {
+        let cases = all.iter().flat_map(|one| change(one).cases());
+        let cleared = cases.filter(|case| case.step.displaces()).map(|case| case.path.clone());
+        let (cleared, before) = (HashSet::<_>::from_iter(cleared), taken.len());
+        let stays = |(path, local): Holder| !cleared.contains(&path) || tree.look(&path) != local;
+        taken.extend(all.extract_if(.., |one| holder(one).is_some_and(stays)));
         if taken.len() == before {
             break;
         }

@@ -120,12 +120,11 @@ impl Ignores {
         Self::load(root).is_ok_and(|now| now.text == self.text)
     }
 
-    /// Stands for these rules.
-    pub fn digest(&self) -> cranny_format::Hash {
-        cranny_format::Hash::of(self.text.as_bytes())
+    pub fn text(&self) -> &str {
+        &self.text
     }
 
-    fn parse(text: String, root: &Path) -> Self {
+    pub fn parse(text: String, root: &Path) -> Self {
         let from_home = |home| Some(Path::new("~").join(root.strip_prefix(home).ok()?));
         let tops =
             [Some(root.into()), root.canonicalize().ok(), std::env::home_dir().and_then(from_home)];

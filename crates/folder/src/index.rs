@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, VersionRef};
-use cranny_format::{DeviceId, DocPath, Hash, decode, encode};
+use cranny_format::{DeviceId, DocPath, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -288,13 +288,13 @@ impl Index {
         Ok(self.0.write([(vec![BRAKES], Some(encode(brakes)))].into(), true)?)
     }
 
-    /// Stands for the ignore rules of the last survey.
-    pub fn rules(&self) -> Result<Option<Hash>> {
-        self.get(&[RULES])
+    /// The ignore rules of the last survey, after those that an adoption has yet to make up for.
+    pub fn rules(&self) -> Result<Vec<String>> {
+        Ok(self.get(&[RULES, 1])?.unwrap_or_default())
     }
 
-    pub fn set_rules(&self, rules: Hash) -> Result<()> {
-        Ok(self.0.write([(vec![RULES], Some(encode(&rules)))].into(), false)?)
+    pub fn set_rules(&self, rules: &[String]) -> Result<()> {
+        Ok(self.0.write([(vec![RULES, 1], Some(encode(&rules)))].into(), false)?)
     }
 
     /// Notes how far each device's chain had come when the user chose to follow a path.

@@ -23,10 +23,13 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     let witness = shared.index.witness(intent)?.filter(|witness| staging.bears_out(witness));
     let intended = shared.index.intended(intent)?;
     // A save may have taken the old file's place just before that was to leave, and left instead.
-    for Edit { path, old, new } in intended.iter().filter(|edit| !is_as_before(tree, edit)) {
-        let known = || [old, new].into_iter().filter_map(stamp_of);
-        let is_known =
-            |it: &Stamp| known().any(|one| it.is_same_file(&one) || has_looks_of(it, &one));
+    let known = intended.iter().flat_map(|edit| [&edit.old, &edit.new]).filter_map(stamp_of);
+    let (files, looks): (HashSet<_>, HashSet<_>) =
+        known.map(|it| ((it.inode, it.born_ns), (it.size, it.modified_ns))).unzip();
+    let is_known = |it: &Stamp| {
+        files.contains(&(it.inode, it.born_ns)) || looks.contains(&(it.size, it.modified_ns))
+    };
+    for Edit { path, old, .. } in intended.iter().filter(|edit| !is_as_before(tree, edit)) {
         for name in stamp_of(old).iter().flat_map(|old| staging.taken_for(old)) {
             tree.rescue(name, path, is_known).map_err(|trouble| shared.disk_error(trouble))?;
         }

@@ -49,7 +49,7 @@ impl Planned {
     }
 
     fn yields_to(&self, rules: &Ignores) -> bool {
-        rules.digest() != self.rules.digest()
+        rules.text() != self.rules.text()
             && self.paths.iter().any(|(path, is_folder)| rules.covers(path.as_str(), *is_folder))
     }
 }

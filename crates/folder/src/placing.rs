@@ -13,7 +13,7 @@ use crate::{
     disk::{Displaced, Staged, Stamp, Tree, Trouble, Witness},
     examine::{Case, ancestors},
     folder::Shared,
-    index::Record,
+    index::{Edit, Record},
     intent,
     job::Report,
     plan::Step,
@@ -79,6 +79,17 @@ pub fn apply(
     report.displaced = (!gone.is_empty()).then(|| (tree.clone(), gone));
 }
 
+/// An intended edit. It names the old file as it is now, which may be a copy of the recorded one.
+fn as_found(case: &Case, new: Option<Record>) -> Edit {
+    let mut edit = case.edit(new);
+    if let Some((copy, stamp)) =
+        edit.old.as_mut().and_then(|it| it.file.as_mut()).zip(case.facts.stamp())
+    {
+        copy.stamp = stamp;
+    }
+    edit
+}
+
 impl Placing<'_> {
     fn apply(&mut self, mut items: Vec<Item>, are_flushed: bool) -> Result<()> {
         let (shared, tree) = (self.shared, self.tree);
@@ -121,14 +132,14 @@ impl Placing<'_> {
     fn intend(&mut self, items: &[Item], is_staged: bool) -> Result<Option<Witness>> {
         let mut edits = Vec::new();
         for Item { change, staged, .. } in items {
-            edits.extend(change.removal().map(|case| case.edit(None)));
+            edits.extend(change.removal().map(|case| as_found(case, None)));
             let moved = change.moved_from.as_ref().and_then(|case| case.facts.stamp());
             let stamp = match change.case.step {
                 Step::Fetch => staged.as_ref().and_then(|staged| staged.stamp()).or(moved),
                 Step::Retouch => change.case.facts.stamp(),
                 _ => continue,
             };
-            edits.push(change.case.edit(self.record(&change.case, stamp, false)));
+            edits.push(as_found(&change.case, self.record(&change.case, stamp, false)));
         }
         let has_files = is_staged && items.iter().any(|item| item.staged.is_some());
         let witness = has_files.then(|| self.tree.witness()).flatten();

@@ -215,6 +215,11 @@ impl Round<'_> {
             return Ok(());
         }
         self.expect_arrivals(&cases);
+        {
+            // A save that others' news overtook may have brought none of its own.
+            let foreseen = &mut self.shared.state.lock().foreseen;
+            cases.iter().for_each(|case| _ = foreseen.remove(&case.path));
+        }
         let (cases, shuffled) = self.untangle(cases);
         let (mut saves, mut pulls) = (Vec::new(), Vec::new());
         for case in release_logs(cases) {
@@ -277,13 +282,15 @@ impl Round<'_> {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
-        let (pulls, merges) =
+        let (mut pulls, merges) =
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
+        // Nothing waits for these, and they come up again with their holders.
+        for case in doubles::take_doubles(self.examiner.tree, &mut pulls, |case| &**case) {
+            self.shared.state.lock().arrivals.end(&case.path);
+        }
         let mut pulls = pull::pair_up(pulls);
         self.postpone_dependents(&mut pulls, is_last);
-        // They come up again with their holders.
-        doubles::take_doubles(self.examiner.tree, &mut pulls, |one| one);
         database::add_incoming_logs(&mut pulls);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
         let needs_loan = |knot: &Vec<Incoming>| knot.iter().any(|one| one.needs_loan(self.shared));
@@ -313,10 +320,13 @@ impl Round<'_> {
 
     /// Takes out the changes that depend on an arrival which they are not paired with.
     fn postpone_dependents(&mut self, pulls: &mut Vec<Incoming>, is_last: bool) {
+        let holders = pulls.iter().filter_map(|one| Some(one.case.holder.clone()?.0));
+        let holders: HashSet<_> = holders.collect();
         let doc = |one: &Incoming| {
             let Case { facts, step, .. } = &*one.case;
             match step {
                 _ if facts.wish.is_some() || one.moved_from.is_some() => None,
+                _ if one.case.holder.is_some() || holders.contains(&one.case.path) => None,
                 Step::Remove => facts.record.as_ref().map(|record| record.version.doc),
                 Step::Fetch => facts.entry.as_ref().map(|entry| entry.version.doc),
                 _ => None,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, seq::IndexedRandom};
 use rusqlite::{Connection, config::DbConfig};
 
-use super::{drive::Drive, *};
+use super::*;
 
 const ENDINGS: [&str; 4] = ["", "-wal", "-journal", "-shm"];
 
@@ -117,12 +117,7 @@ fn a_kill_while_a_database_is_replaced_leaves_it_whole_or_absent() {
             sync_all(&[a, b]).await;
             commit(a, "desk/notes.db", "2", new);
             a.sync().await;
-            let drive = Drive::of(b);
-            drive.kill_after(Some(acts));
-            b.process.run(b.folder.sync()).await;
-            b.machine.crash();
-            drive.kill_after(None);
-            b.world.sleep(Duration::from_secs(1)).await;
+            b.sync_until_killed(acts).await;
             let left = words(b).concat();
             assert!(["", "1", "1 2"].contains(&&*left), "{left} after {acts} acts");
             b.restart().await;

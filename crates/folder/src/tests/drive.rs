@@ -115,6 +115,19 @@ impl Drive {
     }
 }
 
+impl Desk {
+    /// Syncs, and is killed after so many acts on the folder, or at the end.
+    pub(super) async fn sync_until_killed(&self, acts: u32) {
+        let drive = Drive::of(self);
+        drive.kill_after(Some(acts));
+        self.process.run(self.folder.sync()).await;
+        self.machine.crash();
+        drive.kill_after(None);
+        // Its tasks end.
+        self.world.sleep(Duration::from_secs(1)).await;
+    }
+}
+
 impl Observer for Drive {
     fn before(&self, act: Act, path: &Path) -> io::Result<()> {
         let mut fuse = self.fuse.lock();

@@ -104,12 +104,7 @@ fn a_kill_on_a_disk_that_cannot_swap_files_publishes_no_deletion() {
             a.write("story", "2");
             a.sync().await;
             SERVED.set(true);
-            let drive = drive::Drive::of(b);
-            drive.kill_after(Some(acts));
-            b.process.run(b.folder.sync()).await;
-            b.machine.crash();
-            drive.kill_after(None);
-            b.world.sleep(Duration::from_secs(1)).await;
+            b.sync_until_killed(acts).await;
             b.restart().await;
             sync_all(&[b, a]).await;
             SERVED.set(false);

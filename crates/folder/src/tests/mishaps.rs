@@ -24,20 +24,52 @@ fn a_folder_that_goes_back_after_a_power_cut_publishes_no_deleted_file() {
         with_two(async |a, b| {
             a.write("story", "1");
             sync_all(&[a, b]).await;
-            let (backup, drive) = (scratch(), Drive::of(b));
+            let backup = scratch();
             copy(&b.at(""), &backup.path().join("folder"));
             a.remove("story");
             a.sync().await;
-            drive.kill_after(Some(acts));
-            b.process.run(b.folder.sync()).await;
-            b.machine.crash();
-            drive.kill_after(None);
-            b.world.sleep(Duration::from_secs(1)).await;
+            b.sync_until_killed(acts).await;
             b.remove("");
             copy(&backup.path().join("folder"), &b.place.path().join("folder"));
             b.restart().await;
             sync_all(&[b, a]).await;
             assert_eq!([a.names(), b.names()], [[""; 0]; 2], "after {acts} acts");
+        });
+    }
+}
+
+/// Seed 22406 of the random test.
+#[test]
+fn a_kill_before_a_copied_file_is_removed_does_not_make_it_new() {
+    for acts in 0..30 {
+        with_two(async |a, b| {
+            a.write("story", "1");
+            sync_all(&[a, b]).await;
+            copy(&b.at("story"), &b.at("copy"));
+            b.rename("copy", "story");
+            a.remove("story");
+            a.write("notes", "2");
+            a.sync().await;
+            b.sync_until_killed(acts).await;
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            assert_eq!([a.names(), b.names()], [["notes"]; 2], "after {acts} acts");
+        });
+    }
+}
+
+#[test]
+fn a_kill_in_a_move_over_another_file_does_not_bring_that_one_back() {
+    for acts in 0..30 {
+        with_two(async |a, b| {
+            ["story", "draft"].iter().for_each(|name| a.write(name, format!("the {name}'s text")));
+            sync_all(&[a, b]).await;
+            a.rename("draft", "story");
+            a.sync().await;
+            b.sync_until_killed(acts).await;
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            assert_eq!([a.names(), b.names()], [["story"]; 2], "after {acts} acts");
         });
     }
 }
@@ -112,6 +144,13 @@ async fn work(world: &World, seed: u64) {
 
 async fn settle(seats: &[&Seat; 2], expected: &Files, at: &str) {
     sync_all(&seats.map(|seat| &seat.desk)).await;
+    for space in seats.iter().map(|seat| seat.desk.space()) {
+        // What a restored home had queued counts as saved after a duty, which `cranny sync` does too.
+        if space.status().saved < space.status().written {
+            space.tend().await.unwrap();
+            sync_all(&seats.map(|seat| &seat.desk)).await;
+        }
+    }
     for seat in seats {
         assert_eq!(seat.files(), *expected, "{at}: {}", seat.desk.chronicle());
         assert!(seat.desk.status().is_in_sync(), "{at}: {:?}", seat.desk.status());

@@ -14,6 +14,14 @@ fn random_work_converges_and_loses_nothing() {
     seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
 }
 
+/// A file stayed after a merge had moved it, and removals waited for fetches that waited for them.
+#[test]
+fn work_that_once_failed_converges() {
+    for seed in [41762, 40165, 40421, 40500, 40716] {
+        simulate(seed, async |world| work(&world, seed).await);
+    }
+}
+
 pub fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("FOLDER_SEEDS").map_or(12, |count| count.parse().unwrap());
     let first = std::env::var("FOLDER_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
