@@ -3,7 +3,7 @@
 **Found by.** The folder's random test, in 18 of 3,000 seeds, just after the fix of [a version under two
 names](version-under-two-names.md).
 
-**How it showed.** A folder never came to be in sync.
+**How it showed.** A folder never came to be in sync. After the first fix, one seed in 3,000 spun while a merge ran.
 
 **Cause.** A fetch that waited for its version's old name still counted as on its way, and took the removal
 that it was paired with along.

@@ -54,6 +54,10 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
             Some(new) if stamp_of(&edit.old).is_some_and(|old| old.is_same_file(&new)) => {
                 holds(&edit.path, &edit.new) || tree.look(&edit.path) == Local::Absent
             }
+            // The new one may have the same size and time.
+            Some(new) if stamp_of(&edit.old).is_some() && holds(&edit.path, &edit.old) => {
+                matches!(tree.look(&edit.path), Local::File(now) if now.is_same_file(&new))
+            }
             Some(new) if witness.is_some() && !unmoved.contains(&new.id()) => {
                 !holds(&edit.path, &edit.old)
             }

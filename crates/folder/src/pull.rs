@@ -129,13 +129,19 @@ pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
         let entry = case.facts.entry.as_ref().filter(|_| case.step == Step::Fetch)?;
         Some((entry.version.doc, entry.file?))
     };
+    let mut by_path: HashMap<_, _> =
+        removals.iter().enumerate().map(|(at, case)| (case.path.clone(), vec![at])).collect();
     let mut spare = Vec::from_iter(removals.into_iter().map(Some));
     let mut take = |among: Option<&mut Vec<usize>>| {
         let among = among?;
         std::iter::from_fn(|| among.pop()).find_map(|at| spare[at].take())
     };
     // A document's own file comes first, whatever others have its bytes.
-    let own = Vec::from_iter(others.iter().map(|case| take(by_doc.get_mut(&wanted(case)?.0))));
+    let held =
+        Vec::from_iter(others.iter().map(|it| take(by_path.get_mut(&it.holder.as_ref()?.0))));
+    let own = others.iter().zip(held);
+    let own =
+        Vec::from_iter(own.map(|(it, held)| held.or_else(|| take(by_doc.get_mut(&wanted(it)?.0)))));
     let mut all = Vec::new();
     for (case, own) in others.into_iter().zip(own) {
         let file = wanted(&case).map(|(_, file)| file);

@@ -214,6 +214,10 @@ impl Round<'_> {
             self.report.again.extend(cases.into_iter().map(|case| case.path));
             return Ok(());
         }
+        let were_expected: HashSet<_> = {
+            let arrivals = &self.shared.state.lock().arrivals;
+            cases.iter().map(|case| &case.path).filter(|it| arrivals.expects(it)).cloned().collect()
+        };
         self.expect_arrivals(&cases);
         {
             // A save that others' news overtook may have brought none of its own.
@@ -287,7 +291,11 @@ impl Round<'_> {
         merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
         // Nothing waits for these, and they come up again with their holders.
         for case in doubles::take_doubles(self.examiner.tree, &mut pulls, |case| &**case) {
-            self.shared.state.lock().arrivals.end(&case.path);
+            let arrivals = &mut self.shared.state.lock().arrivals;
+            match were_expected.contains(&case.path) {
+                true => arrivals.end(&case.path),
+                false => arrivals.withdraw(&case.path),
+            }
         }
         let mut pulls = pull::pair_up(pulls);
         self.postpone_dependents(&mut pulls, is_last);

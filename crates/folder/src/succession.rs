@@ -72,6 +72,15 @@ impl Arrivals {
         self.has_news |= self.paths.remove(path).is_some();
     }
 
+    pub fn expects(&self, path: &DocPath) -> bool {
+        self.paths.contains_key(path)
+    }
+
+    /// Takes back an expectation that nothing can have waited for yet.
+    pub fn withdraw(&mut self, path: &DocPath) {
+        self.paths.remove(path);
+    }
+
     /// Gives a test of whether a document's removal from a path, or its fetch, has to wait. Unless
     /// `is_last`, there may be arrivals that nobody has looked at.
     pub fn holds_back(&self, is_last: bool) -> impl Fn(&DocPath, DocId, &Step) -> bool {

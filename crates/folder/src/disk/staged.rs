@@ -177,7 +177,11 @@ impl Staged {
                     }
                     return Err(trouble);
                 }
-                Some(Displaced { name, path: path.clone(), stamp: *old })
+                Some(Displaced {
+                    name: tree.name_after(name, old),
+                    path: path.clone(),
+                    stamp: *old,
+                })
             }
             // The path is empty for a moment. A rename over it would destroy a save of that moment.
             Some(old) => {

@@ -85,12 +85,16 @@ impl Tree {
 
     /// Clears out what earlier runs left in the staging directory.
     pub fn discard_leftovers(&self) -> Result<(), Trouble> {
+        let mut has_changed = false;
         for entry in self.staging.entries()? {
             let name = entry?.name.to_string_lossy().into_owned();
             if !name.contains(&format!("{:x}.", self.run)) {
                 self.discard_leftover(&name)?;
+                has_changed = true;
             }
         }
+        // One that a power cut brought back could pass for a file that a later job took away.
+        has_changed.then(|| self.staging.flush()).transpose()?;
         Ok(())
     }
 
@@ -137,6 +141,15 @@ impl Tree {
         let file = self.open_file(path, old)?;
         set_attributes(&file, new);
         Ok(Node::of(&file)?.into())
+    }
+
+    /// Has a staged file's name describe that very file, where it was made for one that has moved on.
+    pub(super) fn name_after(&self, name: String, stamp: &Stamp) -> String {
+        if name.ends_with(&describe_displaced(stamp)) {
+            return name;
+        }
+        let new = self.staging_name(Some(stamp));
+        rename_new((&self.staging, &name), (&self.staging, &new)).map_or(name, |()| new)
     }
 
     fn set_aside_from(&self, from: Spot<'_>, beside: &DocPath) -> Result<(), Trouble> {

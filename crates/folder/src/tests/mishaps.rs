@@ -58,6 +58,14 @@ fn a_kill_before_a_copied_file_is_removed_does_not_make_it_new() {
     }
 }
 
+/// A file had the size and time of the one that was to replace it, and a power cut brought back a leftover.
+#[test]
+fn mishaps_that_once_failed_change_nothing() {
+    for seed in [23136, 23474, 23846] {
+        simulate(seed, async |world| work(&world, seed).await);
+    }
+}
+
 #[test]
 fn a_kill_in_a_move_over_another_file_does_not_bring_that_one_back() {
     for acts in 0..30 {
