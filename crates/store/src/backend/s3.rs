@@ -259,17 +259,21 @@ fn is_granted(reply: Reply) -> Result<bool, Failure> {
     }
 }
 
+/// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too.
+fn is_receipt(reply: &Reply) -> bool {
+    let tag = reply.headers.get("etag");
+    tag.is_some_and(|tag| !tag.as_bytes().starts_with(b"W/"))
+        && reply.body.is_empty()
+        && !is_page(&reply.headers)
+}
+
 fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
     let status = reply.status.as_u16();
     let code = if status < 300 { "" } else { element(&reply.body, "Code") };
     let fail = |kind, words: &str| Err(Failure::of(kind, format!("{words} ({code})")));
     match (verb, status, code) {
         (Verb::Get { .. }, 200, _) => web::object(reply),
-        (Verb::Put(..), 200, _)
-            if reply.headers.contains_key("etag") && !is_page(&reply.headers) =>
-        {
-            Ok(Answer::DONE)
-        }
+        (Verb::Put(..), 200, _) if is_receipt(&reply) => Ok(Answer::DONE),
         (Verb::Delete, 204, _) if !is_gateway(&reply) => Ok(Answer::DONE),
         (Verb::Get { .. }, 404, "NoSuchKey") if !is_gateway(&reply) => Ok(Answer::DONE),
         // S3 itself says 204 to the deletion of a missing name.

@@ -400,7 +400,7 @@ async fn an_object_that_may_not_be_read_is_not_absent() {
 #[tokio::test]
 async fn s3_is_asked_in_its_own_time_when_the_clocks_differ() {
     let server = Scripted::start(|_, head| match head.contains("X-Amz-Date=20010909T01") {
-        true => reply(200, "etag: \"1\"\r\n", "x"),
+        true => reply(200, "etag: \"1\"\r\n", if head.starts_with("PUT") { "" } else { "x" }),
         false => {
             let refusal = "<Error><Code>AccessDenied</Code><Message>Not now</Message></Error>";
             reply(403, "date: Sun, 09 Sep 2001 01:10:00 GMT\r\n", refusal)
