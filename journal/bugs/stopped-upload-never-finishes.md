@@ -8,8 +8,11 @@ it.
 **Cause.** Each attempt asked again for every blob that was put before, which some stores answer only with the whole
 blob. Mending that alone left 308 MiB: the window of puts grew on the word of blobs that had set out before the queue
 formed, so two thirds of the file were on their way at each stop.
+With both mended it still failed now and then: a stop lost the last two seconds of progress, which was written only after
+the database had closed.
 
-**Fix.** A store's word stands for ten minutes, as it does while an upload sits out an outage, if each store still has
+**Fix.** Closing a space records its uploads' progress.
+A store's word stands for ten minutes, as it does while an upload sits out an outage, if each store still has
 the first and the last blob that it got. Otherwise every blob is asked for. The window grows quickly only up to what the
 link was seen to carry in two seconds.
 

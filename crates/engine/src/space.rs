@@ -218,6 +218,7 @@ impl Space {
             self.hand_in_receipts().await;
             let finished = self.reach.trailing.wait_for(|bytes| *bytes == 0);
             self.clock().timeout(CLOSE_WAIT, finished).await;
+            self.record_uploads();
         }
         self.reach.stop(Error::Closed);
     }

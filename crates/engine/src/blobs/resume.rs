@@ -253,6 +253,13 @@ impl Space {
         self.forget_progress(uploads)
     }
 
+    /// Notes how far the uploads under way have come. Their saves end only after the database closes.
+    pub(crate) fn record_uploads(&self) {
+        let files = Vec::from_iter(self.claims.large.lock().values().cloned());
+        // If this fails, they only start from further back.
+        files.iter().for_each(|file| drop(file.record(self)));
+    }
+
     /// Whether a later save may go on with this upload.
     pub(crate) fn may_resume(&self, upload: UploadId) -> bool {
         matches!(self.db.get(&Table::Interrupted.key(upload).0), Ok(Some(_)))
