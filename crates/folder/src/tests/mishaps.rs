@@ -58,10 +58,10 @@ fn a_kill_before_a_copied_file_is_removed_does_not_make_it_new() {
     }
 }
 
-/// A file had the size and time of the one that was to replace it, and a power cut brought back a leftover.
+/// A power cut brought back an old age or a leftover, and one file had another's size and time.
 #[test]
 fn mishaps_that_once_failed_change_nothing() {
-    for seed in [23136, 23474, 23846] {
+    for seed in [22080, 23136, 23474, 23846] {
         simulate(seed, async |world| work(&world, seed).await);
     }
 }

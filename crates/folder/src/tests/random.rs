@@ -14,10 +14,10 @@ fn random_work_converges_and_loses_nothing() {
     seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
 }
 
-/// A file stayed after a merge had moved it, and removals waited for fetches that waited for them, or spun.
+/// A version showed under two names, and removals waited for fetches that waited for them, or spun.
 #[test]
 fn work_that_once_failed_converges() {
-    for seed in [41762, 40165, 40421, 40500, 40716, 51146] {
+    for seed in [21165, 30015, 30581, 41762, 40165, 40421, 40500, 40716, 51146] {
         simulate(seed, async |world| work(&world, seed).await);
     }
 }
