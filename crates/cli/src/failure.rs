@@ -1,6 +1,6 @@
 //! How a command ends when it has not finished: an exit status, a cause and a next step.
 
-use std::{fmt, process::ExitCode};
+use std::{env, fmt, process::ExitCode};
 
 use cranny_device::Error as DeviceError;
 use cranny_engine::{Error as EngineError, StoreErrorKind};
@@ -74,9 +74,10 @@ impl Failure {
     /// Prints it and gives the exit status.
     pub fn report(&self) -> ExitCode {
         let lead = if self.kind == Kind::Unfinished { "Not finished" } else { "Error" };
-        terminal::tell(&format!("{lead}: {}", words::sentence(&words::safe(&self.message))));
+        let shown = |text| words::without_logins(text, env::args_os());
+        terminal::tell(&format!("{lead}: {}", words::sentence(&words::safe(shown(&self.message)))));
         if let Some(hint) = &self.hint {
-            terminal::tell(&format!("Hint: {hint}"));
+            terminal::tell(&format!("Hint: {}", shown(hint)));
         }
         ExitCode::from(self.kind as u8)
     }

@@ -16,12 +16,15 @@ mod terminal;
 mod when;
 mod words;
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{env, path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::Parser;
 use cranny_platform::{files, memory};
 
-use crate::{commands::Command, failure::Failure};
+use crate::{
+    commands::Command,
+    failure::{Failure, Kind},
+};
 
 /// Encrypted folder sync over plain stores. A lost device is cut off in seconds.
 #[derive(Parser)]
@@ -70,7 +73,14 @@ static ALLOCATOR: memory::Allocator = memory::Allocator;
 fn main() -> ExitCode {
     memory::share_pools();
     cranny_device::start_log();
-    let Cli { command, globals } = Cli::parse();
+    let Cli { command, globals } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if !error.use_stderr() => error.exit(),
+        Err(error) => {
+            terminal::tell(words::without_logins(&error.to_string(), env::args_os()).trim_end());
+            return ExitCode::from(Kind::Usage as u8);
+        }
+    };
     let outcome = match command {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),
         Command::Hosted(command) => relay::attend(&globals, &command),

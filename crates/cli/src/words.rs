@@ -1,6 +1,6 @@
 //! Sizes, times and names as people read them.
 
-use std::{fmt::Display, path::Path, time::Duration};
+use std::{ffi::OsString, fmt::Display, path::Path, time::Duration};
 
 use bytesize::ByteSize;
 use cranny_engine::{DeviceInfo, MoveProgress, Stage};
@@ -27,9 +27,32 @@ pub fn path(path: &Path) -> String {
     safe(path.display())
 }
 
-/// A clause as a sentence.
+/// A message without the logins of any URLs among these arguments. One that was typed in a folder's
+/// place, or without its scheme, is known as a URL to nothing else.
+pub fn without_logins(message: &str, arguments: impl Iterator<Item = OsString>) -> String {
+    let typed = arguments.filter(|it| !Path::new(it).exists());
+    typed.fold(message.to_owned(), |message, argument| {
+        let argument = argument.to_string_lossy();
+        let (rest, has_scheme) = match argument.split_once(":/") {
+            Some((_, rest)) => (rest.trim_start_matches('/'), true),
+            None => (&*argument, false),
+        };
+        match rest.split('/').next().and_then(|host| host.rsplit_once('@')) {
+            Some((login, _)) if !login.is_empty() && (has_scheme || login.contains(':')) => {
+                message.replace(&format!("{login}@"), "...@")
+            }
+            _ => message,
+        }
+    })
+}
+
+/// A clause as a sentence. A path that begins it keeps its spelling.
 pub fn sentence(clause: &str) -> String {
-    let mut letters = clause.trim_end_matches('.').chars();
+    let clause = clause.trim_end_matches('.');
+    if clause.split(' ').next().is_some_and(|word| word.contains(['/', '.'])) {
+        return format!("{clause}.");
+    }
+    let mut letters = clause.chars();
     let first = letters.next().into_iter().flat_map(char::to_uppercase);
     first.chain(letters).chain(['.']).collect()
 }
@@ -110,6 +133,12 @@ pub fn moving(moving: &MoveProgress) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sentence_keeps_the_spelling_of_a_path() {
+        assert_eq!(sentence("desk/a.txt has to wait"), "desk/a.txt has to wait.");
+        assert_eq!(sentence("it has to wait."), "It has to wait.");
+    }
 
     #[test]
     fn names_cannot_steer_a_terminal() {

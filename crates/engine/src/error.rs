@@ -84,6 +84,11 @@ impl Error {
         matches!(self, Self::Unavailable { .. }) || self.is_waiting()
     }
 
+    /// Passes on a lasting error. One that may pass counts as nothing done.
+    pub(crate) fn unless_transient<T: Default>(self) -> Result<T> {
+        if self.is_transient() { Ok(T::default()) } else { Err(self) }
+    }
+
     /// Whether nothing has failed, and something else has to happen first.
     pub fn is_waiting(&self) -> bool {
         matches!(self, Self::Waiting(_) | Self::Obstacle(_))

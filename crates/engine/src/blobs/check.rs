@@ -10,7 +10,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Check, Result, Space, Traffic,
+    Check, Error, Result, Space, Traffic,
     content::offload,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
@@ -71,6 +71,36 @@ impl Space {
         Ok((check, lost.then_some(blob)))
     }
 
+    /// Whether a blob has too few pieces, and none on `store`, which could hold one. It reads no content.
+    pub(crate) async fn lacks_copy_on(
+        &self,
+        store: StoreId,
+        blob: BlobId,
+        traffic: Traffic,
+    ) -> Result<bool> {
+        let (row, mut is_short) = (self.upload_row(blob.upload)?, false);
+        for epoch in self.with(|state| state.holders(&row)) {
+            let layout = Layout::new(&self.stratum(epoch), blob);
+            let sites = self.reach.existing(&layout.stores);
+            if !row.is_wanted(blob.index) || !sites.contains(&store) {
+                continue;
+            }
+            let holds = |site| self.reach.holds(site, layout.name(), traffic);
+            if holds(store).await? {
+                return Ok(false);
+            }
+            let mut pieces = 0;
+            for other in sites.into_iter().filter(|site| *site != store) {
+                pieces += usize::from(holds(other).await.or_else(Error::unless_transient)?);
+                if pieces >= layout.scheme.kept {
+                    return Ok(false);
+                }
+            }
+            is_short = true;
+        }
+        Ok(is_short)
+    }
+
     /// Reads down the ranks until as many true pieces are found as should be kept.
     pub(crate) async fn holdings(
         &self,
@@ -81,11 +111,12 @@ impl Space {
         let ranks = self.ranks(layout);
         let kept = layout.scheme.kept.min(ranks.len());
         let (mut found, mut pieces) = (Holdings::default(), Pieces::new());
+        let mut failed = Vec::new();
         for (asked, rank) in (1..).zip(&ranks) {
             match self.read_piece(layout, *rank, Traffic::Move).await {
                 Ok(Some(piece)) => drop(pieces.insert(*rank, piece)),
                 Ok(None) => found.bad.push(*rank),
-                Err(error) if error.is_transient() => found.unchecked += 1,
+                Err(error) if error.is_transient() => failed.push((*rank, error)),
                 Err(error) => return Err(error),
             }
             if pieces.len() < kept && asked < ranks.len() {
@@ -101,6 +132,13 @@ impl Space {
             }
             if pieces.len() >= kept {
                 return Ok(Holdings { plain: found.plain, ..Holdings::default() });
+            }
+        }
+        for (rank, error) in failed {
+            match found.plain.is_some() && self.is_fault_of_copy(layout.stores[rank], &error).await
+            {
+                true => found.bad.push(rank),
+                false => found.unchecked += 1,
             }
         }
         found.bad.sort();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -226,9 +227,21 @@ impl Space {
         let is_noted = spread.awaited.iter().any(|rank| self.is_ailing(stores[*rank]));
         self.note_shortfalls(is_noted.then_some(short))?;
         let rest = async move {
-            let is_whole = spread.until_stored(kept).await.is_ok();
+            let (space, mut is_noted) = (spread.space.clone(), is_noted);
+            let is_whole = {
+                let mut last = pin!(spread.until_stored(kept));
+                let soon = space.clock().timeout(PATIENCE, &mut last).await;
+                match soon {
+                    Some(outcome) => outcome.is_ok(),
+                    // It may end before a slow one has answered, too.
+                    None => {
+                        is_noted |= space.note_shortfalls([short]).is_ok();
+                        last.await.is_ok()
+                    }
+                }
+            };
             // A failing disk is reported by the next write that has a caller.
-            let _ = spread.space.note_last_copy(short, is_noted, is_whole);
+            let _ = space.note_last_copy(short, is_noted, is_whole);
             // A put that was overtaken is seen through, in case it lands too late.
             while spread.flight.next().await.is_some() {}
         };

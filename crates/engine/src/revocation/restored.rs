@@ -16,8 +16,6 @@ use crate::{
     tasks::try_concurrently,
 };
 
-/// How many emptied epochs are watched for. A backup is seldom older.
-const EMPTIED_WATCHED: usize = 8;
 const REQUESTS_AT_ONCE: usize = 64;
 /// These are spread over every store, and `done` waits for them.
 const WITNESSES_AT_ONCE: usize = 1024;
@@ -27,7 +25,7 @@ const SAMPLE_MAX: usize = 1024;
 /// How hard to look for deleted objects that a store has brought back.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Search {
-    /// Only at recent markers.
+    /// Only at markers.
     Markers,
     /// At a sample of every emptied epoch's names.
     Thorough,
@@ -95,27 +93,35 @@ impl Space {
     pub(crate) async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
         let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
         let mut has_swept = false;
-        for (age, stratum) in emptied.into_iter().rev().map(|epoch| self.stratum(epoch)).enumerate()
-        {
-            let (marker, key) = (stratum.key.marker().name, (stratum.id, store));
-            let begun = self.with(|state| state.local.resurfaced.contains(&key));
-            if !begun && !stratum.stores.contains(&store) {
-                continue;
-            }
-            let mut signs = Vec::from_iter((age < EMPTIED_WATCHED).then_some(marker));
-            if search == Search::Thorough {
-                let names = self.names_on(&stratum, store)?;
-                let sample = names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1));
-                signs = sample.copied().chain([marker]).collect();
-            }
-            let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
-            if !begun && !try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true) {
-                continue;
-            }
+        let looks = emptied.into_iter().rev().map(|epoch| async move {
+            let stratum = self.stratum(epoch);
+            Ok(self.has_come_back(&stratum, store, search).await?.then_some(stratum))
+        });
+        let at_once = if search == Search::Markers { REQUESTS_AT_ONCE } else { 1 };
+        for stratum in try_concurrently(at_once, looks).await?.into_iter().flatten() {
             self.sweep_again(&stratum, store, &[]).await?;
             has_swept = true;
         }
         if has_swept { self.call_for_words() } else { Ok(()) }
+    }
+
+    async fn has_come_back(
+        &self,
+        stratum: &Stratum,
+        store: StoreId,
+        search: Search,
+    ) -> Result<bool> {
+        let is_begun = self.with(|state| state.local.resurfaced.contains(&(stratum.id, store)));
+        if is_begun || !stratum.stores.contains(&store) {
+            return Ok(is_begun);
+        }
+        let mut signs = vec![stratum.key.marker().name];
+        if search == Search::Thorough {
+            let names = self.names_on(stratum, store)?;
+            signs.extend(names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1)));
+        }
+        let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
+        Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
     }
 
     /// Sweeps each store that was restored while a job ran, which no marker shows. The caller has

@@ -64,6 +64,8 @@ const UNFINISHED_PAUSE: Duration = Duration::from_secs(15);
 struct Run {
     /// The devices that were cut off before its last reading of their logs. Their views hold nothing back.
     silenced: BTreeSet<DeviceId>,
+    /// Whether an earlier compaction has deleted blobs of which no record tells yet.
+    follows_unfinished: bool,
     versions_dropped: u64,
     files_repacked: u64,
     /// The size of each blob that it has deleted.
@@ -106,7 +108,9 @@ impl Space {
     pub async fn compact(&self) -> Result<Compaction> {
         let _alone = self.duties.compacting.lock().await;
         self.abandon_uploads()?;
-        let mut run = Run { silenced: self.hear_cut_devices_out().await, ..Run::default() };
+        let silenced = self.hear_cut_devices_out().await;
+        let follows_unfinished = self.with(|state| state.local.compacted_at == UNFINISHED);
+        let mut run = Run { silenced, follows_unfinished, ..Run::default() };
         let mut relieved = BTreeSet::new();
         while let Err(error) = self.compact_in_order(&mut run).await {
             let Some(store) = self.full_store(&error).filter(|it| relieved.insert(*it)) else {
@@ -227,10 +231,10 @@ impl Space {
                 local.compacted_at = UNFINISHED;
                 local.trim |= run.versions_dropped > 0;
             })?;
-            return self.delete_blobs(&unneeded, None, run).await;
+            return self.delete_blobs(&unneeded, None, false, run).await;
         }
         for batch in unneeded.chunks(BLOBS_PER_MANIFEST) {
-            self.delete_blobs(batch, None, run).await?;
+            self.delete_blobs(batch, None, true, run).await?;
             self.publish_freed(batch, survey.top).await?;
             let sizes = batch.iter().map(|(row, blob)| Some((*blob, row.blob_size(blob.index)?)));
             run.deleted.extend(sizes.flatten());
@@ -275,7 +279,7 @@ impl Space {
         // One may have been finished just as the list was read.
         abandoned.retain(|row| row.complete.is_none());
         let blobs = abandoned.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
-        self.delete_blobs(&Vec::from_iter(blobs), Some(store), run).await?;
+        self.delete_blobs(&Vec::from_iter(blobs), Some(store), false, run).await?;
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
@@ -293,7 +297,7 @@ impl Space {
             run.versions_dropped += versions;
         }
         let garbage = survey.unneeded_blobs();
-        self.delete_blobs(&garbage, Some(store), run).await?;
+        self.delete_blobs(&garbage, Some(store), survey.is_still, run).await?;
         self.make_room_in_vaults(&garbage, store).await
     }
 
@@ -365,9 +369,10 @@ impl Space {
         &self,
         blobs: &[(&UploadRow, BlobId)],
         only: Option<StoreId>,
+        is_still: bool,
         run: &mut Run,
     ) -> Result<()> {
-        let is_still = self.with(State::is_still);
+        let may_be_gone = run.follows_unfinished;
         let holders = |row| self.with(|state| state.holders(row));
         let sites = blobs
             .iter()
@@ -376,9 +381,11 @@ impl Space {
             let layout = Layout::new(&self.stratum(epoch), blob);
             let mut stores = layout.stores.clone();
             stores.retain(|store| row.complete.is_none() || only.is_none_or(|only| only == *store));
-            let found = match row.complete.is_some() && is_still {
-                true => None,
-                false => self.stored_size(&layout, row, blob).await.map(|size| (blob, size)),
+            let found = match row.complete.is_some() {
+                true if is_still => None,
+                // A look could miss it in both of the places between which it is being moved.
+                true if !may_be_gone => row.blob_size(blob.index).map(|size| (blob, size)),
+                _ => self.stored_size(&layout, row, blob).await.map(|size| (blob, size)),
             };
             self.reach.delete_all(&stores, layout.name(), Traffic::Move).await.map(|()| found)
         });

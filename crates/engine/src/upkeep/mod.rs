@@ -5,6 +5,7 @@ mod check;
 mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
+mod refill;
 mod repack;
 mod repair;
 pub(crate) mod replenish;

@@ -1,4 +1,4 @@
-//! Watching the stores, refilling those that lost their disks, and copying control objects between them.
+//! Watching the stores, and copying control objects between them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use cranny_format::{
 };
 use cranny_protocol::proven::Proven;
 
-use super::{Next, check::Scope};
+use super::Next;
 use crate::{
     Check, Error, Result, Space, Traffic,
     blobs::LOOKS,
@@ -27,21 +27,23 @@ const RETURN_PAUSE: Duration = Duration::from_secs(10);
 const STORES_AT_ONCE: usize = 4;
 
 impl Space {
-    /// Sweeps the stores that answer of what a backup has brought back, as a running device does hourly.
+    /// Looks at the stores that answer, as a running device does hourly. It sweeps them of what a backup has
+    /// brought back, and notes what they have lost for [`Self::replenish`].
     pub async fn look_for_restores(&self) -> Result<()> {
         let is_due = |state: &State| {
             let has_deleted = !state.standing.emptied.is_empty() || !state.local.cuts.is_empty();
-            has_deleted && (state.is_acting_admin() || !state.local.intents.is_empty())
+            state.is_acting_admin() || has_deleted && !state.local.intents.is_empty()
         };
         if self.is_resident() || !self.with(is_due) {
             return Ok(());
         }
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let sweeps = all.into_iter().map(|store| async move {
-            match self.answers(store).await {
-                true => self.sweep_reachable(&[store], Search::Markers).await,
-                false => Ok(()),
+            if !self.answers(store).await {
+                return Ok(());
             }
+            self.sweep_reachable(&[store], Search::Markers).await?;
+            self.look_for_losses(store).await.or_else(Error::unless_transient)
         });
         try_concurrently(STORES_AT_ONCE, sweeps).await.map(drop)
     }
@@ -112,7 +114,7 @@ impl Space {
                     let looked = async {
                         self.inspect_vaults_on(store).await?;
                         self.sweep_if_restored(store, Search::Markers).await?;
-                        if is_admin { self.refill_if_wiped(store).await } else { Ok(()) }
+                        self.look_for_losses(store).await
                     };
                     looked.await.err().map(|_| store)
                 });
@@ -134,39 +136,6 @@ impl Space {
         let place = stratum.key.marker();
         let marker = place.seal(&(), &mut self.rng());
         self.reach.put(&self.cover(&lease), store, place.name, marker, Traffic::Move).await
-    }
-
-    /// Refills a store that lacks the newest epoch's marker.
-    async fn refill_if_wiped(&self, store: StoreId) -> Result<()> {
-        let top = self.top();
-        let name = top.stratum.key.marker().name;
-        if !top.stratum.stores.contains(&store)
-            || self.with(State::is_abandoned)
-            || self.reach.holds(store, name, Traffic::Move).await?
-        {
-            return Ok(());
-        }
-        // The marker may be stale, and the admins should not all refill at once.
-        self.clock().sleep(self.staleness() + self.clock().jitter(RETURN_PAUSE)).await;
-        if self.reach.holds(store, name, Traffic::Move).await? {
-            return Ok(());
-        }
-        self.reach.rare("a wiped store was refilled");
-        if top.stratum.homes.contains(&store) {
-            self.complete_grants(true).await?;
-            self.mend_stop_signs(store).await?;
-        }
-        let check =
-            self.check_on(Scope { store: Some(store), content: true, repair: true }).await?;
-        let lease = self.hold_epoch().await?;
-        if check.unchecked > 0 || lease.epoch.id() != top.id() || self.with(State::owes_move) {
-            return Err(Error::Waiting("the store is not whole yet"));
-        }
-        if top.stratum.homes.contains(&store) && self.with(|state| state.standing.is_settled()) {
-            self.mend_shares(store).await?;
-        }
-        self.put_marker(&top.stratum, store).await?;
-        self.sweep_if_late(&lease, name, vec![store]).await
     }
 
     /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.
@@ -235,13 +204,20 @@ impl Space {
     ) -> (Check, Option<Bytes>, Vec<StoreId>) {
         let (mut check, mut good, mut bad) =
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
+        let mut failed = Vec::new();
         for store in self.reach.existing(homes) {
             match self.reach.get_in_turn(store, name, Traffic::Move).await {
                 Ok(copy) => match copy.filter(&is_good) {
                     Some(copy) => good = Some(copy),
                     None => bad.push(store),
                 },
-                Err(_) => check.unchecked += 1,
+                Err(error) => failed.push((store, error)),
+            }
+        }
+        for (store, error) in failed {
+            match good.is_some() && self.is_fault_of_copy(store, &error).await {
+                true => bad.push(store),
+                false => check.unchecked += 1,
             }
         }
         check.bad_copies = bad.len() as u64;

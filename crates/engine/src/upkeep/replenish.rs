@@ -11,11 +11,12 @@ use cranny_format::{
     epoch::EpochId,
     manifest::{Fact, Manifest},
 };
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::Next;
 use crate::{
-    Batch, Check, Result, Space, Traffic,
+    Batch, Check, Error, Result, Space, StoreErrorKind, Traffic,
     state::{State, chains::Verified, uploads::UploadRow},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
@@ -35,6 +36,8 @@ pub(crate) enum Shortfall {
     Entry(EpochId, u64),
     /// A position of another's.
     EntryOf(DeviceId, EpochId, u64),
+    /// Whatever belongs on a store that has lost something.
+    Store(StoreId),
 }
 
 /// What became of a [`Shortfall`].
@@ -111,6 +114,10 @@ impl Space {
         tables::any(&*self.db, &Table::Shortfall.key(())) == Ok(true)
     }
 
+    pub(super) fn has_shortfall(&self, object: Shortfall) -> Result<bool> {
+        tables::any(&*self.db, &object.key())
+    }
+
     /// Makes every missing copy whose store answers now. The rest wait for another call.
     pub async fn replenish(&self) -> Result<()> {
         self.replenish_once().await.map(drop)
@@ -128,8 +135,18 @@ impl Space {
 
     /// Returns whether any copy is left that only has to wait.
     async fn replenish_once(&self) -> Result<bool> {
-        let all: Vec<Shortfall> =
-            tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<_>>()?;
+        let read =
+            || tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<Vec<_>>>();
+        // These add to the others.
+        for shortfall in read()? {
+            if let Shortfall::Store(store) = shortfall
+                && self.refill(store).boxed().await.or_else(Error::unless_transient)?
+            {
+                self.note_last_copy(shortfall, true, true)?;
+                self.reach.announce_change();
+            }
+        }
+        let all = read()?;
         if all.is_empty() {
             return Ok(false);
         }
@@ -184,6 +201,12 @@ impl Space {
             && matches!(self.clock().timeout(self.reach.lease_length(), look).await, Some(Ok(_)))
     }
 
+    /// Whether a get failed for that object's sake, as on a bad sector: its store serves others.
+    pub(crate) async fn is_fault_of_copy(&self, store: StoreId, error: &Error) -> bool {
+        matches!(error, Error::Unavailable { cause, .. } if cause.kind == StoreErrorKind::Unreachable)
+            && self.answers(store).await
+    }
+
     /// The copies that were made already must have come to show by `visible`.
     async fn make_copies(
         &self,
@@ -212,6 +235,7 @@ impl Space {
         };
         let blob = match shortfall {
             Shortfall::Blob(blob) => blob,
+            Shortfall::Store(_) => return Ok(Outcome::Later),
             Shortfall::Entry(epoch, at) => return copy_entry(self.me, epoch, at).await,
             Shortfall::EntryOf(author, epoch, at) => return copy_entry(author, epoch, at).await,
         };

@@ -1,0 +1,116 @@
+//! Noticing a store that has lost its disk, or gone back to a backup, and filling it again.
+//!
+//! A store that lacks the newest marker has lost something. One that has it may have too, since a backup
+//! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew.
+
+use std::time::Duration;
+
+use cranny_format::{StoreId, document::BlobId};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use rand::seq::IteratorRandom;
+
+use super::{check::Scope, replenish::Shortfall};
+use crate::{
+    Result, Space, Traffic,
+    state::{State, uploads},
+};
+
+/// How many blobs one look asks a store for.
+const SAMPLE: usize = 16;
+const BLOBS_AT_ONCE: usize = 16;
+/// Keeps the running admins from all refilling at once.
+const STAGGER: Duration = Duration::from_secs(10);
+
+impl Space {
+    /// Notes that a store is to be refilled, if it is seen to lack something.
+    pub(super) async fn look_for_losses(&self, store: StoreId) -> Result<()> {
+        if !self.may_refill(store) {
+            return Ok(());
+        }
+        let marker = self.top().stratum.key.marker().name;
+        let drawn = self.expected_blobs().sample(&mut self.rng(), SAMPLE);
+        let mut blobs = drawn.into_iter().collect::<Result<Vec<_>>>()?;
+        for is_last_look in [false, true] {
+            blobs = self.short_on(store, blobs.into_iter().map(Ok), Traffic::Control).await?;
+            if blobs.is_empty() && self.reach.holds(store, marker, Traffic::Move).await? {
+                return Ok(());
+            }
+            if !is_last_look {
+                // The answer may be stale, a copy on its way, or the blob freed.
+                let stagger = if self.is_resident() { STAGGER } else { Duration::ZERO };
+                self.clock().sleep(self.staleness() + self.clock().jitter(stagger)).await;
+                self.refresh().await?;
+            }
+        }
+        self.reach.rare("a wiped store was refilled");
+        self.note_shortfalls([Shortfall::Store(store)])
+    }
+
+    /// Puts back a store's records, and notes each blob that it lacks. Returns whether that is all done.
+    pub(super) async fn refill(&self, store: StoreId) -> Result<bool> {
+        if !self.may_refill(store) {
+            return Ok(true);
+        }
+        if !self.answers(store).await {
+            return Ok(false);
+        }
+        // Nothing is put back into an older epoch until it is closed.
+        self.close_older_epochs().await?;
+        let top = self.top();
+        let is_home = top.stratum.homes.contains(&store);
+        if is_home {
+            self.complete_grants(true).await?;
+            self.mend_stop_signs(store).await?;
+        }
+        let check =
+            self.check_on(Scope { store: Some(store), content: false, repair: true }).await?;
+        let lease = self.hold_epoch().await?;
+        // What no store has is beyond a refill. `check` reports it.
+        let is_whole = check.repaired >= check.bad_copies || check.records_lost > 0;
+        let is_at_rest = self.with(|state| state.standing.is_settled() && !state.owes_move());
+        if !is_whole || check.unchecked > 0 || lease.epoch.id() != top.id() || !is_at_rest {
+            return Ok(false);
+        }
+        if is_home {
+            self.mend_shares(store).await?;
+        }
+        let short = self.short_on(store, self.expected_blobs(), Traffic::Move).await?;
+        self.note_shortfalls(short.into_iter().map(Shortfall::Blob))?;
+        self.put_marker(&top.stratum, store).await?;
+        self.sweep_if_late(&lease, top.stratum.key.marker().name, vec![store]).await?;
+        Ok(true)
+    }
+
+    fn may_refill(&self, store: StoreId) -> bool {
+        self.top().stratum.stores.contains(&store)
+            && self.with(|state| state.is_acting_admin() && !state.is_abandoned())
+    }
+
+    /// The blobs that the stores should hold.
+    fn expected_blobs(&self) -> impl Iterator<Item = Result<BlobId>> + use<> {
+        uploads::stored(&self.db).flat_map(|row| match row {
+            Ok(row) if row.complete.is_none() => Vec::new(),
+            Ok(row) => row.blobs().filter(|blob| row.is_wanted(blob.index)).map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+
+    /// Those of these blobs that lack a copy which `store` could hold, unless that is known already.
+    async fn short_on(
+        &self,
+        store: StoreId,
+        blobs: impl Iterator<Item = Result<BlobId>> + Send,
+        traffic: Traffic,
+    ) -> Result<Vec<BlobId>> {
+        let look = |blob: Result<BlobId>| async move {
+            let blob = blob?;
+            // A move makes every copy anew.
+            let is_in_hand = self.with(State::owes_move)
+                || self.has_shortfall(Shortfall::Blob(blob))?
+                || self.is_damaged(blob.upload)?;
+            Ok((!is_in_hand && self.lacks_copy_on(store, blob, traffic).await?).then_some(blob))
+        };
+        let looks = stream::iter(blobs).map(look).buffered(BLOBS_AT_ONCE);
+        looks.try_filter_map(|short| future::ready(Ok(short))).boxed().try_collect().await
+    }
+}
