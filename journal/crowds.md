@@ -42,6 +42,21 @@ At 3821b2d, before these changes and with no faults, 21,121 of 25.7 million sigh
 median and 43 s at p99, and three of five revocations were not `done` 200 s after the trace. Its six machines for devices were 90
 to 97% busy. Later runs had eight, and a ninth for the admins, so they do not compare.
 
+## A small storm on stores with a limit
+
+`storm --devices 40 --stores 20 --seed 1`, with every store held to 130 requests a second, shows the lateness of 2,000
+devices. News alone takes about 85 of them. Moves are not the cause, since they give way entirely. A refused relay looks
+dead, so others take its lane or sweep: the devices that read logs grew from 3 to 24, and kept the homes full.
+
+| build | late sightings, of about 7,500 | `cut off`, worst |
+|---|---|---|
+| as it is, two runs | 3,469 and 1,811 | 40 s in the first |
+| closings go before the news | 3,021 | 49 s |
+| and so do relays, and a shortage counts as 4 s of strain, two runs | 419 and 587 | 11 s in the first |
+
+Neither change is in the product. The last row still breaks the promise, and four of its five revocations were not `done` a
+minute after the limit was lifted, against 76 s before.
+
 ## Not done
 
 **Bulletins on other stores.** With the grants they are a third to a half of a home store's requests. `done` would have to wait for their

@@ -83,6 +83,9 @@ on a store that has two or three a second to spare. A refusal pauses a device fo
 too, and no device can make another wait. Two things would shorten the cut-off and were not done: asking again before the
 store's `Retry-After`, and reading a deletion back fewer than 16 times.
 
+A later count of one `rationed-store` run found the store saturated before the revocation too. Of each ten requests, about
+four read logs, a quarter of those a device's own, and two renewed leases. Two devices also took turns as the sweeper for 40 s.
+
 ## Overload
 
 Abandoned requests now keep at most eight connections to a store, and the search for missed devices

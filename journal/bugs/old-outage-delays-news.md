@@ -17,5 +17,5 @@ the simulator's rationed store, against none: the first seconds of a limit decid
 **Cost.** A rate limit that names no pause is noticed two or three seconds later. An outage that asks for brief pauses, or
 two that are under 15 s apart, still pass for a rate limit.
 
-**Tests.** The cases `old-outage-delays-news`, `old-outage-delays-done` and `brief-503-slows-revocation`, and the
-simulator's `a_sweeper_that_goes_after_a_limit_is_lifted_makes_no_news_late`.
+**Tests.** The cases `old-outage-delays-news`, `old-outage-delays-done` and `brief-503-slows-revocation`. No test
+fails without the last sweep before the promise runs out.
