@@ -12,17 +12,19 @@ use std::{
 };
 
 use cranny_engine::{FileInfo, Revision, Space, VersionRef, databases::is_bond};
-use cranny_format::{DocPath, Hash};
+use cranny_format::{DeviceId, DocPath, Hash};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Result, SkipReason, age,
-    disk::{Local, Stamp, Tree},
+    disk::{FileSource, Local, Stamp, Tree},
     examine::Examiner,
     folder::Shared,
     ignores::Ignores,
     index::{Index, LocalCopy, Record},
+    job::Meter,
+    latecomers,
     past::lineage::each_history,
     plan::Facts,
     state::State,
@@ -30,7 +32,7 @@ use crate::{
 };
 
 /// Some disks keep times no closer than this.
-const TIME_TOLERANCE_NS: u64 = 2_000_000_000;
+pub const TIME_TOLERANCE_NS: u64 = 2_000_000_000;
 
 /// How a conflict copy's name goes on to the first digits of its version's id.
 const CONFLICT_MARK: &str = ".conflict-";
@@ -85,6 +87,17 @@ pub struct Likeness {
     live: bool,
 }
 
+impl Likeness {
+    pub fn of(one: &Revision, me: DeviceId) -> Self {
+        Self { version: one.version, file: one.file, mine: one.author == me, live: one.live }
+    }
+}
+
+/// Whether a local file has a version's time of modification.
+pub fn has_time_of(file: &FileInfo, stamp: &Stamp) -> bool {
+    file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
+}
+
 /// The record that a file with this hash deserves, if it is a copy of one of these.
 pub fn recognise(all: &[Likeness], hash: Hash, stamp: Stamp, trusted: bool) -> Option<Record> {
     let equal = all.iter().filter(|one| one.file.is_some_and(|file| file.hash == hash));
@@ -115,20 +128,26 @@ pub fn once_synced(tree: &Tree, root: &std::path::Path) -> Result<HashSet<Finger
 
 /// Drops every record that the folder does not bear out, and has its other files judged.
 ///
-/// With `keeps_edits`, the two are of one age, and a file that is like no version of its document
-/// stays an edit of the recorded one.
-pub fn begin(space: &Space, tree: &Tree, grounds: Grounds, keeps_edits: bool) -> Result<()> {
+/// With `keeps_edits`, the two are of one age, and a file that is a copy of no version of its
+/// document stays an edit of the recorded one.
+pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: bool) -> Result<()> {
     let (index, mut doubted) = (Index(space.db()), Vec::new());
     index.each(None, |path, record| match (tree.look(&path), record.file) {
         (Local::File(stamp), Some(copy)) if stamp == copy.stamp => {}
         (Local::Folder { .. }, None) => {}
-        (Local::File(stamp), Some(_)) if keeps_edits => {
-            let is_like = |one: &Revision| one.file.is_some_and(|file| file.size == stamp.size);
-            let is_edit = space.history(record.version.doc).is_ok_and(|it| !it.iter().any(is_like));
-            doubted.extend((!is_edit).then_some(path));
+        (Local::File(stamp), Some(copy)) if keeps_edits => {
+            // Only the recorded bytes need no time: a user may write earlier ones on purpose.
+            let history = space.history(record.version.doc).unwrap_or_default();
+            let files = history.iter().filter_map(|one| one.file);
+            let like = files.filter(|file| has_time_of(file, &stamp)).chain([copy.info]);
+            let like = Vec::from_iter(like.filter(|file| file.size == stamp.size));
+            let source = FileSource::new(tree.clone(), path.clone(), stamp, Meter::default());
+            let hash = (!like.is_empty()).then(|| source.hash(&space.content_key()).ok()).flatten();
+            doubted.extend(like.iter().any(|file| Some(file.hash) == hash).then_some(path));
         }
         _ => doubted.push(path),
     })?;
+    latecomers::expect(space, tree)?;
     // The age that it has may be that of other copies too, which the kept records do not describe.
     let age = age::draw(tree.dating().unwrap_or_default().age);
     let grounds = index.adopting()?.filter(|it| *it == Grounds::Copied).unwrap_or(grounds);
@@ -137,9 +156,11 @@ pub fn begin(space: &Space, tree: &Tree, grounds: Grounds, keeps_edits: bool) ->
 }
 
 impl Shared {
-    /// Adopts the folder if it and the index differ in age.
-    pub fn adopt_if_of_other_age(&self, tree: &Tree) -> Result<()> {
-        if self.is_of_one_age(tree)? {
+    /// Adopts the folder if it and the index differ in age, or if it alone is a copy. What a copy
+    /// lacks may be yet to come.
+    pub fn adopt_if_of_other_age(&self, tree: &Arc<Tree>) -> Result<()> {
+        let is_of_one_age = self.is_of_one_age(tree)?;
+        if is_of_one_age && !self.is_copied_alone(tree) {
             return Ok(());
         }
         if !self.state.lock().jobs.is_empty() {
@@ -148,7 +169,16 @@ impl Shared {
         tally::keep_as_former(&self.root, once_synced(tree, &self.root)?);
         let is_copy = tree.dating().is_ok_and(|dating| dating.copied_from_ns.is_some());
         self.state.lock().unload();
-        begin(&self.space, tree, if is_copy { Grounds::Copied } else { Grounds::OtherAge }, false)
+        let grounds = if is_copy { Grounds::Copied } else { Grounds::OtherAge };
+        begin(&self.space, tree, grounds, is_of_one_age && self.index.intents()?.is_empty())
+    }
+
+    /// Whether the marker was copied after its last dating, while the index stayed where it was.
+    fn is_copied_alone(&self, tree: &Tree) -> bool {
+        let _turn = self.aging.lock();
+        let dating = tree.dating().unwrap_or_default();
+        let dated_ns = dating.copied_at_ns.and(dating.copied_from_ns);
+        dated_ns.zip(self.home_made_ns.get()).is_some_and(|(dated, home)| *home <= dated)
     }
 
     /// Has unrecorded files judged, if the ignore rules are not those of the last survey.
@@ -228,7 +258,7 @@ impl Examiner<'_> {
         };
         let is_like = |path: &DocPath, file: &FileInfo, stamp: &Stamp| {
             file.size == stamp.size
-                && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
+                && (has_time_of(file, stamp)
                     || grounds == Grounds::Copied
                     || is_bond(file.attributes.modified_ns)
                     || self.shared.state.lock().was_synced_before(path, stamp))
@@ -253,9 +283,7 @@ impl Examiner<'_> {
                         (Local::File(stamp), Some(file)) => is_like(path, file, &stamp),
                         (local, file) => file.is_none() && local == Local::Folder { empty: true },
                     };
-                    let Revision { version, file, live, .. } = *one;
-                    let like =
-                        Likeness { version, file, mine: one.author == self.shared.device, live };
+                    let like = Likeness::of(one, self.shared.device);
                     if is_there {
                         found.paths.entry(path.clone()).or_default().push(like);
                     } else if grounds.are_of_age()

@@ -7,7 +7,7 @@ use cranny_format::{DocPath, Hash};
 
 use crate::{
     Result, Selection, SkipReason, WaitReason,
-    adoption::{self, Likenesses},
+    adoption::{self, Likeness, Likenesses},
     database::{Database, Log},
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     doubles::Holder,
@@ -82,10 +82,12 @@ impl Examiner<'_> {
     /// Examines claimed paths.
     pub fn examine(&self, paths: &[DocPath]) -> Result<Vec<Finding>> {
         let lookup = Lookup::new(self.shared, paths)?;
-        map_all(paths, |path| self.examine_one(path, &lookup)).into_iter().collect()
+        let latecomers = self.latecomers(paths)?;
+        let late = |path: &DocPath| latecomers.get(path).map_or(&[][..], Vec::as_slice);
+        map_all(paths, |path| self.examine_one(path, &lookup, late(path))).into_iter().collect()
     }
 
-    fn examine_one(&self, path: &DocPath, lookup: &Lookup) -> Result<Finding> {
+    fn examine_one(&self, path: &DocPath, lookup: &Lookup, late: &[Likeness]) -> Result<Finding> {
         let space = &self.shared.space;
         let Known { record, entry, copies } = lookup.known(path)?;
         let entry = match entry {
@@ -119,6 +121,7 @@ impl Examiner<'_> {
         let is_in_use = database.as_ref().is_some_and(|database| database.is_in_use);
         let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;
         let likenesses = self.likenesses_at(path, &facts);
+        let likenesses = if likenesses.is_empty() { late } else { likenesses };
         facts.outdated = likenesses.iter().any(|one| one.file.is_none());
         let (mut trusted, mut deserved) = (true, self.shelved(path, &facts)?);
         if let Some(stamp) = facts.stamp().filter(|_| is_read) {

@@ -3,13 +3,14 @@
 use std::{
     path::{Path, PathBuf},
     pin::pin,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::SystemTime,
 };
 
 use cranny_engine::{Runtime, Space};
 use cranny_format::{DeviceId, DocPath};
 use futures::future::{Either, select};
+use cranny_platform::directory::Directory;
 use parking_lot::Mutex;
 use tokio::sync::{
     Notify,
@@ -53,6 +54,8 @@ pub(crate) struct Shared {
     pub run: u128,
     /// Held while the age is read or changed.
     pub aging: Mutex<()>,
+    /// When the directory that holds the index was made, if the caller has said.
+    pub home_made_ns: OnceLock<i64>,
 }
 
 impl Folder {
@@ -78,7 +81,8 @@ impl Folder {
         let keeps_edits =
             is_marked && is_at_rest && dating.is_some_and(|it| ages.contains(&it.age));
         let grounds = if is_copy { Grounds::Copied } else { Grounds::Unseen };
-        adoption::begin(&space, &Tree::open(root, Some(&owner), 0)?, grounds, keeps_edits)?;
+        let tree = Arc::new(Tree::open(root, Some(&owner), 0)?);
+        adoption::begin(&space, &tree, grounds, keeps_edits)?;
         space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
         Self::open(space, root)
@@ -101,6 +105,7 @@ impl Folder {
             wake: Notify::new(),
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             aging: Mutex::default(),
+            home_made_ns: OnceLock::new(),
             meter: Meter::counting(),
             index,
             space,
@@ -109,6 +114,13 @@ impl Folder {
             .runtime
             .spawn(Box::pin(Shared::listen(Arc::downgrade(&shared), shared.news.clone())));
         Ok(Self(shared))
+    }
+
+    /// Says where the index is kept, so that a folder that is restored alone can be told from one that
+    /// is restored with it.
+    pub fn note_home(&self, home: &Path) {
+        let node = Directory::open(home).and_then(|home| home.node());
+        let _ = self.0.home_made_ns.set(node.map_or(0, |node| node.born_ns));
     }
 
     /// The space.

@@ -16,6 +16,7 @@ use crate::{
     backup::Sighted,
     brake::Brake,
     disk::{Age, Stamp, Witness},
+    latecomers::Restore,
 };
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
@@ -33,6 +34,7 @@ const SHELVED: u8 = 0x8a;
 const RULES: u8 = 0x8b;
 const BRAKES: u8 = 0x8c;
 const WITNESSES: u8 = 0x8d;
+const RESTORE: u8 = 0x8e;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -242,6 +244,15 @@ impl Index {
 
     pub fn set_adopting(&self, grounds: Option<Grounds>) -> Result<()> {
         Ok(self.0.write([(vec![ADOPTING], grounds.as_ref().map(encode))].into(), true)?)
+    }
+
+    /// The restore from a backup that may still be writing files.
+    pub fn restore(&self) -> Result<Option<Restore>> {
+        self.get(&[RESTORE])
+    }
+
+    pub fn set_restore(&self, restore: Option<&Restore>) -> Result<()> {
+        Ok(self.0.write([(vec![RESTORE], restore.map(encode))].into(), true)?)
     }
 
     /// Starts over with a folder of this age, in one write: drops these records, and all that was

@@ -35,6 +35,7 @@ mod index;
 mod intent;
 mod job;
 mod knots;
+mod latecomers;
 mod limits;
 mod loans;
 mod lookup;

@@ -22,6 +22,7 @@ use crate::{
     job::Report,
     limits::{GRACE, QUICK_SURVEY},
     state::State,
+    latecomers,
     survey::{Differences, Survey},
     tally,
     workers::map_all,
@@ -160,6 +161,9 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         }
     }
     shared.adopt_if_uncovered(&ignores)?;
+    if differences.changed.is_empty() && differences.new.is_empty() {
+        latecomers::end_if_over(&shared.index)?;
+    }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
     recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();

@@ -16,6 +16,9 @@ use super::{Tree, Trouble};
 
 const AGE_FILE: &str = "age";
 
+/// FAT keeps times no closer than this.
+const COARSE_TICK_NS: i64 = 2_000_000_000;
+
 /// Stands for one state of a folder. One that has never been dated has all zeros.
 pub type Age = [u8; 16];
 
@@ -25,6 +28,8 @@ pub struct Dating {
     pub age: Age,
     /// If the folder is a copy, when its original was last dated.
     pub copied_from_ns: Option<i64>,
+    /// When the copy was made, if that was plainly later. Some disks give new inodes at every mount.
+    pub copied_at_ns: Option<i64>,
 }
 
 /// It has one size, so that it is rewritten in place: in one sector, and on a full disk too.
@@ -65,7 +70,9 @@ fn read(client: &Directory) -> io::Result<Dating> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Dating::default()),
         opened => opened?,
     };
-    let (found, mut bytes) = (identify(Node::of(&file)?), Vec::new());
+    let node = Node::of(&file)?;
+    let (found, mut bytes) = (identify(node), Vec::new());
+    let made_ns = if node.born_ns == 0 { node.changed_ns - COARSE_TICK_NS } else { node.born_ns };
     file.take(512).read_to_end(&mut bytes)?;
     // A crash may have come between making the file and writing it.
     Ok(decode(&bytes).map_or_else(
@@ -73,6 +80,8 @@ fn read(client: &Directory) -> io::Result<Dating> {
         |Stored { age, written_ns, file }| Dating {
             age,
             copied_from_ns: (file != found).then_some(i64::from_le_bytes(written_ns)),
+            copied_at_ns: (file != found && made_ns > i64::from_le_bytes(written_ns))
+                .then_some(made_ns),
         },
     ))
 }

@@ -78,7 +78,9 @@ fn attaching_keeps_an_unsaved_edit_and_fetches_what_is_missing() {
         b.machine.crash();
         b.write("added", "added, and edited");
         b.remove("there");
+        let modified = fs::metadata(backup.join("edited")).unwrap().modified().unwrap();
         fs::copy(backup.join("edited"), b.at("edited")).unwrap();
+        fs::File::open(b.at("edited")).unwrap().set_modified(modified).unwrap();
         b.restart().await;
         b.folder = Folder::attach(b.space().clone(), &b.at(""), Selection::all()).unwrap();
         sync_all(&[b, a]).await;
