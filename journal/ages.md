@@ -30,6 +30,16 @@ A version's time is normally required too, since a user may write old bytes on p
 is a copy it is not: `cp -r` keeps no times. The age file holds its own inode, which tells a copy. If the
 history no longer has every version, a copy's unexplained files from before its last dating are listed, and not published.
 
+## A restore that is still going
+
+A fresh backup has the index's age, but may be only half there. So a marker that was born after its last dating
+has the folder adopted, unless the home was born after it too, which is a whole disk's restore. A new inode alone
+is not enough, since FAT gives those at every mount.
+
+Nothing says when a restore ends, and an adoption that lasted would remove files that users put back. So for a day,
+only newly made files with the path, time and bytes of a superseded version are judged. Those that had already come
+once, and versions that this device has superseded since, stay the user's to put back.
+
 ## Wrong guesses
 
 The random test of mishaps found each of these within its first 300 seeds.
@@ -44,4 +54,4 @@ The random test of mishaps found each of these within its first 300 seeds.
 ## What it cannot tell
 
 Files that are copied back without `.cranny` are the user's changes. So are those that a slow restore
-writes while `cranny run` is active, before it reaches `.cranny` or after the adoption has ended.
+writes into a marked folder before it reaches `.cranny`, or more than a day after it.

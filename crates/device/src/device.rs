@@ -268,6 +268,11 @@ impl Device {
         let Some(selection) = slot.first_selection.clone() else {
             return Ok(Folder::open(space, root)?);
         };
+        // The command that named the folder made it. Making it anew could fill a bare mount point.
+        if !root.is_dir() {
+            let why = "the folder is missing; check that its drive is mounted, or make it anew";
+            return Err(cranny_folder::Error::Paused(why.into()).into());
+        }
         let folder = Folder::attach(space, root, selection)?;
         self.edit_slot(slot.id, |slot| slot.first_selection = None)?;
         Ok(folder)

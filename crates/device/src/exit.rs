@@ -56,6 +56,8 @@ impl Device {
         if folder != session.root() {
             self.check_unused(&folder)?;
         }
+        cranny_platform::files::create_private_dir_if_absent(&folder)
+            .map_err(crate::Error::at(&folder))?;
         let selection = session.folder.selection();
         self.edit_slot(id, |slot| slot.move_to(folder, selection))?;
         self.close_slot(id).await;

@@ -93,9 +93,12 @@ impl Likeness {
     }
 }
 
-/// Whether a local file has a version's time of modification.
+/// Whether a local file has a version's time of modification, as closely as its own seems to be kept.
 pub fn has_time_of(file: &FileInfo, stamp: &Stamp) -> bool {
-    file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
+    let ticks =
+        [(1_000_000_000, TIME_TOLERANCE_NS), (10_000_000, 10_000_000), (1_000_000, 1_000_000)];
+    let tick = ticks.iter().find(|(unit, _)| stamp.modified_ns % unit == 0);
+    file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= tick.map_or(1000, |(_, ns)| *ns)
 }
 
 /// The record that a file with this hash deserves, if it is a copy of one of these.
@@ -258,7 +261,7 @@ impl Examiner<'_> {
         };
         let is_like = |path: &DocPath, file: &FileInfo, stamp: &Stamp| {
             file.size == stamp.size
-                && (has_time_of(file, stamp)
+                && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
                     || grounds == Grounds::Copied
                     || is_bond(file.attributes.modified_ns)
                     || self.shared.state.lock().was_synced_before(path, stamp))

@@ -307,11 +307,13 @@ impl Examiner<'_> {
                 Vec::from_iter(self.tree.nearest_folder(path).map(|it| (it, false)))
             }
             (Step::Remove, Some(record)) => {
-                let was_asked_for = !self.selection.contains(path);
+                // The last copy goes along, even to where nothing is followed.
+                let is_last = self.shared.space.has_lost_content(record.version).unwrap_or(false);
+                let is_wanted = is_last || !self.selection.contains(path);
                 let history = self.shared.space.history(record.version.doc)?;
                 let live = history.into_iter().filter(|version| version.live);
                 let moved = live.filter_map(|version| version.path).filter(|to| to != path);
-                moved.map(|to| (to, was_asked_for)).collect()
+                moved.map(|to| (to, is_wanted)).collect()
             }
             _ => Vec::new(),
         })

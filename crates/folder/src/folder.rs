@@ -9,8 +9,8 @@ use std::{
 
 use cranny_engine::{Runtime, Space};
 use cranny_format::{DeviceId, DocPath};
-use futures::future::{Either, select};
 use cranny_platform::directory::Directory;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{
     Notify,

@@ -99,7 +99,8 @@ impl Examiner<'_> {
         each_history(&shared.space, |history| {
             let is_own_doing = |one: &Revision| {
                 let own = |it: &&Revision| it.author == shared.device;
-                let mut later = history.iter().filter(own).filter(|it| it.sequence > restore.written);
+                let mut later =
+                    history.iter().filter(own).filter(|it| it.sequence > restore.written);
                 later.any(|it| it.parents.contains(&one.version.id))
             };
             for one in history.iter().filter(|one| !one.live) {

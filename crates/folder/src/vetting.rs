@@ -43,7 +43,7 @@ pub fn attributes(path: &DocPath, Attributes { modified_ns, mode }: Attributes) 
     let path = path.as_str().to_lowercase();
     let mut parts = path.rsplit('/');
     let name = parts.next().unwrap_or_default();
-    let is_hook = parts.next() == Some("hooks") && !name.contains('.');
+    let is_hook = parts.any(|part| part == "hooks");
     // Nor may it let other accounts here change what this device then signs.
     let denied = if is_hook || name.ends_with(".desktop") { 0o113 } else { 0o002 };
     Attributes { modified_ns, mode: mode & !denied }

@@ -52,6 +52,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let selection = args.keep.selection().unwrap_or_else(Selection::all);
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     cx.check_proxy()?;
+    super::store::check_folder_for(&folder, &invite.homes)?;
     cx.confirm_adoption(&folder, invite.space).await?;
     let slot =
         cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
@@ -64,6 +65,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
              an admin's too. Then run `cranny sync` here.",
         )
     })??;
+    if args.keep.selection().is_some_and(|chosen| chosen != session.folder.selection()) {
+        let failure = Failure::error("this folder has joined already, and keeps other files");
+        return Err(failure
+            .hint("`cranny evict` and `cranny follow` change what it keeps.")
+            .into());
+    }
     cx.catch_up(&session).await?;
     // Files are fetched only once this is saved. If it fails here, the first fetch does it.
     let _ = cx.within(session.space.publish_holdings()).await;

@@ -1,6 +1,6 @@
 //! Listing a path's versions, and bringing back one of them or a whole moment.
 
-use cranny_engine::{Revision, Space};
+use cranny_engine::{Check, Revision, Space};
 use cranny_format::DocPath;
 
 use super::{
@@ -58,6 +58,7 @@ impl Folder {
     async fn clear_way(&self, scope: Option<&DocPath>) -> Result<Restored> {
         self.sync_within(scope).await?;
         let is_inside = |path: &DocPath| scope.is_none_or(|scope| path.is_within(scope));
+        self.store_last_copies(scope).await?;
         let is_unsaved =
             |reason| matches!(reason, WaitReason::OverwriteBrake | WaitReason::DatabaseOpen);
         let mut waiting = self.status().waiting.into_iter();
@@ -86,6 +87,37 @@ impl Folder {
             }
         }
         Ok(done)
+    }
+
+    /// Saves again the files that a restore may replace, and whose content the stores have lost. A
+    /// single file is read back to find out.
+    async fn store_last_copies(&self, scope: Option<&DocPath>) -> Result<()> {
+        let mut damaged = self.0.space.lost_files()?;
+        damaged.retain(|(path, _)| scope.is_none_or(|scope| path.is_within(scope)));
+        if let Some(path) = scope
+            && let Some(record) = self.0.index.record(path)?.filter(|it| it.file.is_some())
+            && !self.not_served(&[(path.clone(), record.clone())]).await?.is_empty()
+        {
+            damaged.push((path.clone(), record.version));
+        }
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        // This puts the same version back, and only what it cannot mend needs a new one.
+        self.0.space.replenish().await?;
+        let lost = self.0.space.lost_files()?;
+        damaged.retain(|one| lost.contains(one));
+        let check = Check { damaged, ..Check::default() };
+        self.mend(&check).await?;
+        for (path, version) in &check.damaged {
+            if self.0.index.record(path)?.is_some_and(|record| record.version == *version) {
+                return Err(Error::Invalid(format!(
+                    "nothing was restored, since the stores have lost {path} and it could not be \
+                     saved again; copy it elsewhere, and run `cranny check --repair`"
+                )));
+            }
+        }
+        self.note_losses()
     }
 }
 

@@ -72,13 +72,27 @@ pub fn typed_store(url: &str, cx: &Context) -> Result<StoreSpec, Failure> {
 /// and grow without end.
 pub fn typed_store_for(folder: &Path, url: &str, cx: &Context) -> Result<StoreSpec> {
     let spec = typed_store(url, cx)?;
-    if let Some(directory) = cranny_store::directory_of(&spec.url)
-        && resolve(&directory)?.starts_with(resolve(folder)?)
-    {
-        let failure = Failure::error(format!("the store {} is inside the folder", spec.url));
-        return Err(failure.hint("Choose a directory outside it.").into());
-    }
+    refuse_inside(folder, std::slice::from_ref(&spec), "Choose a directory outside it.")?;
     Ok(spec)
+}
+
+/// Refuses a folder that holds one of its space's stores, whose objects it would save without end.
+pub fn check_folder_for(folder: &Path, stores: &[StoreSpec]) -> Result<()> {
+    refuse_inside(folder, stores, "Choose a folder that does not hold it.")
+}
+
+fn refuse_inside(folder: &Path, stores: &[StoreSpec], hint: &'static str) -> Result<()> {
+    let folder = resolve(folder)?;
+    for spec in stores {
+        // A store that is out of reach here must not keep a device from the others.
+        let directory = cranny_store::directory_of(&spec.url).and_then(|it| resolve(&it).ok());
+        if directory.is_some_and(|directory| directory.starts_with(&folder)) {
+            let url = words::safe(&spec.url);
+            let failure = Failure::error(format!("the store {url} is inside the folder"));
+            return Err(failure.hint(hint).into());
+        }
+    }
+    Ok(())
 }
 
 /// Opens a space, and finds its store at a typed URL.
