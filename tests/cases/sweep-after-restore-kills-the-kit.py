@@ -4,8 +4,8 @@ The restored store lets the kit in. The admin's `sync` sweeps the old epoch, its
 commit back, but no grant that leads there. It then says `SAFE` with no warning, and asks for neither a repair nor a
 signpost. The kit finds "no trace of its space", and a colleague that slept is stranded.
 
-Right: `SAFE` means that the stores hold the files (docs/promises.md), and the kit restores them, or `status` says what
-to do. CONTROL=1 takes the backup after the revocation.
+Right: `SAFE` means that the stores hold the files (docs/promises.md), and the kit restores them.
+CONTROL=1 takes the backup after the revocation.
 """
 
 from copies import keep_signposts, try_kit
@@ -31,5 +31,5 @@ def check() -> str:
         warnings = [warning for line in said for warning in line.get("warnings", [])]
         status, files, text = try_kit(world, "new")
         figure = f"syncs exit {[it[0] for it in syncs]}, and end {said[-1]['state']} with {warnings}; recover exits {status}: {text[:70]}"
-        expect(files or warnings or said[-1]["state"] != "in-sync", figure)
+        expect(files == {"story.txt": b"the story"}, figure)
         return figure

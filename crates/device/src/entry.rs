@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{NewSpace, Space};
+use cranny_engine::{Env, NewSpace, Space};
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, SpaceId,
@@ -38,9 +38,18 @@ impl Device {
 
     /// The newest epoch that a kit leads to. Nothing changes, here or in the stores.
     pub async fn try_kit(&self, kit: &Kit) -> Result<Option<EpochId>> {
-        let (env, _) =
-            self.env(&Slot::new(PathBuf::new(), Selection::names_only(), &mut self.rng()));
+        Ok(Space::try_kit(self.env_of_no_space(), kit).await?)
+    }
+
+    /// [`Self::try_kit`] as on a new device, which has none of this one's logins.
+    pub async fn try_kit_alone(&self, kit: &Kit) -> Result<Option<EpochId>> {
+        let mut env = self.env_of_no_space();
+        env.own_credentials.clear();
         Ok(Space::try_kit(env, kit).await?)
+    }
+
+    fn env_of_no_space(&self) -> Env {
+        self.env(&Slot::new(PathBuf::new(), Selection::names_only(), &mut self.rng())).0
     }
 
     /// [`Self::recover`], keeping only part of the space on this device.

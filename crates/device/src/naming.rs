@@ -80,20 +80,18 @@ impl Device {
         slots.retain(|slot| request.slots.contains(&slot.id) && slot.anchor().is_some());
         let sessions = join_all(slots.iter().map(|slot| self.look_at(slot.id))).await;
         let sessions = Vec::from_iter(sessions.into_iter().flatten());
-        let find = || {
-            let rosters = sessions.iter().flat_map(Session::everyone);
-            name.find_as_meant(&Vec::from_iter(rosters), me).transpose()
-        };
-        let mut has_read_all = sessions.len() == slots.len();
-        if find().is_none() {
+        let rosters = || Vec::from_iter(sessions.iter().flat_map(Session::everyone));
+        // Whoever has turned up since is meant only if no space holds an earlier namesake.
+        if !name.was_known(&rosters(), me) {
             let read = join_all(sessions.iter().map(Session::catch_up_briefly)).await;
-            has_read_all &= !read.contains(&false);
+            if sessions.len() < slots.len() || read.contains(&false) {
+                return Ok(Meaning::Unread);
+            }
         }
-        let meant = match find() {
-            Some(meant) => meant.map_err(|refusal| refusal.to_string()),
-            None if has_read_all => return Ok(Meaning::Known(request.target.clone())),
-            None => return Ok(Meaning::Unread),
+        let Some(meant) = name.find_as_meant(&rosters(), me).transpose() else {
+            return Ok(Meaning::Known(request.target.clone()));
         };
+        let meant = meant.map_err(|refusal| refusal.to_string());
         self.home().update(|file| {
             for kept in file.requests.iter_mut().filter(|kept| kept.is_like(request)) {
                 match &meant {

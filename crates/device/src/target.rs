@@ -77,14 +77,23 @@ impl Name {
     /// The same, some time after it was typed. If it matched anyone that this device knew of then, it
     /// means nobody who has turned up since.
     pub fn find_as_meant(&self, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Target>> {
-        let mut known = rosters.to_vec();
-        known.retain(|it| it.enrolled_at <= self.asked_at.as_secs());
+        let known = self.known_then(rosters);
         let meant = self.find(&known, me)?.filter(|it| *it != Target::Device(me));
         let Some(meant) = meant else { return self.find(rosters, me) };
         let Some(one) = meant.entries(&known).pop().filter(|_| self.is_member) else {
             return Ok(Some(meant));
         };
         Ok(Target::find_person(&one.id.to_string(), rosters, me)?.or(Some(meant)))
+    }
+
+    /// Whether it matches anyone else whom this device knew of when it was typed.
+    pub(crate) fn was_known(&self, rosters: &[DeviceInfo], me: DeviceTag) -> bool {
+        let found = self.find(&self.known_then(rosters), me);
+        !found.is_ok_and(|it| it.is_none_or(|it| it == Target::Device(me)))
+    }
+
+    fn known_then(&self, rosters: &[DeviceInfo]) -> Vec<DeviceInfo> {
+        rosters.iter().filter(|it| it.enrolled_at <= self.asked_at.as_secs()).cloned().collect()
     }
 }
 

@@ -97,11 +97,23 @@ async fn check(kit: &Kit, cx: &Context) -> Result<()> {
             .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")
             .into());
     }
+    let has_logins = cx.device().own_credentials().is_ok_and(|it| !it.is_empty());
+    let needs_login = has_logins
+        && !matches!(cx.within(cx.device().try_kit_alone(kit)).await, Some(Ok(it)) if it >= reached);
     let folder = slot.map(|slot| words::path(slot.folder()));
-    cx.say(
-        json!({"kit_works": true, "folder": folder}),
-        format!("The kit works, and would restore {}.", folder.as_deref().unwrap_or("its space")),
-    );
+    let space = folder.as_deref().unwrap_or("its space");
+    let text = match needs_login {
+        true => format!(
+            "The kit would restore {space}, but NOT BY ITSELF: it got in with this device's own login.\n  \
+             Keep a login for the stores with it. A new device needs `cranny store login URL` first."
+        ),
+        false => format!("The kit works, and would restore {space}."),
+    };
+    let mut json = json!({"kit_works": true, "folder": folder});
+    if needs_login {
+        json["needs_login"] = true.into();
+    }
+    cx.say(json, text);
     Ok(())
 }
 

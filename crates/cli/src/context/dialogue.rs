@@ -42,6 +42,13 @@ impl Context {
         }
     }
 
+    /// Prints a line that only scripts need, unless one with that key was printed before.
+    pub fn tell_scripts_once(&self, key: &str, json: Value) {
+        if self.json {
+            self.say_once(key, json, "");
+        }
+    }
+
     /// Prints a line on standard error, for people and scripts alike.
     pub fn warn(&self, text: impl Into<String>) {
         self.send(Frame::Note(text.into()));

@@ -36,6 +36,9 @@ const HANDOVER_POLL: Duration = Duration::from_millis(20);
 /// shuffle requests, and each costs an idle device memory.
 const WORKER_THREADS_MAX: usize = 8;
 
+/// A sweep that mends what it finds nests dozens of futures. Only the pages that are used cost memory.
+const STACK_BYTES: usize = 16 << 20;
+
 /// Sees this process's command through to its end.
 pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
     let manner = command.manner();
@@ -46,6 +49,7 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
     let threads = std::thread::available_parallelism().map_or(2, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, WORKER_THREADS_MAX))
+        .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()
         .map_err(Failure::error)?;
@@ -81,6 +85,8 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
             };
             tokio::select! {
                 () = leave => {}
+                // A daemon that was told to stop is rid of its keys by ending.
+                () = restart.notified() => {}
                 () = process::stop_requested().map_err(Failure::error)? => {}
             }
         }

@@ -71,7 +71,7 @@ impl State {
                 let used = BTreeSet::from_iter(parents.chain([stratum]).flat_map(|it| &it.homes));
                 let mut homes = top.stratum.homes.clone();
                 homes.retain(|home| used.contains(home));
-                let is_mine = signer == self.me && number <= published && self.is_acting_admin();
+                let is_mine = signer == self.me && number <= published;
                 let to =
                     members.iter().filter(|id| is_mine || signer != self.me && **id == self.me);
                 let to = to.filter_map(|id| self.identity(*id));
@@ -86,14 +86,23 @@ impl State {
         sites.retain(|site| site.stands(self));
         sites
     }
+
+    /// The kit and the demoted admins that have changed the keys, and how often. No admin can check their grants.
+    fn former_issuers(&self) -> Vec<(Identity, u32)> {
+        let mut counts = self.authority.roster().rotations().clone();
+        counts.retain(|id, count| *count > 0 && !self.standing.revoked.contains(id));
+        self.acting_admins().for_each(|id| _ = counts.remove(&id));
+        let kit = self.standing.top.settings.kit.0;
+        counts.into_iter().map(|(id, count)| (self.identity(id).unwrap_or(kit), count)).collect()
+    }
 }
 
 impl Space {
-    /// The other admins whose grants only they can check.
+    /// The other admins, past or present, whose grants only they can check.
     pub fn other_issuers(&self) -> Vec<DeviceId> {
         self.with(|state| {
             let has_issued = |id: &DeviceId| state.authority.roster().rotations().contains_key(id);
-            state.acting_admins().filter(|id| *id != self.me && has_issued(id)).collect()
+            state.active().filter(|id| *id != self.me && has_issued(id)).collect()
         })
     }
 
@@ -101,6 +110,16 @@ impl Space {
     /// device cannot make. The kit needs a signpost after each time.
     pub fn kit_doubts(&self) -> Result<u32> {
         Ok(self.doubts_of_kit()?.count)
+    }
+
+    /// Has the kit start past the grants that no admin can check, once for each of their issuers.
+    pub(crate) fn doubt_former_issuers(&self) -> Result<()> {
+        let kit = self.top().settings.kit.0.id();
+        self.with(State::former_issuers).into_iter().try_for_each(|(issuer, count)| {
+            // This device cannot name the grant itself, and any name that stands for it will do.
+            let name = self.reach.pair(&self.keys, &issuer).grant(issuer.id(), kit, count);
+            self.doubt_kit(Some(name))
+        })
     }
 
     pub(crate) fn grant_sites(&self) -> Result<Vec<GrantSite>> {
@@ -132,13 +151,15 @@ impl Space {
         if repair && !bad.is_empty() && (!is_mine || self.is_upgraded()) {
             self.doubt_kit(is_gone.then_some(name))?;
         }
-        if !is_mine && good.is_none() {
+        // A demoted admin copies what it has issued, and issues nothing more.
+        let may_issue = is_mine && self.with(State::is_acting_admin);
+        if !may_issue && good.is_none() {
             // This device is past it, and its issuer may never have finished that rotation.
             return Ok((Check { bad_copies: 0, ..check }, false));
         }
         // An earlier release noted no hashes, so what it put is replaced to be sure of it.
         let is_unknown = to != self.me && put.is_empty() && check.unchecked == 0;
-        if repair && is_mine && (is_gone || is_unknown) {
+        if repair && may_issue && (is_gone || is_unknown) {
             good = self.grant_anew(site).await?;
             bad = self.reach.existing(&site.homes);
         }

@@ -1,8 +1,8 @@
 //! How much time has surely passed. The history period is measured by it, so that no single clock
 //! can shorten that.
 //!
-//! Records are dated by this device's wall clock. A stretch of that clock counts only if a second
-//! one bears it out: the time since boot, or another device's wall clock.
+//! Records are dated by this device's wall clock. A stretch of that clock counts in full only if the time
+//! since boot bears it out. Another device's date cannot: it says nothing of the clock that dated a record.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const JUMP_SECONDS_MIN: u64 = 3;
 const RECORD_EVERY_SECONDS: u64 = 600;
 /// A clock that is this far behind another device's may be wrong.
 const BEHIND_SECONDS_MIN: u64 = 24 * 3600;
-/// A device with no colleagues must free old versions in the end, however briefly it is switched on.
+/// A device must free old versions in the end, however briefly it is switched on.
 /// So each time that it was off, but the latest, counts for up to this part of the period.
 const PARTS_OF_A_PERIOD: u64 = 30;
 const GAPS_MAX: usize = 256;
@@ -111,12 +111,10 @@ impl Calendar {
         current.observe(now);
         let period = period.as_secs();
         let mut times_off = 0;
-        let alone = current.count_back(now.wall, period, |gap| {
+        current.count_back(now.wall, period, |gap| {
             times_off += u64::from(gap.cause == Cause::Off);
             if gap.cause == Cause::Off && times_off > 1 { period / PARTS_OF_A_PERIOD } else { 0 }
-        });
-        let believed = current.count_back(now.wall, period, Gap::unless_jumped);
-        alone.max(believed.min(self.witnessed.saturating_sub(period)))
+        })
     }
 
     /// The date that the clock showed as long ago as it now says that `moment` is.
@@ -231,7 +229,7 @@ mod tests {
         assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
         calendar.observe(now);
         calendar.witnessed = TODAY + 60 * DAY;
-        assert_eq!(calendar.cutoff(now, MONTH), TODAY + 30 * DAY);
+        assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
     }
 
     #[test]
@@ -274,13 +272,15 @@ mod tests {
     }
 
     #[test]
-    fn time_switched_off_counts_once_another_device_bears_it_out() {
+    fn a_later_date_of_another_device_proves_no_time_switched_off() {
         let mut calendar = after([reading(1, 0, TODAY)]);
         let now = reading(2, 0, TODAY + 40 * DAY);
         assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
         calendar.observe(now);
-        calendar.witnessed = TODAY + YEAR;
-        assert_eq!(calendar.cutoff(now, MONTH), TODAY + 10 * DAY);
+        calendar.witnessed = TODAY + 40 * DAY;
+        assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
+        let later = reading(2, 30 * DAY, TODAY + 70 * DAY);
+        assert_eq!(calendar.cutoff(later, MONTH), TODAY + 40 * DAY);
     }
 
     #[test]

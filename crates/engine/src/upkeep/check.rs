@@ -55,6 +55,7 @@ impl Space {
     pub async fn check(&self, repair: bool) -> Result<Check> {
         self.refresh().await?;
         if repair {
+            self.doubt_former_issuers()?;
             // Nothing is put back into an older epoch until it is closed.
             self.come_to_rest().await;
             let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
@@ -89,6 +90,14 @@ impl Space {
                     .into(),
             )),
         }
+    }
+
+    /// Has an admin put back all that leads the kit and sleeping devices to the documents.
+    pub(super) async fn mend_records(&self) -> Result<()> {
+        if self.with(State::is_acting_admin) {
+            self.check_on(Scope { store: None, content: false, repair: true }).await?;
+        }
+        if self.with(State::is_admin_at_rest) { self.mend_archive().await } else { Ok(()) }
     }
 
     /// Checks until the keys have stayed the same throughout, or nothing is amiss. An admin that repairs
@@ -128,7 +137,7 @@ impl Space {
         if self.with(is_due) {
             let close = async {
                 self.work_while(|| Ok(self.owes_decision())).await?;
-                self.work_while(|| Ok(self.with(State::may_close))).await?;
+                self.work_while(|| Ok(self.with(|it| it.may_close() || it.owes_commit()))).await?;
                 self.work_while(|| self.owes_work()).await
             };
             let patience = CLOSING_PATIENCE + 3 * self.with(State::drain_time);

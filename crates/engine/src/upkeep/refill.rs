@@ -71,6 +71,9 @@ impl Space {
         if !is_whole || check.unchecked > 0 || lease.epoch.id() != top.id() || !is_at_rest {
             return Ok(false);
         }
+        if check.records_lost > 0 {
+            self.mend_archive().await?;
+        }
         if is_home {
             self.mend_shares(store).await?;
         }
@@ -78,6 +81,9 @@ impl Space {
         self.note_shortfalls(short.into_iter().map(Shortfall::Blob))?;
         self.put_marker(&top.stratum, store).await?;
         self.sweep_if_late(&lease, top.stratum.key.marker().name, vec![store]).await?;
+        if is_home {
+            self.doubt_former_issuers()?;
+        }
         Ok(true)
     }
 

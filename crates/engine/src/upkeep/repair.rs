@@ -78,12 +78,16 @@ impl Space {
     }
 
     /// Sees to it that the newest epoch has its commit. Once a sweep has deleted the markers of the
-    /// epochs before it, nothing else tells it from one that has been emptied.
+    /// epochs before it, nothing else tells it from one that has been emptied. Stores that have lost it
+    /// have lost the grants and the archive too, and the sweep is about to delete the older way in.
     pub(crate) async fn secure_commit(&self) -> Result<()> {
         let (check, is_lost) = self.check_control(self.top(), None, false).await?;
         let homes = self.reach.existing(&self.top().stratum.homes).len() as u64;
         match is_lost || check.bad_copies > 0 && check.bad_copies + check.unchecked >= homes {
-            true => self.remake_commit().await,
+            true => {
+                self.remake_commit().await?;
+                Box::pin(self.mend_records()).await
+            }
             false => Ok(()),
         }
     }

@@ -40,7 +40,7 @@ fn no_single_clock_shortens_the_history_period() {
 }
 
 #[test]
-fn the_history_period_passes_while_an_admin_is_off_if_another_clock_says_so() {
+fn another_clock_does_not_show_that_the_history_period_passed_while_an_admin_was_off() {
     play(Setup { history: secs(HOUR), ..setup() }, async |cluster| {
         let (admin, [writer]) = team(cluster, [Writer]).await;
         admin.write("story", "draft").await.unwrap();
@@ -50,6 +50,9 @@ fn the_history_period_passes_while_an_admin_is_off_if_another_clock_says_so() {
         writer.write("later", "").await.unwrap();
         admin.start();
         admin.opened().await.unwrap();
+        // It would see the same had its clock been an hour slow until this start.
+        assert_eq!(compact(cluster, &admin).await.versions_dropped, 0);
+        cluster.world().sleep(secs(HOUR + 60)).await;
         assert_eq!(compact(cluster, &admin).await.versions_dropped, 1);
     });
 }

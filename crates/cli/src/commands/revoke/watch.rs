@@ -105,6 +105,13 @@ async fn narrate(
                 announced = stage;
             }
         }
+        let is_ahead = |space: &Standing| space.stage.min(goal) > slowest.stage;
+        let is_held_up = slowest.in_outage && !slowest.stuck && changed_at.elapsed() > HICCUP;
+        if is_held_up && now.iter().any(is_ahead) {
+            let stages = Vec::from_iter(now.iter().map(|space| words::stage(space.stage)));
+            let json = milestone(announced, &now, &name_leavers(jobs, plan, cx));
+            cx.tell_scripts_once(&format!("spaces: {}", stages.join(" ")), json);
+        }
         for step in now.iter().flat_map(|space| &space.steps) {
             if told.insert(step.clone()) {
                 cx.warn(step);
@@ -177,6 +184,12 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx
             }
         ),
     };
+    cx.say_once(words::stage(stage), milestone(stage, spaces, leavers), text);
+}
+
+/// The stage that all spaces have reached, and each one's own.
+fn milestone(stage: Stage, spaces: &[Standing], leavers: &[Leaver]) -> Value {
+    let is_untold = spaces.iter().any(|space| space.is_untold);
     let spaces = spaces.iter().map(|space| {
         json!({"folder": space.folder, "stage": words::stage(space.stage), "waiting_for": space.waiting_for})
     });
@@ -189,7 +202,7 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx
     if stage == Stage::CutOff {
         json["admins_can_know"] = (!is_untold).into();
     }
-    cx.say_once(state, json, text);
+    json
 }
 
 /// Settles what becomes of devices that the lost one let in lately.
@@ -222,8 +235,8 @@ async fn ask_since(jobs: &[Job<'_>], spaces: &[Standing], plan: &Plan, cx: &Cont
 
 /// Says which space is short of the goal, and what that means.
 fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
-    let mut short = standings(jobs);
-    short.retain(|space| space.stage < goal || space.left_out.is_some());
+    let is_short = |space: &Standing| space.stage < goal || space.left_out.is_some();
+    let (mut short, reached): (Vec<_>, Vec<_>) = standings(jobs).into_iter().partition(is_short);
     short.sort_by_key(|space| space.stage);
     let describe = |space: &Standing| {
         if let Some(why) = &space.left_out {
@@ -233,9 +246,10 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
         let link = if space.stuck { ":" } else { ", waiting for" };
         format!("{} in {}{link} {why}", in_words(space.stage), space.folder)
     };
+    let reached = reached.iter().map(|it| format!("{} in {}", in_words(goal), it.folder));
     let message = format!(
         "the revocation of {who} is {}",
-        short.iter().map(describe).collect::<Vec<_>>().join("; ")
+        short.iter().map(describe).chain(reached).collect::<Vec<_>>().join("; ")
     );
     let troubles = jobs.iter().filter_map(Job::trouble);
     let kind = match Failure::worst(troubles).map(|trouble| trouble.kind) {

@@ -83,14 +83,14 @@ fn r29_a_device_is_away_for_a_week_through_two_compactions_and_a_move() {
         admin.delete("list").await.unwrap();
         revoke(&admin, &laptop).await;
         let mut held = Vec::new();
+        // Only the days that the admin is switched on count in full.
+        admin.start_idle();
+        admin.opened().await.unwrap();
+        admin.sync().await.unwrap();
         for days in [3, 4] {
-            admin.crash();
             cluster.world().sleep(secs(days * DAY)).await;
-            // The days that the admin was off count only if a second clock bears them out.
-            for node in [&admin, &colleague] {
-                node.start();
-                node.opened().await.unwrap();
-            }
+            colleague.start();
+            colleague.opened().await.unwrap();
             held = compact(cluster, &admin).await.held;
             colleague.crash();
         }
