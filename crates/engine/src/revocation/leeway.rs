@@ -10,11 +10,12 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 use crate::reach::Reach;
 
-/// The small requests that a whole crew starts with. A lone helper can use no more at all.
-const FIRST_REQUESTS: f64 = 512.0;
+/// The small requests that a whole crew starts with. A start that is too wide holds news up for long,
+/// since the renewals that would narrow it wait in the same queues.
+const FIRST_REQUESTS: f64 = 128.0;
 /// The least and the most for one helper. Others may be the cause of the queues, and the move must
 /// still end.
-const REQUESTS: [f64; 2] = [9.0, 1024.0];
+const REQUESTS: [f64; 2] = [4.0, 1024.0];
 /// So many bytes count as one more request.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
 /// A store is kept busy by the rate of requests, and not by how many are on their way. So one counts
