@@ -137,7 +137,7 @@ impl From<&DeviceError> for Failure {
                 "Your files are untouched. Run `cranny init DEVICE` to start anew. Then, on each \
                  folder, run `cranny join` with a new invite, or `cranny recover` with the kit.",
             ),
-            DeviceError::Leaving => failure.hint("Run `cranny forget FOLDER` to finish."),
+            DeviceError::Leaving => failure.hint("To finish, run `cranny travel FOLDER`, or `cranny forget FOLDER` to keep what is in it."),
             DeviceError::Locked => failure.hint("Run `cranny unlock`."),
             DeviceError::Folder(FolderError::NotFound(_)) => failure
                 .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),

@@ -3,7 +3,13 @@
 //! Locking replaces the daemon's process, so an empty file in the home directory says that it is to
 //! stay locked, and why. That also outlasts a crash.
 
-use std::{convert::Infallible, fs, io, path::Path, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    fs, io,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 use cranny_platform::{files, sleep::Watch};
@@ -32,6 +38,12 @@ impl Latch {
         Self::ALL.iter().any(|latch| latch.is_set(home))
     }
 
+    /// When each latch that is set was set, which tells a new lock from an old one.
+    pub fn marks(home: &Path) -> BTreeSet<SystemTime> {
+        let mark = |latch: &Self| home.join(latch.file()).metadata().ok()?.modified().ok();
+        Self::ALL.iter().filter_map(mark).collect()
+    }
+
     /// Lets it start unlocked again.
     pub fn clear_all(home: &Path) -> io::Result<()> {
         Self::ALL.iter().try_for_each(|latch| latch.clear(home))
@@ -53,24 +65,23 @@ impl Latch {
     }
 }
 
-/// Drops the keys, and calls `tell`. If this process is the daemon and held keys, it is then replaced
-/// and this does not return: freed memory may still hold keys and titles.
+/// Drops the keys, and calls `tell`. If this process held keys, it is then [purged](crate::relay::Purge)
+/// and this does not return.
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
-    let restart = cx.shared().restart.as_ref().filter(|_| !cx.is_locked());
+    let purge = cx.shared().purge.as_ref().filter(|_| !cx.is_locked());
     let home = cx.device().home();
     let latched =
         cx.is_running().then(|| files::private_file().open(home.dir().join(latch.file())));
-    match restart {
+    match purge {
         Some(_) => _ = tokio::time::timeout(PATIENCE, cx.device().lock()).await,
         None => cx.device().lock().await,
     }
     home.lock();
     latched.transpose()?;
     tell();
-    let Some(restart) = restart else { return Ok(()) };
+    let Some(purge) = purge else { return Ok(()) };
     let _ = tokio::time::timeout(PATIENCE, cx.let_output_drain()).await;
-    restart.notify_one();
-    std::future::pending().await
+    purge.carry_out().await
 }
 
 /// Locks before every sleep, and unlocks afterwards unless that takes a passphrase. It never ends.

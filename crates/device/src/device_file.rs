@@ -15,11 +15,11 @@ use cranny_format::{
     envelope::Place, keys::Secret, pickup::Anchor,
 };
 use rand::{RngExt, rngs::StdRng};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Error, Request, Result, runtime::system_rng};
+use crate::{Error, Leftover, Request, Result, runtime::system_rng};
 
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
@@ -38,6 +38,9 @@ pub struct DeviceFile {
     /// Stored beside the rest, since the first release's files end before it.
     #[serde(skip)]
     pub(crate) memos: BTreeMap<SlotId, Memo>,
+    /// Stored after those, and only if there are any.
+    #[serde(skip)]
+    pub(crate) leftovers: Vec<Leftover>,
 }
 
 /// What must be known of a space even while it is not open.
@@ -87,13 +90,9 @@ impl DeviceFile {
 
     /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
-        let record = (self, &self.memos);
-        let body = match key {
-            None => Body { salt: None, bytes: encode(&record) },
-            Some(key) => {
-                let bytes = key.place().seal(&record, &mut system_rng()).into();
-                Body { salt: Some(key.salt), bytes }
-            }
+        let body = match self.leftovers.is_empty() {
+            true => Body::of(&(self, &self.memos), key),
+            false => Body::of(&(self, &self.memos, &self.leftovers), key),
         };
         let copy = (FORMAT_VERSION, Stored::Checked { sum: body.sum(), body });
         Zeroizing::new(encode(&(&copy, &copy)))
@@ -193,6 +192,29 @@ pub(crate) struct Body {
 }
 
 impl Body {
+    fn of(record: &impl Serialize, key: Option<&PassphraseKey>) -> Self {
+        match key {
+            None => Self { salt: None, bytes: encode(record) },
+            Some(key) => {
+                let bytes = key.place().seal(record, &mut system_rng()).into();
+                Self { salt: Some(key.salt), bytes }
+            }
+        }
+    }
+
+    fn open(&self, key: Option<&PassphraseKey>) -> Result<DeviceFile, FormatError> {
+        let short = |_| self.record(key).map(|(file, memos)| (file, memos, Vec::new()));
+        let (file, memos, leftovers) = self.record(key).or_else(short)?;
+        Ok(DeviceFile { memos, leftovers, ..file })
+    }
+
+    fn record<T: DeserializeOwned>(&self, key: Option<&PassphraseKey>) -> Result<T, FormatError> {
+        match key {
+            None => decode(&self.bytes),
+            Some(key) => key.place().open(self.bytes.clone().into()),
+        }
+    }
+
     fn sum(&self) -> Hash {
         Hash::of(&Zeroizing::new(encode(self)))
     }
@@ -249,16 +271,13 @@ impl Stored {
     ) -> Result<(DeviceFile, Option<PassphraseKey>)> {
         let derive = |salt| PassphraseKey::derive(passphrase.ok_or(Error::Locked)?, salt);
         let key = self.salt().map(derive).transpose()?;
-        let whole = |(file, memos)| DeviceFile { memos, ..file };
         let file = match (self, &key) {
             (Self::Plain(file), _) => Ok(file),
             (Self::Sealed { bytes, .. }, Some(key)) => key.place().open(bytes),
             (Self::Sealed { .. }, None) => return Err(Error::Locked),
-            (Self::Checked { body, .. }, Some(key)) => {
-                key.place().open(body.bytes.clone().into()).map(whole)
-            }
+            (Self::Checked { body, .. }, Some(key)) => body.open(Some(key)),
             (Self::Checked { body, .. }, None) => {
-                Ok(decode(&body.bytes).map(whole).map_err(cranny_engine::Error::from)?)
+                Ok(body.open(None).map_err(cranny_engine::Error::from)?)
             }
         };
         Ok((file.map_err(|_| Error::WrongPassphrase)?, key))
@@ -303,6 +322,7 @@ mod tests {
             requests: Vec::new(),
             own_credentials: [("url".into(), "token".into())].into(),
             memos: [(SlotId(7), memo)].into(),
+            leftovers: Vec::new(),
         }
     }
 

@@ -95,6 +95,7 @@ impl Home {
                 requests: Vec::new(),
                 own_credentials: Default::default(),
                 memos: Default::default(),
+                leftovers: Vec::new(),
             };
             self.write(&file, None)?;
             *contents = Contents::Open(file, None);
@@ -128,6 +129,7 @@ impl Home {
         let mut changed = file.clone();
         let result = change(&mut changed);
         changed.memos.retain(|slot, _| changed.slots.contains_key(slot));
+        changed.drop_reused_leftovers();
         if changed != *file {
             self.write(&changed, key.as_ref())?;
             *file = changed;

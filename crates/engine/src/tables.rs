@@ -156,6 +156,8 @@ pub enum Table {
     EnrolmentDate = 0x69,
     /// Document, hash of a path that a dropped version had: the hashes of that path and its folders.
     FormerPlace = 0x6a,
+    /// Device: the device, and the tickets of the pickups that it has destroyed itself.
+    RetiredPickups = 0x6b,
     /// 0: what the changes that wait for a rotation were based on. 1: how far this device's requests
     /// to revoke have come into its log.
     Wishes = 0x6c,

@@ -82,4 +82,4 @@ pub use folder::Folder;
 pub use past::{Exposure, Fate, Restored, Rewind, Rewrite, Suspects, Tampered, history_at};
 pub use selection::Selection;
 pub use tally::count_unsaved;
-pub use travel::{Cleared, clear_unchecked};
+pub use travel::{Cleared, clear_unchecked, flush_removals, remove_contents};

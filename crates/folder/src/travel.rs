@@ -2,7 +2,8 @@
 
 use std::{
     fs, io,
-    path::Path,
+    iter::successors,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -10,16 +11,18 @@ use std::{
 };
 
 use cranny_format::DocPath;
+use cranny_platform::{directory::Directory, files};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Folder, Result, SkipReason,
+    Error, Folder, Result, Selection, SkipReason,
     disk::{CLIENT_DIRECTORY, FileSource, Local, Tree},
     ignores::Ignores,
     index::Record,
     job::Meter,
     limits::ROUND_PATHS_MAX,
+    plan::Wish,
     tally,
     workers::{map_all, offload},
 };
@@ -63,33 +66,31 @@ impl Folder {
         }
     }
 
-    /// Removes every synced file and the client's directory, if [`Self::verify_stored`] passes.
-    /// Afterwards the folder is paused until it is attached again.
-    pub async fn clear_for_travel(&self) -> Result<Cleared> {
+    /// Removes every synced file, if [`Self::verify_stored`] passes, and counts them. Then it calls
+    /// `shut`, which must see to it that the folder is never opened again.
+    ///
+    /// If that is not reached or fails, the folder follows what it did, and fetches its files again.
+    pub async fn clear_for_travel<E: From<Error>>(
+        &self,
+        shut: impl FnOnce() -> Result<(), E>,
+    ) -> Result<u64, E> {
         self.verify_stored().await?;
-        let selection = self.selection();
-        let evicted = self.remove_copies(None, true).await;
+        let mut pause = FollowingNothing::begin(self);
+        let removed = self.remove_copies(None, true).await?.removed;
         let status = self.status();
-        let unsaved = (status.files + status.queued > 0).then(|| {
-            Error::Invalid(
-                "some files changed meanwhile; close what writes to them and try again".into(),
-            )
-        });
-        let removed = match evicted.and_then(|evicted| unsaved.map_or(Ok(evicted), Err)) {
-            Ok(evicted) => evicted.removed,
-            Err(error) => return self.select(|now| *now = selection).and(Err(error)),
-        };
+        if status.files + status.queued > 0 {
+            let why = "some files changed meanwhile; close what writes to them and try again";
+            return Err(Error::Invalid(why.into()).into());
+        }
         let shared = self.0.clone();
-        offload(&*self.0.runtime, move || {
+        let discard = move || {
             shared.discard_displaced(None);
-            let tree = shared.open_tree()?;
-            let left = remove_remains(&shared.root)?;
-            if let (Err(trouble), true) = (tree.flush_disk(), tree.can_flush_disk()) {
-                return Err(shared.disk_error(trouble));
-            }
-            Ok(Cleared { removed, left })
-        })
-        .await
+            Ok(())
+        };
+        offload(&*self.0.runtime, discard).await?;
+        shut()?;
+        pause.before = None;
+        Ok(removed)
     }
 
     /// Checks that the stores serve these versions whole.
@@ -119,9 +120,59 @@ impl Folder {
     }
 }
 
+/// Has a folder follow nothing, in memory only, so that neither a kill nor a drop leaves it so.
+struct FollowingNothing<'a> {
+    folder: &'a Folder,
+    before: Option<Selection>,
+}
+
+impl<'a> FollowingNothing<'a> {
+    fn begin(folder: &'a Folder) -> Self {
+        let before = folder.selection();
+        let mut nothing = before.clone();
+        nothing.set(None, false);
+        folder.0.state.lock().selection = nothing.into();
+        Self { folder, before: Some(before) }
+    }
+}
+
+impl Drop for FollowingNothing<'_> {
+    fn drop(&mut self) {
+        let Some(before) = self.before.take() else { return };
+        let mut state = self.folder.0.state.lock();
+        state.selection = before.into();
+        state.wishes.retain(|_, wish| *wish != Wish::Evict);
+        drop(state);
+        self.folder.0.rescan();
+    }
+}
+
 /// Removes the files that are as they were last saved, and the client's directory, from a folder that
 /// no space syncs any longer. It needs no key and no store, and so checks no stored copy.
+///
+/// If it is stopped, another call finishes the job.
 pub fn clear_unchecked(root: &Path) -> Result<Cleared> {
+    let removed = match tally::saved(root).is_empty() {
+        true => 0,
+        false => remove_saved(root)?,
+    };
+    // The tally goes with the client's directory, and must outlast the files that it lists.
+    flush_removals(root)?;
+    Ok(Cleared { removed, left: remove_remains(root)? })
+}
+
+/// Makes whatever has been removed from a folder, or the folder's own removal, outlast a power cut.
+pub fn flush_removals(root: &Path) -> Result<()> {
+    let Some(nearest) = root.ancestors().find(|it| it.is_dir()) else { return Ok(()) };
+    let flushed = Directory::open(nearest).and_then(|it| match it.is_on_local_disk() {
+        true => it.flush_disk(),
+        // Not every such file system can flush a directory.
+        false => files::sync_dir(nearest).or(Ok(())),
+    });
+    flushed.map_err(|error| Error::io(nearest, error))
+}
+
+fn remove_saved(root: &Path) -> Result<u64> {
     let (tree, saved, removed) =
         (Tree::open(root, None, 0)?, tally::saved(root), AtomicU64::new(0));
     let files = Mutex::new(Vec::new());
@@ -139,17 +190,22 @@ pub fn clear_unchecked(root: &Path) -> Result<Cleared> {
             && fs::remove_file(root.join(path.as_str())).is_ok()
         {
             removed.fetch_add(1, Relaxed);
+            let mut emptied = successors(path.parent(), DocPath::parent);
+            let _ = emptied.try_for_each(|folder| fs::remove_dir(root.join(folder.as_str())));
         }
     });
-    Ok(Cleared { removed: removed.into_inner(), left: remove_remains(root)? })
+    Ok(removed.into_inner())
 }
 
-/// Removes the client's directory and every empty folder, and lists what is left.
+/// Removes the client's directory and the trees of empty folders, and lists what is left.
 fn remove_remains(root: &Path) -> Result<Vec<String>> {
     let mut left = Vec::new();
-    fs::remove_dir_all(root.join(CLIENT_DIRECTORY))
-        .and_then(|()| remove_empty_folders(root, "", &mut left))
-        .map_err(|error| Error::io(root, error))?;
+    let removed = match fs::remove_dir_all(root.join(CLIENT_DIRECTORY)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ if !root.exists() => Ok(()),
+        _ => remove_empty_trees(root, &mut left),
+    };
+    removed.map_err(|error| Error::io(root, error))?;
     left.sort();
     Ok(left)
 }
@@ -165,18 +221,55 @@ fn unsaved(path: &str, why: &str) -> Error {
     Error::Invalid(format!("{path:?} is not safely stored: {why}"))
 }
 
-/// Folder names are titles too. Lists whatever else is there.
-fn remove_empty_folders(directory: &Path, prefix: &str, left: &mut Vec<String>) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
-        let before = left.len();
-        let emptied = entry.file_type()?.is_dir()
-            && remove_empty_folders(&entry.path(), &format!("{name}/"), left).is_ok()
-            && (left.len() > before || fs::remove_dir(entry.path()).is_ok());
-        if !emptied {
+/// Folder names are titles too, so each tree that holds only folders goes. One that holds more is listed
+/// and left whole: it may be a program's, whose empty folders mean something.
+fn remove_empty_trees(root: &Path, left: &mut Vec<String>) -> io::Result<()> {
+    let disk = Directory::open(root)?.node()?.device;
+    for entry in fs::read_dir(root)? {
+        let (entry, before, mut folders) = (entry?, left.len(), Vec::new());
+        let name = entry.file_name().to_string_lossy().into_owned();
+        sort_out(&entry.path(), name.clone(), disk, &mut folders, left);
+        if left.len() == before && folders.iter().try_for_each(fs::remove_dir).is_err() {
             left.push(name);
         }
     }
     Ok(())
+}
+
+/// Lists a tree's folders on one disk, innermost first, and the names of everything else.
+fn sort_out(
+    path: &Path,
+    name: String,
+    disk: u64,
+    folders: &mut Vec<PathBuf>,
+    rest: &mut Vec<String>,
+) {
+    let is_folder = is_directory(path) && is_part_of(path, disk);
+    let Some(Ok(entries)) = is_folder.then(|| fs::read_dir(path)) else { return rest.push(name) };
+    for entry in entries.flatten() {
+        let name = format!("{name}/{}", entry.file_name().to_string_lossy());
+        sort_out(&entry.path(), name, disk, folders, rest);
+    }
+    folders.push(path.to_owned());
+}
+
+/// Removes all that a directory holds. It follows no link and enters no mount, and fails if one is left.
+pub fn remove_contents(dir: &Path) -> io::Result<()> {
+    let disk = Directory::open(dir)?.node()?.device;
+    let remove = |entry: io::Result<fs::DirEntry>| match entry?.path() {
+        path if !is_directory(&path) => fs::remove_file(path),
+        path if is_part_of(&path, disk) => remove_contents(&path).and(fs::remove_dir(path)),
+        path => Err(io::Error::other(format!("{path:?} is on another disk, or cannot be read"))),
+    };
+    // One that stays must not keep the others.
+    Vec::from_iter(fs::read_dir(dir)?.map(remove)).into_iter().collect()
+}
+
+fn is_directory(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|it| it.is_dir())
+}
+
+/// Whether a directory lies on this disk, with nothing mounted on it.
+fn is_part_of(dir: &Path, disk: u64) -> bool {
+    Directory::open(dir).and_then(|it| it.node()).is_ok_and(|it| it.device == disk && !it.is_mount)
 }

@@ -90,7 +90,7 @@ pub enum Fact {
     Pickup {
         /// Its names.
         ticket: SealedTicket,
-        /// Its read lease.
+        /// Its read lease. Zero says instead that the author has given up this earlier pickup.
         lease: Duration,
     },
     /// The author revokes devices. An admin makes this final by rotating.

@@ -1,6 +1,13 @@
 //! Signals, limits, and starting this program again.
 
-use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process::Command};
+use std::{
+    env,
+    fs::File,
+    io::{self, Read},
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::Command,
+};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,6 +43,14 @@ pub fn restart(adjust: impl FnOnce(&mut Command) -> &mut Command) -> io::Error {
     let name = args.next().map(PathBuf::from);
     let program = env::current_exe().ok().filter(|path| path.exists()).or(name).unwrap_or_default();
     adjust(Command::new(program).args(args)).exec()
+}
+
+/// The size of this program's file and its first page, where linkers put the id of a build.
+pub fn program_head() -> io::Result<(u64, Vec<u8>)> {
+    let file = File::open("/proc/self/exe").or_else(|_| File::open(env::current_exe()?))?;
+    let mut head = Vec::new();
+    (&file).take(4096).read_to_end(&mut head)?;
+    Ok((file.metadata()?.len(), head))
 }
 
 /// Lets this process open as many files and sockets as the system allows.

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cranny_device::resolve;
 use serde_json::json;
 
 use crate::{context::Context, words};
@@ -20,6 +21,20 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let root = resolve(&cx.path(&args.folder))?;
+    let is_leftover = super::travel::leftover_at(&root, cx)?.is_some();
+    if !is_leftover || cx.device().slot_of(&root).is_ok() {
+        leave(&args, cx).await?;
+    }
+    cx.device().drop_leftover(&root)?;
+    cx.say(
+        json!({"forgot": root.to_string_lossy()}),
+        format!("{} is an ordinary folder now.", words::path(&root)),
+    );
+    Ok(())
+}
+
+async fn leave(args: &Args, cx: &Context) -> Result<()> {
     let slot = cx.whole_slot(&args.folder)?;
     let folder = words::path(slot.folder());
     if slot.is_in_use() && !args.force {
@@ -50,9 +65,5 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
         left => super::travel::warn_of(left?, cx),
     }
-    cx.say(
-        json!({"forgot": slot.folder().to_string_lossy()}),
-        format!("{folder} is an ordinary folder now."),
-    );
     Ok(())
 }

@@ -42,7 +42,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     home.set_passphrase(Some(&new))?;
     cx.say(
         json!({"passphrase": true}),
-        "The passphrase is set. If you forget it, join your spaces again.",
+        "The passphrase is set. If you forget it, this device must start anew and join again.",
     );
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.anchor().is_some());

@@ -1,12 +1,14 @@
 use std::{
-    fs, io,
+    fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use cranny_device::{Session, Slot};
+use cranny_device::{Leftover, Session, Slot, resolve};
 use cranny_engine::{EarlierPickups, Hindrance, Stage};
 use cranny_folder::Cleared;
+use cranny_format::DeviceId;
 use serde_json::json;
 
 use crate::{context::Context, failure::Failure, report::Report, words};
@@ -22,7 +24,8 @@ pub struct Args {
     /// The spaces to remove [default: all of them]
     #[arg(value_name = "FOLDER")]
     folders: Vec<PathBuf>,
-    /// Go ahead even if only the recovery kit could let this device back in, or a revocation needs it
+    /// Go ahead even if only the recovery kit could let this device back in, a revocation needs it, or
+    /// some of its keys may stay in the stores
     #[arg(long)]
     force: bool,
     /// Also delete what never synced, such as editors' swap and backup files. It is nowhere else
@@ -35,28 +38,30 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let slots = cx.chosen_slots(&args.folders)?;
-    if slots.is_empty() {
+    let (slots, leftovers) = choose(&args.folders, cx)?;
+    let of_slots = slots.iter().map(|slot| slot.folder().to_owned());
+    let folders = Vec::from_iter(of_slots.chain(leftovers));
+    if folders.is_empty() {
         cx.explain("This device has no spaces, so there is nothing to remove.");
         return Ok(());
     }
     // Unsaved work or no way back, in any space, refuses the lot.
     for slot in slots.iter().filter(|slot| slot.is_in_use()) {
         let ready = prepare(slot, &args, cx).await;
-        ready.map_err(|error| still_here(error.into(), &slots))?;
+        ready.map_err(|error| still_here(error.into(), &folders))?;
     }
     // A space that this device is not in cannot save what its folder holds.
     let is_outside = |slot: &&Slot| slot.is_joining() || slot.anchor().is_none();
     for slot in
         slots.iter().filter(is_outside).filter(|it| args.delete_unsynced && it.folder().is_dir())
     {
-        check_saved(slot, &args).map_err(|error| still_here(error.into(), &slots))?;
+        check_saved(slot, &args).map_err(|error| still_here(error.into(), &folders))?;
     }
     for slot in slots.iter().filter(|slot| !slot.is_in_use()) {
         check_requests(slot, true, cx)?;
     }
     let list: String =
-        slots.iter().map(|slot| format!("  {}\n", words::path(slot.folder()))).collect();
+        folders.iter().map(|folder| format!("  {}\n", words::path(folder))).collect();
     let doubt = match args.offline {
         true => {
             "Nothing has checked that the stores still hold the files, or that you can get back in.\n"
@@ -65,18 +70,24 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     let question =
         format!("This removes from this device, and from no other:\n{list}{doubt}Go ahead?");
-    cx.confirm(&question).await.map_err(|error| still_here(error.into(), &slots))?;
+    cx.confirm(&question).await.map_err(|error| still_here(error.into(), &folders))?;
     let mut unclear = Vec::new();
-    for (index, slot) in slots.iter().enumerate() {
+    for (index, folder) in folders.iter().enumerate() {
         let removed = async {
-            let cleared =
-                if args.offline { abandon(slot, cx).await } else { leave(slot, cx).await };
-            finish(slot.folder(), cleared?, &args, cx).await
+            let is_resumed = leftover_at(folder, cx)?.is_some();
+            let removed = match slots.get(index) {
+                Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
+                Some(slot) => leave(slot, cx).await?,
+                None => 0,
+            };
+            finish(folder, removed, is_resumed, &args, cx).await
         };
         match removed.await {
-            Ok(is_clear) => unclear.extend((!is_clear).then(|| slot.clone())),
+            Ok(is_clear) => unclear.extend((!is_clear).then(|| folder.clone())),
             Err(error) => {
-                return Err(still_here(error.into(), &[&unclear, &slots[index..]].concat()).into());
+                return Err(
+                    still_here(error.into(), &[&unclear, &folders[index..]].concat()).into()
+                );
             }
         }
     }
@@ -88,8 +99,28 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         return Ok(());
     }
     let failure = Failure::error("files that never synced are left, and may hold the same text");
-    let hint = "Move what you need off this device, and delete those folders yourself.";
+    let hint = "Move what you need off this device, and run this again with --delete-unsynced. To keep a \
+                folder, run `cranny forget FOLDER`.";
     Err(still_here(failure.hint(hint), &unclear).into())
+}
+
+/// The spaces that are meant, and the folders that an earlier journey has left of others.
+fn choose(typed: &[PathBuf], cx: &Context) -> Result<(Vec<Slot>, Vec<PathBuf>)> {
+    let mut leftovers =
+        Vec::from_iter(cx.device().leftovers()?.iter().map(|it| it.folder().to_owned()));
+    leftovers.retain(|folder| cx.device().slot_of(folder).is_err());
+    if typed.is_empty() {
+        return Ok((cx.chosen_slots(typed)?, leftovers));
+    }
+    let (mut spaces, mut chosen) = (Vec::new(), Vec::new());
+    for typed in typed {
+        match resolve(&cx.path(typed))? {
+            folder if chosen.contains(&folder) => {}
+            folder if leftovers.contains(&folder) => chosen.push(folder),
+            _ => spaces.push(typed.clone()),
+        }
+    }
+    Ok((if spaces.is_empty() { Vec::new() } else { cx.chosen_slots(&spaces)? }, chosen))
 }
 
 /// Saves a space's work if it can, and fails if removing the space would lose any.
@@ -112,7 +143,27 @@ async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
             cx.warn(format!("Revoking {name} in {folder} is NOT DONE. Have an admin revoke it."));
         }
     }
+    check_other_entries(&session, args.force, cx).await?;
     Ok(session.space.secure_own_log().await?)
+}
+
+/// Refuses to promise that backups open nothing while an earlier entry of this device may have keys.
+async fn check_other_entries(session: &Session, force: bool, cx: &Context) -> Result<()> {
+    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let ids = Vec::from_iter(entries.iter().map(DeviceId::to_string)).join(" ");
+    let folder = words::path(session.root());
+    let why = format!("older backups of this device may still open {folder}, by an earlier entry");
+    let cure = format!("`cranny revoke {ids}` on an admin ends that");
+    if force {
+        cx.warn(format!("{} {cure}.", words::sentence(&why)));
+        return Ok(());
+    }
+    Err(Failure::error(why)
+        .hint(format!("Nothing was removed. {cure}, and --force goes ahead."))
+        .into())
 }
 
 /// Fails if a folder has work that was never saved, unless the user gives that up. It needs no store.
@@ -131,39 +182,49 @@ fn suggest_offline(failure: Failure) -> Failure {
     failure.and_hint("If no store can be reached, add --offline.".to_owned())
 }
 
-/// Removes a space's files if it is syncing, and then its keys.
-async fn leave(slot: &Slot, cx: &Context) -> Result<Cleared, Failure> {
-    let mut cleared = Cleared::default();
+/// Removes a space's files if it is syncing, and then its keys. Returns how many files that was.
+async fn leave(slot: &Slot, cx: &Context) -> Result<u64, Failure> {
+    let (mut removed, shut) = (0, || cx.device().begin_journey(slot));
     if slot.is_in_use() {
         let session = cx.open(slot).await?;
-        let clearing = cx.retry(|| session.folder.clear_for_travel());
-        let checking = || "Checking that every file is stored".to_owned();
-        cleared = cx.showing(checking, clearing).await?;
+        let clearing = cx.retry(|| session.folder.clear_for_travel(shut));
+        removed = cx.showing(|| "Checking that every file is stored".to_owned(), clearing).await?;
+    } else {
+        shut()?;
     }
     let leaving = cx.retry(|| cx.device().leave(slot.id));
-    warn_of(cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await?, cx);
-    Ok(cleared)
+    let left = cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await;
+    warn_of(left.map_err(suggest_offline)?, cx);
+    Ok(removed)
 }
 
-/// The same with no store. The space goes first, or it would take the removals for deletions.
-async fn abandon(slot: &Slot, cx: &Context) -> Result<Cleared, Failure> {
-    cx.device().abandon(slot.id).await?;
+/// Drops a space with no store. It goes before its files, or it would take them for deleted.
+async fn abandon(slot: &Slot, cx: &Context) -> Result<(), Failure> {
     if slot.anchor().is_some() {
         cx.warn(format!(
             "What is read back from this disk can open {} until you REVOKE this device from another.",
             words::path(slot.folder())
         ));
     }
-    Ok(if slot.is_in_use() {
-        cranny_folder::clear_unchecked(slot.folder())?
-    } else {
-        Cleared::default()
-    })
+    cx.device().begin_journey(slot)?;
+    Ok(cx.device().abandon(slot.id).await?)
 }
 
-/// Deals with what never synced, reports on a folder, and says whether it is clear.
-async fn finish(root: &Path, cleared: Cleared, args: &Args, cx: &Context) -> Result<bool> {
-    let (Cleared { removed, mut left }, folder) = (cleared, words::path(root));
+/// Removes what is left of a folder whose space has gone, reports on it, and says whether it is clear.
+async fn finish(
+    root: &Path,
+    removed: u64,
+    is_resumed: bool,
+    args: &Args,
+    cx: &Context,
+) -> Result<bool> {
+    let leftover = leftover_at(root, cx)?
+        .ok_or_else(|| Failure::error("a space has moved into that folder"))?;
+    let Cleared { removed: more, mut left } = match leftover.was_synced {
+        true => cranny_folder::clear_unchecked(root)?,
+        false => Cleared::default(),
+    };
+    let (removed, folder) = (removed + more, words::path(root));
     if left.is_empty() {
         let names = root.read_dir().into_iter().flatten().flatten().map(|it| it.file_name());
         left.extend(names.map(|name| name.to_string_lossy().into_owned()));
@@ -171,14 +232,26 @@ async fn finish(root: &Path, cleared: Cleared, args: &Args, cx: &Context) -> Res
     let list: String = left.iter().map(|path| format!("  {}\n", words::safe(path))).collect();
     let question =
         format!("These are left in {folder}, and may be nowhere else:\n{list}Delete them?");
-    if !left.is_empty() && (args.delete_unsynced || cx.is_told_yes(&question).await?) {
-        match empty(root) {
+    // Its user may have gone on working there since an earlier run.
+    let is_given_up = args.delete_unsynced
+        && (args.force || !is_resumed || !has_files_since(root, leftover.since_ns));
+    if args.delete_unsynced && !is_given_up {
+        cx.warn(format!(
+            "{folder} has files from after its space was shut. --force deletes those too."
+        ));
+    }
+    if !left.is_empty() && (is_given_up || cx.is_told_yes(&question).await?) {
+        match cranny_folder::remove_contents(root) {
             Ok(()) => left.clear(),
-            Err(error) => cx.warn(format!("Cannot empty {folder}: {error}.")),
+            Err(error) => {
+                left.retain(|name| root.join(name).symlink_metadata().is_ok());
+                cx.warn(format!("Cannot empty {folder}: {}.", words::safe(error)));
+            }
         }
     }
     // The folder's own name says what the space is. It stays if it holds anything or is a mount.
     let is_gone = fs::remove_dir(root).is_ok() || !root.exists();
+    cranny_folder::flush_removals(root)?;
     cx.say(
         json!({"folder": root.to_string_lossy(), "removed": removed, "left": left, "folder_removed": is_gone}),
         format!("Removed from {folder}: {}, its names and its keys.", words::count(removed, "file")),
@@ -190,15 +263,26 @@ async fn finish(root: &Path, cleared: Cleared, args: &Args, cx: &Context) -> Res
     if is_clear && !is_gone {
         cx.warn(format!("  STILL HERE: the empty folder {folder}."));
     }
+    if is_clear {
+        cx.device().drop_leftover(root)?;
+    }
     Ok(is_clear)
 }
 
-/// Removes all that a directory holds, following no link.
-fn empty(dir: &Path) -> io::Result<()> {
-    dir.read_dir()?.try_for_each(|entry| {
-        let entry = entry?;
-        let remove = if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
-        remove(entry.path())
+/// What an earlier journey has left at a folder.
+pub fn leftover_at(root: &Path, cx: &Context) -> Result<Option<Leftover>> {
+    Ok(cx.device().leftovers()?.into_iter().find(|it| it.folder() == root))
+}
+
+/// Whether any file below a directory was made, changed or moved there after a moment.
+fn has_files_since(dir: &Path, since_ns: u128) -> bool {
+    dir.read_dir().into_iter().flatten().flatten().any(|entry| match entry.metadata() {
+        Ok(it) if it.is_dir() => has_files_since(&entry.path(), since_ns),
+        Ok(it) => {
+            let changed = i128::from(it.ctime()) * 1_000_000_000 + i128::from(it.ctime_nsec());
+            u128::try_from(changed).is_ok_and(|changed| changed > since_ns)
+        }
+        Err(_) => true,
     })
 }
 
@@ -206,6 +290,9 @@ fn empty(dir: &Path) -> io::Result<()> {
 pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
     match earlier {
         EarlierPickups::Destroyed => {}
+        EarlierPickups::Unrecorded => cx.warn(
+            "  No store took word that this device has left, so restoring a store's backup could bring its keys back. Revoke it from another device.",
+        ),
         EarlierPickups::LeftToRevoker => cx.warn(
             "  This device is being revoked. Older backups of it may open the space until that revocation says `cut off`.",
         ),
@@ -216,8 +303,8 @@ pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
 }
 
 /// Nobody may cross a border thinking that a space is gone when it is not.
-fn still_here(failure: Failure, slots: &[Slot]) -> Failure {
-    let folders: Vec<_> = slots.iter().map(|slot| words::path(slot.folder())).collect();
+fn still_here(failure: Failure, folders: &[PathBuf]) -> Failure {
+    let folders: Vec<_> = folders.iter().map(|folder| words::path(folder)).collect();
     failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
 }
 
@@ -255,7 +342,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
         Some(Hindrance::StoreOut) => Failure::unfinished(format!(
             "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
         ))
-        .hint("Nothing was removed. Try again, or add --offline and have this device revoked."),
+        .hint("Nothing was removed. Try again, or add --offline and have this device revoked. If that store is gone for good, an admin can say so with `cranny store destroyed`."),
         Some(Hindrance::NoWayBack) => Failure::error(format!(
             "no other device could let this one back into {folder} in its present role"
         ))

@@ -122,14 +122,27 @@ impl Context {
     /// Unlocks the device, asking for its passphrase if it has one.
     pub async fn unlock(&self) -> Result<()> {
         let (home, mut passphrase) = (self.device().home(), None);
+        let if_forgotten = || {
+            format!(
+                "If it is forgotten, stop `cranny run` and delete {}. Your files stay: run `cranny init`, \
+                 and `cranny join` on each folder with a new invite.",
+                crate::words::path(home.dir())
+            )
+        };
         if home.has_passphrase()? && self.is_locked() {
             let given = self.secret("CRANNY_PASSPHRASE", "Passphrase for this device:").await?;
             passphrase = Some(given.ok_or_else(|| {
                 Failure::error("this device needs its passphrase")
                     .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
+                    .and_hint(if_forgotten())
             })?);
         }
-        self.device().unlock(passphrase.as_deref().map(String::as_str))?;
+        self.device().unlock(passphrase.as_deref().map(String::as_str)).map_err(
+            |error| match error {
+                Error::WrongPassphrase => Failure::from(error).and_hint(if_forgotten()),
+                _ => error.into(),
+            },
+        )?;
         Ok(Latch::clear_all(home.dir())?)
     }
 }

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::protocol::{Answer, Frame, Invocation, Question, receive, send};
+use super::protocol::{Answer, Frame, Invocation, Question, build, receive, send};
 use crate::{
     Globals,
     commands::Manner,
@@ -32,6 +32,8 @@ const ENV_PREFIXES: [&str; 4] = ["CRANNY_", "AWS_", "RCLONE_", "HOME"];
 /// One run of the program, which may outlive several hosts.
 pub struct Client {
     manner: Manner,
+    /// Whether any host has begun the command.
+    has_started: bool,
     json: bool,
     deadline: Option<Instant>,
     terminal: Terminal,
@@ -48,6 +50,7 @@ impl Client {
     pub fn new(globals: &Globals, manner: Manner) -> Self {
         Self {
             manner,
+            has_started: false,
             json: globals.json,
             deadline: globals.timeout.map(|timeout| Instant::now() + timeout),
             terminal: Terminal::new(),
@@ -62,6 +65,16 @@ impl Client {
     /// Whether the command is `cranny run`.
     pub fn is_daemon(&self) -> bool {
         self.manner == Manner::Daemon
+    }
+
+    /// How the command behaves when its host leaves.
+    pub fn manner(&self) -> Manner {
+        self.manner
+    }
+
+    /// Whether any host has begun the command.
+    pub fn has_started(&self) -> bool {
+        self.has_started
     }
 
     /// Finishes when it is no use waiting for a host any longer.
@@ -92,7 +105,7 @@ impl Client {
             match frame {
                 Frame::End(outcome) => return Some(outcome.and(self.finish_printing())),
                 Frame::Started => {
-                    started = true;
+                    (started, self.has_started) = (true, true);
                     has_started.notify_one();
                 }
                 Frame::Ask(question) => {
@@ -123,7 +136,7 @@ impl Client {
         };
         let wanted = |(name, _): &(String, _)| ENV_PREFIXES.iter().any(|p| name.starts_with(p));
         Invocation {
-            release: env!("CARGO_PKG_VERSION").to_owned(),
+            release: build().to_owned(),
             args: env::args_os().collect(),
             dir: env::current_dir().ok().map(Into::into),
             env: env::vars_os().filter_map(text).filter(wanted).collect(),

@@ -12,12 +12,15 @@ use cranny_platform::{memory::Swap, socket};
 use cranny_store::Connector;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
-    sync::{Notify, mpsc, watch},
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use super::protocol::{Frame, Invocation, receive, send};
+use super::{
+    Purge,
+    protocol::{Frame, Invocation, build, receive, send},
+};
 use crate::{
     Cli, Globals,
     commands::{Command, Hosted},
@@ -48,8 +51,8 @@ pub struct Shared {
     pub swap: Swap,
     /// Held by `cranny run`.
     pub daemon: tokio::sync::Mutex<()>,
-    /// If this process is `cranny run`, makes it start afresh, locked.
-    pub restart: Option<Arc<Notify>>,
+    /// Rids the computer of this process's memory, if that may come to hold keys.
+    pub purge: Option<Arc<Purge>>,
     /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
     pub sleep_trouble: OnceLock<String>,
 }
@@ -109,10 +112,10 @@ impl Host {
         device: Device,
         connector: Arc<Connector>,
         swap: Swap,
-        restart: Option<Arc<Notify>>,
+        purge: Option<Arc<Purge>>,
     ) -> Self {
         let (daemon, sleep_trouble) = Default::default();
-        let shared = Arc::new(Shared { device, connector, swap, daemon, restart, sleep_trouble });
+        let shared = Arc::new(Shared { device, connector, swap, daemon, purge, sleep_trouble });
         let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));
@@ -234,7 +237,7 @@ async fn serve(
 
 /// The command, and the options that every command takes.
 fn parse(invocation: &Invocation) -> Result<(Hosted, Globals), Failure> {
-    let same_release = invocation.release == env!("CARGO_PKG_VERSION");
+    let same_release = invocation.release == build();
     match Cli::try_parse_from(&invocation.args) {
         Ok(Cli { command: Command::Hosted(command), globals }) if same_release => {
             Ok((command, globals))

@@ -6,6 +6,7 @@
 //! it was serving start over, and one of them becomes the host.
 
 mod client;
+mod ending;
 mod host;
 mod protocol;
 mod stall;
@@ -19,6 +20,7 @@ use tokio::sync::Notify;
 
 use self::{client::Client, host::Host, stall::Vigil};
 pub use self::{
+    ending::Purge,
     host::Shared,
     protocol::{Answer, Frame, Invocation, Question},
 };
@@ -57,14 +59,14 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
         let stop = process::stop_requested().map_err(Failure::error)?;
         let mut client = Client::new(globals, manner);
         let (limit, mut host) = (client.time_limit(), None);
-        let restart = Arc::new(Notify::new());
-        let start = |device, connector| Host::start(device, connector, swap, (manner == Manner::Daemon).then(|| restart.clone()));
+        let enforcer = ending::enforce(process::stop_requested().map_err(Failure::error)?, manner);
+        let (enforcer, purge) = (tokio::spawn(enforcer), Purge::start(manner));
+        // A process that only locks has opened no space.
+        let host_purge = (!matches!(command, Hosted::Lock(_))).then(|| purge.clone());
+        let start = |device, connector| Host::start(device, connector, swap, host_purge.clone());
         let outcome = tokio::select! {
-            outcome = converse(&mut client, &home, &mut host, vigil, start) => outcome,
-            () = restart.notified() => {
-                let error = process::restart(|next| next.env_remove("CRANNY_PASSPHRASE"));
-                Err(Failure::error(format!("cannot start afresh after locking: {error}")))
-            }
+            outcome = converse(&mut client, &home, &mut host, vigil, &purge, start) => outcome,
+            failure = purge.ended() => Err(failure),
             () = limit => Err(vigil.no_answer(None)),
             () = stop => match manner {
                 Manner::Daemon => Ok(()),
@@ -73,6 +75,7 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
         };
         let limit = client.time_limit();
         drop(client);
+        enforcer.abort();
         if let Some(mut host) = host {
             // Stopping is a courtesy: everything is safe against a crash at any point. But this
             // command's time limit is not its guests'.
@@ -84,6 +87,8 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
                 }
             };
             tokio::select! {
+                biased;
+                _ = purge.ended() => {}
                 () = leave => {}
                 // A daemon that was told to stop is rid of its keys by ending.
                 () = restart.notified() => {}
@@ -103,12 +108,13 @@ async fn converse(
     home: &Path,
     own_host: &mut Option<Host>,
     vigil: Vigil,
+    purge: &Purge,
     start: impl Fn(Device, Arc<Connector>) -> Host,
 ) -> Result<(), Failure> {
     let connector =
         Arc::new(if client.is_daemon() { Connector::new() } else { Connector::hurried() });
     let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
-    let mut unanswered = 0;
+    let (mut unanswered, latches) = (0, Latch::marks(home));
     loop {
         match Device::open(home, options.clone()) {
             Ok(device) => {
@@ -136,6 +142,14 @@ async fn converse(
                         };
                         if let Some(outcome) = outcome {
                             return outcome;
+                        }
+                        // Starting over would undo the lock, or keep what this process has been shown.
+                        if client.has_started() && !Latch::marks(home).is_subset(&latches) {
+                            match client.manner() {
+                                Manner::Daemon => return purge.carry_out().await,
+                                Manner::Keyless => {}
+                                _ => return Err(ending::locked_meanwhile()),
+                            }
                         }
                         unanswered = 0;
                     }

@@ -1,7 +1,8 @@
 //! What a client and a host say to each other: one JSON value a line.
 
-use std::{collections::BTreeMap, ffi::OsString, io, time::Duration};
+use std::{collections::BTreeMap, ffi::OsString, io, sync::LazyLock, time::Duration};
 
+use cranny_platform::process;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
 use zeroize::Zeroizing;
@@ -11,7 +12,7 @@ use crate::failure::Failure;
 /// The client's first line. Each later one is an [`Answer`].
 #[derive(Serialize, Deserialize)]
 pub struct Invocation {
-    /// The client's release. The host parses the arguments, so it must be the same one.
+    /// The client's [`build`]. The host runs the command, so it must be the same one.
     pub release: String,
     /// The command line.
     pub args: Vec<OsString>,
@@ -65,6 +66,17 @@ pub enum Question {
 
 /// The bytes asked for, or why there are none.
 pub type Answer = Result<Vec<u8>, String>;
+
+/// Tells this program from any other build, even of the same version. A host's own command asks first,
+/// so the answer dates from before any upgrade of its file.
+pub fn build() -> &'static str {
+    static BUILD: LazyLock<String> = LazyLock::new(|| {
+        let mark = process::program_head().map(|(size, head)| (size, blake3::hash(&head)));
+        let mark = mark.map(|(size, hash)| format!("+{size}-{hash}")).unwrap_or_default();
+        format!("{}{mark}", env!("CARGO_PKG_VERSION"))
+    });
+    &BUILD
+}
 
 /// Writes one value. The caller flushes.
 pub async fn send(to: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {

@@ -9,7 +9,10 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    DeviceInfo, Env, Error, Result, Space, Stage, Traffic, reach::Reach, tasks::concurrently,
+    DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
+    reach::Reach,
+    state::State,
+    tasks::{concurrently, try_concurrently},
 };
 
 /// A reason for a device to stay in a space.
@@ -19,7 +22,7 @@ pub enum Hindrance {
     Revocation,
     /// Only the recovery kit could let this device back in with its present role.
     NoWayBack,
-    /// Too few of the stores that keep its pickup answer. One that is half destroyed no longer opens,
+    /// Too few of the stores that keep its pickups answer. One that is half destroyed no longer opens,
     /// so the device could never learn that the rest is gone for good.
     StoreOut,
     /// It is a lender, whose key to the vault would go with its database.
@@ -31,6 +34,9 @@ pub enum Hindrance {
 pub enum EarlierPickups {
     /// They are destroyed, if it had any.
     Destroyed,
+    /// They are destroyed, but the log did not take word of it. If a store's backup brings any pickup of
+    /// this device's back, nothing but a revocation destroys it again.
+    Unrecorded,
     /// A revocation has shut the database that lists them, and its cut-off destroys them.
     LeftToRevoker,
     /// The last was gone already, and only it opens the database that lists them. Nothing but a
@@ -54,10 +60,15 @@ impl Space {
             return Ok(Some(Hindrance::Lender));
         }
         self.reach.restate_anchor()?;
-        match self.reach_pickups_homes().await {
+        let (_, mut tickets) = self.tickets(self.me)?;
+        tickets.push(self.reach.anchor().ok_or(Error::Closed)?.ticket);
+        tickets.sort_by(|a, b| a.homes.cmp(&b.homes));
+        tickets.dedup_by(|a, b| a.homes == b.homes);
+        let looks = tickets.iter().map(|ticket| self.reach_homes_of(ticket));
+        match try_concurrently(tickets.len(), looks).await {
             Err(Error::Unavailable { .. }) => return Ok(Some(Hindrance::StoreOut)),
             reached => reached?,
-        }
+        };
         let devices = self.devices();
         let me = devices.iter().find(|device| device.id == self.me);
         let sponsors = devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me)));
@@ -65,9 +76,22 @@ impl Space {
         Ok((!has_way_back).then_some(Hindrance::NoWayBack))
     }
 
-    /// Fails unless enough of the stores that keep the present pickup answer to destroy it.
-    async fn reach_pickups_homes(&self) -> Result<()> {
-        let ticket = self.reach.anchor().ok_or(Error::Closed)?.ticket;
+    /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only
+    /// a revocation ends that.
+    pub async fn own_entries_with_keys(&self) -> Result<Vec<DeviceId>> {
+        let devices = self.devices();
+        let tag = devices.iter().find(|it| it.id == self.me).map(|it| it.profile.tag);
+        let mut entries = Vec::new();
+        for entry in devices.iter().filter(|it| Some(it.profile.tag) == tag && !it.revoked) {
+            if entry.id != self.me && !self.has_left(entry.id).await? {
+                entries.push(entry.id);
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Fails unless enough of the stores that keep a pickup answer to destroy it.
+    async fn reach_homes_of(&self, ticket: &Ticket) -> Result<()> {
         let (homes, name) = (self.reach.existing(&ticket.homes), ticket.notice().name);
         let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Control));
         let mut looks = FuturesUnordered::from_iter(looks);
@@ -112,11 +136,14 @@ impl Space {
                 Ok(space) => {
                     staleness = staleness.max(space.staleness());
                     let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
-                    let destroyed = destroyed.and(space.reach_pickups_homes().await);
+                    let destroyed = destroyed.and(space.reach_homes_of(&anchor.ticket).await);
                     homes = homes.iter().filter_map(|home| space.reach.spec(home.id)).collect();
                     if destroyed.is_err() {
                         // The next try can do without a store that has been declared destroyed.
                         let _ = space.recheck_epoch().await;
+                    } else if space.retire_tickets(None).await.is_err() {
+                        // A store that is full must keep nobody's keys on a disk.
+                        earlier = EarlierPickups::Unrecorded;
                     }
                     space.close().await;
                     destroyed?;
@@ -164,6 +191,7 @@ impl Space {
             self.move_pickup(present()?, confidants.ok_or(waiting)?).await?;
         }
         self.destroy_earlier_pickups(&present()?.ticket).await?;
+        self.retire_tickets(Some(&present()?.ticket)).await?;
         self.clock().sleep(self.staleness()).await;
         Ok(())
     }
@@ -176,16 +204,25 @@ impl Space {
         concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
     }
 
-    /// Whether a device that is still in the roster has no pickup left, as after a journey. Only
-    /// admins and its owner can tell: to anyone else it seems to be there.
+    /// Whether no disk can open the space as a device that is still in the roster, as after a journey.
+    /// Unless it has said so, only admins and its owner can tell: to anyone else it seems to be there.
     async fn has_left(&self, device: DeviceId) -> Result<bool> {
-        let (_, tickets) = self.tickets(device)?;
-        for ticket in tickets.iter().rev() {
-            let looks = ticket.homes.iter().enumerate().map(|(index, home)| {
+        // The kit admits a device before that has written its keys to disk, and may be stopped.
+        let never_began = |state: &State| {
+            state.roster.devices.get(&device).is_some_and(|it| it.sponsor.is_none())
+                && state.chains.get(device).head.sequence == 0
+        };
+        if self.with(|state| state.has_retired_all(device) || never_began(state)) {
+            return Ok(true);
+        }
+        for ticket in self.unretired_tickets(device)?.iter().rev() {
+            let existing = self.reach.existing(&ticket.homes);
+            let shares = ticket.homes.iter().enumerate().filter(|(_, it)| existing.contains(it));
+            let mut looks = FuturesUnordered::from_iter(shares.map(|(index, home)| {
                 self.reach.holds(*home, ticket.share_name(index), Traffic::Control)
-            });
-            let mut looks = FuturesUnordered::from_iter(looks);
-            let mut to_miss = write_quorum(ticket.homes.len());
+            }));
+            let destroyed = ticket.homes.len() - looks.len();
+            let mut to_miss = write_quorum(ticket.homes.len()).saturating_sub(destroyed);
             // A silent store matters only where the others differ.
             while (1..=looks.len()).contains(&to_miss) {
                 to_miss -= usize::from(looks.next().await == Some(Ok(false)));
@@ -194,7 +231,7 @@ impl Space {
                 return Ok(false);
             }
         }
-        Ok(!tickets.is_empty())
+        Ok(!self.tickets(device)?.1.is_empty())
     }
 }
 

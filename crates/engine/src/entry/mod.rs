@@ -8,6 +8,7 @@ mod leave;
 mod parity;
 mod pickup;
 mod recover;
+mod retired;
 mod sponsor;
 
 pub use gate::{Elsewhere, OtherSpaces};

@@ -29,7 +29,7 @@ impl Space {
                 Some((ticket.homes.iter().position(|home| *home == store)?, ticket))
             };
             // Earlier pickups serve a disk that is restored from a backup.
-            lost.extend(self.tickets(device)?.1.into_iter().filter_map(place));
+            lost.extend(self.unretired_tickets(device)?.into_iter().filter_map(place));
         }
         let mends = lost.iter().map(|(index, ticket)| self.mend_share(ticket, *index));
         Ok(try_concurrently(PICKUPS_AT_ONCE, mends).await?.into_iter().map(u64::from).sum())

@@ -63,6 +63,7 @@ impl Space {
         // A link that cannot be swept yet is marked, and its own duty keeps trying.
         let links = self.sweep_links(store).await;
         self.withdraw_cuts_undone_by(store).await?;
+        self.sweep_retired_pickups(store).await?;
         self.sweep_emptied_epochs(store, search).await?;
         links
     }

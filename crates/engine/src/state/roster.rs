@@ -35,6 +35,8 @@ pub(crate) struct Roster {
     applicants: applicants::Applicants,
     /// When each was enrolled, by its sponsor's clock.
     dates: BTreeMap<DeviceId, u64>,
+    /// The tickets of the pickups that each has destroyed itself.
+    pub retired: BTreeMap<DeviceId, Vec<SealedTicket>>,
 }
 
 /// The part of an enrolment that is kept in memory.
@@ -67,6 +69,7 @@ impl Roster {
             requests: Requests::load(db)?,
             applicants: applicants::load(db)?,
             dates: tables::values(db, Table::EnrolmentDate.key(())).collect::<Result<_>>()?,
+            retired: tables::values(db, Table::RetiredPickups.key(())).collect::<Result<_>>()?,
             ..Self::default()
         };
         for row in tables::values(db, Table::Device.key(())) {
@@ -125,6 +128,14 @@ impl Roster {
         ticket: &SealedTicket,
         lease: Duration,
     ) -> Result<()> {
+        if lease.is_zero() {
+            let retired = self.retired.entry(id).or_default();
+            if !retired.contains(ticket) {
+                retired.push(ticket.clone());
+                tx.put(Table::RetiredPickups.key(id), &(id, &*retired));
+            }
+            return Ok(());
+        }
         let papers: Option<Papers> = tx.get(&Table::Enrolment.key(id))?;
         let (Some(device), Some(mut papers)) = (self.devices.get_mut(&id), papers) else {
             let mut early: Vec<_> = tx.get(&early_key(id))?.unwrap_or_default();

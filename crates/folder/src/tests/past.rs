@@ -208,12 +208,23 @@ fn travel_saves_then_removes_everything_that_is_stored() {
         a.sync().await;
         a.write("desk/unsaved", "2");
         a.write("notes/story~", "an editor's backup");
-        let cleared = a.clear_for_travel().await.unwrap();
-        assert_eq!(cleared, Cleared { removed: 2, left: vec!["notes/story~".into()] });
+        assert_eq!(a.clear_for_travel(|| Ok::<_, Error>(())).await.unwrap(), 2);
+        let cleared = crate::clear_unchecked(&a.at("")).unwrap();
+        assert_eq!(cleared, Cleared { removed: 0, left: vec!["notes/story~".into()] });
         assert_eq!(fs::read_dir(a.at("")).unwrap().count(), 1);
         assert!(matches!(a.folder.sync().await, Err(Error::Paused(_))));
         b.sync().await;
         assert_eq!(b.names(), ["desk/old", "desk/unsaved", "empty/"]);
+    });
+}
+
+#[test]
+fn travel_that_cannot_shut_the_space_fetches_the_files_again() {
+    with_two(async |a, _| {
+        a.write("desk/story", "1");
+        a.clear_for_travel(|| Err(Error::Invalid("the disk is full".into()))).await.unwrap_err();
+        a.sync().await;
+        assert_eq!(a.contents(), ["1"]);
     });
 }
 
@@ -225,7 +236,7 @@ fn travel_removes_nothing_if_anything_is_not_stored() {
         a.write("lost", "2");
         a.sync_and_lose_content().await;
         assert!(
-            a.clear_for_travel()
+            a.clear_for_travel(|| Ok::<_, Error>(()))
                 .await
                 .unwrap_err()
                 .to_string()
