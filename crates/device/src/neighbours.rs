@@ -3,11 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use async_trait::async_trait;
-use cranny_engine::{Elsewhere, OtherSpaces};
-use cranny_format::DeviceTag;
+use cranny_engine::{Elsewhere, OtherSpaces, RevokedEntry, Space};
 use futures::future::join_all;
 
-use crate::{Device, Error, Session, SlotId, notices::revoked_tags, pairing::peers};
+use crate::{Device, Error, Session, Slot, SlotId, notices::revoked_tags, pairing::peers};
 
 /// How long a space is given to open and read its news, beyond its stores' staleness.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -21,6 +20,29 @@ pub(crate) struct Neighbours {
 impl Neighbours {
     pub fn new(device: &Device, slot: SlotId) -> Self {
         Self { device: Box::new(device.downgrade()), slot }
+    }
+
+    /// What `of` finds in each open space, and what the device file remembers of the others.
+    fn gather(
+        &self,
+        device: &Device,
+        of: fn(&Space) -> Vec<RevokedEntry>,
+    ) -> BTreeSet<RevokedEntry> {
+        let open = device.open_sessions();
+        let others = open.iter().filter(|it| it.slot != self.slot);
+        let mut revoked = BTreeSet::from_iter(others.flat_map(|it| of(&it.space)));
+        let _ = device.home().read(|file| {
+            let is_unread = |id: SlotId| id != self.slot && open.iter().all(|it| it.slot != id);
+            for (id, memo) in file.memos.iter().filter(|(id, _)| is_unread(**id)) {
+                let space = file.slots.get(id).and_then(Slot::space).unwrap_or_default();
+                revoked.extend(memo.revoked.iter().map(|&tag| RevokedEntry {
+                    tag,
+                    space,
+                    id: None,
+                }));
+            }
+        });
+        revoked
     }
 }
 
@@ -48,17 +70,8 @@ impl Device {
 
 #[async_trait]
 impl OtherSpaces for Neighbours {
-    fn known_revoked(&self) -> BTreeSet<DeviceTag> {
-        let Some(device) = (self.device)() else { return BTreeSet::new() };
-        let open = device.open_sessions().into_iter().filter(|it| it.slot != self.slot);
-        let mut revoked =
-            BTreeSet::from_iter(open.flat_map(|it| revoked_tags(&it.space.devices())));
-        let _ = device.home().read(|file| {
-            let is_unread = |id: SlotId| id != self.slot && device.open_session(id).is_none();
-            let memos = file.memos.iter().filter(|(id, _)| is_unread(**id));
-            revoked.extend(memos.flat_map(|(_, memo)| &memo.revoked));
-        });
-        revoked
+    fn known_revoked(&self) -> BTreeSet<RevokedEntry> {
+        (self.device)().map(|device| self.gather(&device, revoked_entries)).unwrap_or_default()
     }
 
     async fn consult(&self) -> Option<Elsewhere> {
@@ -68,18 +81,31 @@ impl OtherSpaces for Neighbours {
             || Some(device.requests().ok()?.iter().all(|it| !it.slots.contains(&self.slot)));
         is_clear().filter(|is_clear| *is_clear)?;
         let (read, is_whole) = device.read_spaces(Some(self.slot)).await;
-        let mut elsewhere = Elsewhere { revoked: self.known_revoked(), ..Elsewhere::default() };
+        let mut elsewhere =
+            Elsewhere { revoked: self.gather(&device, entries_put_out), ..Elsewhere::default() };
         for Session { space, .. } in &read {
-            let roster = space.devices();
-            let mut revoked = revoked_tags(&roster);
-            for asked in roster.iter().filter(|it| space.has_asked_to_revoke(it.id)) {
-                revoked.remove(&asked.profile.tag);
-            }
-            elsewhere.revoked_by_others.extend(revoked);
+            let is_others =
+                |it: &RevokedEntry| !it.id.is_some_and(|id| space.has_asked_to_revoke(id));
+            elsewhere
+                .revoked_by_others
+                .extend(entries_put_out(space).into_iter().filter(is_others));
         }
         let carriers = read.into_iter().chain(device.open_session(self.slot));
         let tied = carriers.flat_map(|carrier| peers(&carrier).unwrap_or_default());
         elsewhere.only_vouches_for = (!is_whole).then(|| tied.collect());
         is_clear()?.then_some(elsewhere)
     }
+}
+
+fn revoked_entries(space: &Space) -> Vec<RevokedEntry> {
+    let revoked = space.devices().into_iter().filter(|it| it.revoked);
+    revoked
+        .map(|it| RevokedEntry { tag: it.profile.tag, space: space.id(), id: Some(it.id) })
+        .collect()
+}
+
+/// The entries of the devices that have none left in a space.
+fn entries_put_out(space: &Space) -> Vec<RevokedEntry> {
+    let out = revoked_tags(&space.devices());
+    revoked_entries(space).into_iter().filter(|it| out.contains(&it.tag)).collect()
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use cranny_format::{
-    DeviceId, DeviceTag,
+    DeviceId, DeviceTag, SpaceId,
     code::Invite,
     enrolment::{Request, Role},
     keys::MemberKey,
@@ -22,21 +22,39 @@ use crate::{
 /// What a device's other spaces say of those who would join this one.
 #[async_trait]
 pub trait OtherSpaces: Send + Sync {
-    /// The devices that they have revoked, as far as is known without a request.
-    fn known_revoked(&self) -> BTreeSet<DeviceTag>;
+    /// The entries that they have revoked, as far as is known without a request.
+    fn known_revoked(&self) -> BTreeSet<RevokedEntry>;
 
     /// Reads their news, within a bounded time. `None` says that nobody may be let in for now.
     async fn consult(&self) -> Option<Elsewhere>;
 }
 
+/// One revocation in another space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevokedEntry {
+    /// The device.
+    pub tag: DeviceTag,
+    /// The space.
+    pub space: SpaceId,
+    /// Its entry there. While that space is not open, this is not known, and stands for any.
+    pub id: Option<DeviceId>,
+}
+
+impl RevokedEntry {
+    fn may_be(&self, other: &Self) -> bool {
+        (self.tag, self.space) == (other.tag, other.space)
+            && self.id.zip(other.id).is_none_or(|(one, other)| one == other)
+    }
+}
+
 /// What [`OtherSpaces::consult`] finds.
 #[derive(Clone, Debug, Default)]
 pub struct Elsewhere {
-    /// The devices that some other space has revoked. That ends invites made for them.
-    pub revoked: BTreeSet<DeviceTag>,
+    /// The entries of devices that some other space has put out. That ends invites made for them.
+    pub revoked: BTreeSet<RevokedEntry>,
     /// Those of them that another device revoked, which may have meant every space. That ends any
     /// invite. This device's user says which spaces they mean, by [`crate::Space::shut_out`].
-    pub revoked_by_others: BTreeSet<DeviceTag>,
+    pub revoked_by_others: BTreeSet<RevokedEntry>,
     /// If some space could not be read, the paired devices whose ties lie in one that could.
     pub only_vouches_for: Option<BTreeSet<DeviceTag>>,
 }
@@ -45,7 +63,7 @@ pub struct Elsewhere {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Gate {
     revoked: BTreeSet<DeviceId>,
-    revoked_elsewhere: BTreeSet<DeviceTag>,
+    revoked_elsewhere: BTreeSet<RevokedEntry>,
     /// For an invite that is meant for one device, the entries which that device had.
     entries: Option<BTreeSet<DeviceId>>,
     pub closed_to: BTreeSet<DeviceTag>,
@@ -68,7 +86,7 @@ pub(super) struct Caller<'a> {
 }
 
 impl Gate {
-    pub fn new(state: &State, only: Option<DeviceTag>, elsewhere: BTreeSet<DeviceTag>) -> Self {
+    pub fn new(state: &State, only: Option<DeviceTag>, elsewhere: BTreeSet<RevokedEntry>) -> Self {
         let revoked = state.standing.revoked.iter().chain(state.local.intents.keys());
         Self {
             revoked: revoked.copied().chain(state.unwelcome().into_keys()).collect(),
@@ -104,16 +122,17 @@ impl Gate {
         let (id, tag) = (caller.request.identity.id(), caller.request.profile.tag);
         let entries = BTreeSet::from_iter(state.roster.with_tag(tag));
         let is_asked_out = |id: &DeviceId| state.local.intents.contains_key(id);
+        let is_news = |it: &RevokedEntry| {
+            it.tag == tag && !self.revoked_elsewhere.iter().any(|known| known.may_be(it))
+        };
         let is_out_elsewhere = elsewhere.is_some_and(|it| match caller.is_expected {
-            true => it.revoked.contains(&tag),
-            false => it.revoked_by_others.contains(&tag),
+            true => it.revoked.iter().any(is_news),
+            false => it.revoked_by_others.iter().any(is_news),
         });
         let is_entitled = state.role(state.me) == Role::Admin
             || *caller.owner == state.local.member_key
             || state.authority.roster().is_in(id);
-        if self.is_closed(state, tag, entries.get(&id).copied())
-            || is_out_elsewhere && !self.revoked_elsewhere.contains(&tag)
-            || !is_entitled
+        if self.is_closed(state, tag, entries.get(&id).copied()) || is_out_elsewhere || !is_entitled
         {
             return Passage::Refused;
         }

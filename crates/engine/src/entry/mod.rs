@@ -11,6 +11,6 @@ mod recover;
 mod retired;
 mod sponsor;
 
-pub use gate::{Elsewhere, OtherSpaces};
+pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub(crate) use sponsor::Sponsor;
