@@ -141,7 +141,8 @@ fn a_copy_that_has_stopped_destroys_its_earlier_pickups_when_it_leaves() {
         let leave = async |only_last| {
             Space::destroy_own_pickups(&process.env(), &last, only_last, || Ok(())).await
         };
-        assert_eq!(leave(false).await, Ok(EarlierPickups::Destroyed));
+        // A copy that has stopped can write nothing to its log.
+        assert_eq!(leave(false).await, Ok(EarlierPickups::Unrecorded));
         assert!(!earlier.iter().any(|share| is_stored(cluster, *share)));
         // A disk that has not seen them go cannot say that they are gone.
         assert_eq!(leave(true).await, Ok(EarlierPickups::Destroyed));
