@@ -90,8 +90,6 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
                 biased;
                 _ = purge.ended() => {}
                 () = leave => {}
-                // A daemon that was told to stop is rid of its keys by ending.
-                () = restart.notified() => {}
                 () = process::stop_requested().map_err(Failure::error)? => {}
             }
         }
