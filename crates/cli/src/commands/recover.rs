@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_device::Session;
+use cranny_device::{Session, resolve};
 use cranny_engine::{DeviceInfo, Stage};
 use cranny_folder::Selection;
 use cranny_format::code::Kit;
@@ -46,6 +46,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let kit = if is_latest { kit } else { last };
     let Some(folder) = args.folder else { return check(&kit, cx).await };
     let folder = cx.path(&folder);
+    super::store::check_folder_for(&folder, &kit.signpost.homes)?;
+    let inside = resolve(&folder)?;
+    let is_inside = resolve(&cx.path(&args.kit_file)).is_ok_and(|kit| kit.starts_with(inside));
+    if is_inside && args.kit_file.as_os_str() != "-" {
+        let failure = Failure::error("a kit in a synced folder would go to everyone there");
+        return Err(failure.hint("Move its file out of the folder first.").into());
+    }
     cx.confirm_adoption(&folder, kit.signpost.space).await?;
     let selection = match args.keep.selection() {
         Some(chosen) => chosen,

@@ -135,8 +135,9 @@ impl Space {
             }
         }
         for (rank, error) in failed {
-            match found.plain.is_some() && self.is_fault_of_copy(layout.stores[rank], &error).await
-            {
+            let (store, again) =
+                (layout.stores[rank], || self.read_piece(layout, rank, Traffic::Move));
+            match found.plain.is_some() && self.is_fault_of_copy(store, error, again).await {
                 true => found.bad.push(rank),
                 false => found.unchecked += 1,
             }

@@ -219,7 +219,8 @@ impl Space {
             }
         }
         for (store, error) in failed {
-            match good.is_some() && self.is_fault_of_copy(store, &error).await {
+            let again = || self.reach.get_in_turn(store, name, Traffic::Move);
+            match good.is_some() && self.is_fault_of_copy(store, error, again).await {
                 true => bad.push(store),
                 false => check.unchecked += 1,
             }

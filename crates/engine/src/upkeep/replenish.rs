@@ -27,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// How often content that no store has is looked for again. Another device may have put it back.
 const LOST_PAUSE: Duration = Duration::from_secs(600);
 const OBJECTS_AT_ONCE: usize = 8;
+/// A store that fails half of all requests at random passes this many trials once in 4,000 times.
+const FAILURES_OF_BAD_COPY: usize = 6;
 
 /// An object that may have too few copies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -201,10 +203,23 @@ impl Space {
             && matches!(self.clock().timeout(self.reach.lease_length(), look).await, Some(Ok(_)))
     }
 
-    /// Whether a get failed for that object's sake, as on a bad sector: its store serves others.
-    pub(crate) async fn is_fault_of_copy(&self, store: StoreId, error: &Error) -> bool {
-        matches!(error, Error::Unavailable { cause, .. } if cause.kind == StoreErrorKind::Unreachable)
-            && self.answers(store).await
+    /// Whether a get failed for that object's sake, as on a bad sector: it fails `again` and again,
+    /// while its store serves others in between.
+    pub(crate) async fn is_fault_of_copy<T, F: Future<Output = Result<T>>>(
+        &self,
+        store: StoreId,
+        mut error: Error,
+        again: impl Fn() -> F,
+    ) -> bool {
+        for _ in 0..FAILURES_OF_BAD_COPY {
+            let has_failed = matches!(&error, Error::Unavailable { cause, .. } if cause.kind == StoreErrorKind::Unreachable);
+            if !has_failed || !self.answers(store).await {
+                return false;
+            }
+            let Err(next) = again().await else { return false };
+            error = next;
+        }
+        true
     }
 
     /// The copies that were made already must have come to show by `visible`.

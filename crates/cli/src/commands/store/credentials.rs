@@ -9,7 +9,7 @@ use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{cancellation_step, replacement};
 use serde_json::json;
 
-use super::{carry_out, locate, place, quoted, restate, take_back, try_store, typed_store};
+use super::{Age, carry_out, locate, place, quoted, restate, take_back, try_store, typed_store};
 use crate::{
     commands::store::place::open_spaces,
     context::Context,
@@ -69,7 +69,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
     } else {
         let credential = required_credential(&args.url, cx)?.credential;
         let new = StoreSpec { credential, ..old.clone() };
-        let new = try_store(new, Some(old.staleness), cx).await?;
+        let new = try_store(new, Some(old.staleness), Age::InUse, cx).await?;
         super::place::require_same(&session, &new, cx).await?;
         // A trash that was declared on this server is open to the new login too.
         let has_trash = old.can_undelete && old.url.starts_with("webdav+");
@@ -108,7 +108,7 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
     // Credentials are looked up by the URL as the space spells it, options and all.
     let known = super::stores_in_use(cx).await?.into_iter().find(|store| store.id == typed.id);
     let url = known.map_or(typed.url.clone(), |store| store.url);
-    let own = try_store(StoreSpec { url, ..typed }, None, cx).await?;
+    let own = try_store(StoreSpec { url, ..typed }, None, Age::InUse, cx).await?;
     // A space that opens without it is asked before anything uses it.
     spaces_showing(&own, cx).await?;
     let earlier = cx.device().own_credentials()?.remove(&own.url);

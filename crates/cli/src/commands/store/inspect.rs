@@ -6,7 +6,7 @@ use anyhow::Result;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
-use super::{carry_out, try_stores, typed_store};
+use super::{Age, carry_out, try_stores, typed_store};
 use crate::{context::Context, failure::Failure, when, words};
 
 /// Try stores with a few small objects, and say what each can promise
@@ -33,7 +33,7 @@ pub async fn check(args: Check, cx: &Context) -> Result<()> {
     let is_url = |target: &&String| target.contains("://") || target.starts_with("rclone:");
     let (urls, folders): (Vec<_>, Vec<_>) = args.targets.iter().partition(is_url);
     let stores = urls.into_iter().map(|url| Ok((typed_store(url, cx)?, args.staleness)));
-    let outcomes = try_stores(stores.collect::<Result<Vec<_>>>()?, cx).await?;
+    let outcomes = try_stores(stores.collect::<Result<Vec<_>>>()?, Age::MayBeNew, cx).await?;
     let mut failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
     for folder in folders {
         failures.extend(check_space(folder.as_ref(), args.staleness, cx).await?);
@@ -58,7 +58,7 @@ async fn check_space(
     stores.retain(|store| store.state == StoreState::Active);
     let trials =
         stores.iter().map(|store| (store.with_own(&own), staleness.or(Some(store.staleness))));
-    let outcomes = try_stores(trials.collect::<Vec<_>>(), cx).await?;
+    let outcomes = try_stores(trials.collect::<Vec<_>>(), Age::InUse, cx).await?;
     let (mut failures, mut has_changed) = (Vec::new(), false);
     for (old, outcome) in stores.into_iter().zip(outcomes) {
         let Ok(found) = outcome.map(|report| report.spec).map_err(|failure| failures.push(failure))

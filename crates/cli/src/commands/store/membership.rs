@@ -8,7 +8,7 @@ use cranny_engine::Error;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
-use super::{carry_out, locate, place, restate, try_store, typed_store_for};
+use super::{Age, carry_out, locate, place, restate, try_store, typed_store_for};
 use crate::{context::Context, failure::Failure, when, words};
 
 const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
@@ -56,7 +56,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let staleness_before = session.staleness();
     match session.space.stores().into_iter().find(|store| store.id == spec.id) {
         None => {
-            let tried = try_store(spec.clone(), args.staleness, cx).await?;
+            let tried = try_store(spec.clone(), args.staleness, Age::MayBeNew, cx).await?;
             super::place::require_other(&session, &tried, cx).await?;
             restate(&session, tried, cx).await?;
         }

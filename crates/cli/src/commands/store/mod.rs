@@ -111,15 +111,25 @@ async fn locate(folder: &Path, url: &str, cx: &Context) -> Result<(Session, Stor
     Ok((session, store))
 }
 
+/// Whether a probe may make a store's folder.
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    /// It may, unless one of this device's spaces uses the store.
+    MayBeNew,
+    /// Some space uses the store, so a missing folder is an outage.
+    InUse,
+}
+
 /// Probes stores side by side, each with its declared staleness, and prints what they can promise.
 async fn try_stores(
     stores: Vec<(StoreSpec, Option<Duration>)>,
+    age: Age,
     cx: &Context,
 ) -> Result<Vec<Result<Report, Failure>>> {
     let connector = &cranny_store::Connector::new();
     let in_use = &if stores.is_empty() { Vec::new() } else { stores_in_use(cx).await? };
     let probes = stores.into_iter().map(|(spec, staleness)| async move {
-        let is_new = in_use.iter().all(|it| it.id != spec.id);
+        let is_new = age == Age::MayBeNew && in_use.iter().all(|it| it.id != spec.id);
         probe::examine(connector, spec, staleness, is_new).await
     });
     let outcomes = cx.showing(|| "Trying each store".to_owned(), join_all(probes)).await;
@@ -145,9 +155,10 @@ async fn try_stores(
 async fn try_store(
     spec: StoreSpec,
     staleness: Option<Duration>,
+    age: Age,
     cx: &Context,
 ) -> Result<StoreSpec> {
-    Ok(try_stores(vec![(spec, staleness)], cx).await?.remove(0)?.spec)
+    Ok(try_stores(vec![(spec, staleness)], age, cx).await?.remove(0)?.spec)
 }
 
 /// Gives the space a new description of a store, and waits until the other devices can see it.

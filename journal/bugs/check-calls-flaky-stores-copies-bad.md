@@ -1,0 +1,12 @@
+# check-calls-flaky-stores-copies-bad
+
+**Found by.** The tester, a model, who tried to break the fix of `unreadable-copy-is-never-repaired`, which had brought
+it.
+
+**How it showed.** Beside a store that failed two requests in five, `check` called intact copies bad.
+
+**Cause.** One failed get counted once the store had answered one other.
+
+**Fix.** The copy must fail six more times, with another request served before each.
+
+**Tests.** In `tests/cases`: `check-calls-flaky-stores-copies-bad`.
