@@ -250,8 +250,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | The kit's device waits for papers that are in no store (`thief` 31404322). | It stays at `cut off` and says why. The run never ended: its time goes in the checker's `Harm::assess`. | Not traced. |
 | With `--lenders` at `18e69dc`: a thief's rotation makes an admin that lacks the warden key, and that admin lends (`thief` 40210117). | A stop: its vault is not emptied. | `status` names the cause, and the way out is `cranny recover`. Traced, and not scripted. |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
-| A file is moved onto its own conflict copy, and a new one is made under the old name before the move is saved. Seed 1804 of the folder's random test, one in 3,000. | The two copies hold the same bytes for a moment, and are merged. The moved text is then only in the history. | Found too late to change how versions merge. |
-| A version shows under two names for a second after it is renamed during a conflict. Seed 2052 of the same test. | Overwriting one name in that second removes the other too. The history has the text. | The same. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 
