@@ -1,12 +1,12 @@
 """A new database passes for a colleague's, and replaces it on every device.
 
 Three people each make a `leads.db`. Ana's program and Cy's leave their row in the log, so their main files have
-equal bytes. Ana's is saved, as a conflict copy of Ben's. Cy adds an unrelated ignore rule, and syncs. His main file
+equal bytes. Ana's is saved, as a conflict copy of Ben's. Cy then syncs for the first time. His main file
 is taken for Ana's version, and saved over it with his log. Her copy is deleted everywhere, and only her log stays,
-under a name that fits no database. `attach`, or the first `sync` after `join`, does the same as the rule.
+under a name that fits no database. `attach` does the same.
 
 Right: all three databases are kept, each with its own log.
-CONTROL=1 adds no rule.
+CONTROL=1 has Cy sync once before he makes his.
 """
 
 from databases import commit, words
@@ -18,16 +18,14 @@ def check() -> str:
     with Rig() as rig:
         ana = rig.found("ana")
         ben, cy = rig.join(ana, "ben"), rig.join(ana, "cy")
-        cy.write(".crannyignore", b"*.tmp\n")
-        cy.do("sync")
+        if CONTROL:
+            cy.do("sync")
         commit(ana, "leads.db", "ana", closes=False)
         commit(cy, "leads.db", "cy", closes=False)
         for word in ("ben", "ben again"):
             commit(ben, "leads.db", word)
             ben.do("sync")
         ana.do("sync")
-        if not CONTROL:
-            cy.write(".crannyignore", b"*.tmp\n*.bak\n")
         rig.settle(cy, ana, ben)
         found = sorted(words(ana, file.name) for file in ana.folder.glob("*.db"))
         expect(found == [["ana"], ["ben", "ben again"], ["cy"]], f"ana's databases hold {found}; she has {sorted(ana.tree())}")

@@ -1,7 +1,7 @@
 """A login that is given before `join` is never checked for showing the space, so that admin's `done` is false.
 
 One of three stores is a WebDAV server that gives each user a home of their own. A second admin runs `store login` with her
-own user and then `join`, as docs/stores.md says for a new device. The probe makes the folder in her empty home, and she joins
+own user and then `join`, as docs/stores.md says for a new device. Her home has an empty folder of that name, and she joins
 through the other two stores. Her revocation deletes from her home, and is `done`. The laptop's login and keys still fetch from
 the real folder a document that it never had.
 
@@ -29,7 +29,7 @@ def check() -> str:
         url = "webdav+" + stack.enter_context(nginx(rig.root / "nginx", DAV)) + "/space"
         (rig.root / "nginx/users").write_text("ana:{PLAIN}password\nbea:{PLAIN}password\n")
         for user in ("ana", "bea"):
-            (rig.root / "nginx/data" / user).mkdir()
+            (rig.root / "nginx/data" / user / "space").mkdir(parents=True)
         desk, laptop = pair(rig, [url] + [stack.enter_context(serve(rig.root / name)) + "/space" for name in "ab"], login("ana"))
         laptop.do("evict", laptop.folder)
         desk.write("sources.bin", random.randbytes(200_000))
