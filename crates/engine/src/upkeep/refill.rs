@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cranny_format::{StoreId, document::BlobId};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{check::Scope, replenish::Shortfall};
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 
 /// How many blobs one look asks a store for.
 const SAMPLE: usize = 16;
+/// It stops at this size, since some stores send a whole blob to a client that has gone.
+const SAMPLE_BYTES: u64 = 3 << 20;
 const BLOBS_AT_ONCE: usize = 16;
 /// Keeps the running admins from all refilling at once.
 const STAGGER: Duration = Duration::from_secs(10);
@@ -28,8 +30,7 @@ impl Space {
             return Ok(());
         }
         let marker = self.top().stratum.key.marker().name;
-        let drawn = self.expected_blobs().sample(&mut self.rng(), SAMPLE);
-        let mut blobs = drawn.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut blobs = self.draw_blobs()?;
         for is_last_look in [false, true] {
             blobs = self.short_on(store, blobs.into_iter().map(Ok), Traffic::Control).await?;
             if blobs.is_empty() && self.reach.holds(store, marker, Traffic::Move).await? {
@@ -90,6 +91,18 @@ impl Space {
     fn may_refill(&self, store: StoreId) -> bool {
         self.top().stratum.stores.contains(&store)
             && self.with(|state| state.is_acting_admin() && !state.is_abandoned())
+    }
+
+    fn draw_blobs(&self) -> Result<Vec<BlobId>> {
+        let rng = &mut self.rng();
+        let mut drawn = self.expected_blobs().sample(rng, SAMPLE);
+        drawn.shuffle(rng);
+        let (mut blobs, mut bytes) = (Vec::new(), 0);
+        while let Some(blob) = drawn.pop().transpose()?.filter(|_| bytes < SAMPLE_BYTES) {
+            bytes += self.upload_row(blob.upload)?.blob_size(blob.index).unwrap_or(0);
+            blobs.push(blob);
+        }
+        Ok(blobs)
     }
 
     /// The blobs that the stores should hold.
