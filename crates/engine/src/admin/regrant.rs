@@ -36,10 +36,6 @@ struct KitDoubts {
 }
 
 impl GrantSite {
-    pub fn belongs_on(&self, store: StoreId) -> bool {
-        self.homes.contains(&store)
-    }
-
     /// Whether its recipient is still meant to have it.
     pub fn stands(&self, state: &State) -> bool {
         !state.standing.revoked.contains(&self.to.id()) && !state.authority.is_forked
@@ -134,11 +130,6 @@ impl Space {
         Ok(sites)
     }
 
-    pub(crate) fn grant_name(&self, site: &GrantSite) -> Name {
-        let peer = if site.issuer.id() == self.me { &site.to } else { &site.issuer };
-        self.reach.pair(&self.keys, peer).grant(site.issuer.id(), site.to.id(), site.number)
-    }
-
     /// Checks a grant on its home stores, and says whether it is lost. With `repair`, one of this
     /// admin's own that no store has is made anew.
     pub(crate) async fn check_grant(
@@ -147,7 +138,8 @@ impl Space {
         repair: bool,
     ) -> Result<(Check, bool)> {
         let (is_mine, to) = (site.issuer.id() == self.me, site.to.id());
-        let name = self.grant_name(site);
+        let peer = if is_mine { &site.to } else { &site.issuer };
+        let name = self.reach.pair(&self.keys, peer).grant(site.issuer.id(), to, site.number);
         let put = self.hashes_put(name)?;
         let is_good = |bytes: &Bytes| match to == self.me {
             true => unwrap::<Signed<Grant>>(&self.keys, name, bytes)

@@ -1,30 +1,24 @@
 //! Noticing a store that has lost its disk, or gone back to a backup, and filling it again.
 //!
 //! A store that lacks the newest marker has lost something. One that has it may have too, since a backup
-//! or a change of keys brings the marker. So each look also asks for a few blobs and records, drawn anew.
+//! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew.
 
 use std::time::Duration;
 
-use cranny_format::{Name, StoreId, document::BlobId};
+use cranny_format::{StoreId, document::BlobId};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use rand::{
-    rngs::StdRng,
-    seq::{IteratorRandom, SliceRandom},
-};
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{check::Scope, replenish::Shortfall};
 use crate::{
-    Error, Result, Space, Traffic,
+    Result, Space, Traffic,
     state::{State, uploads},
-    tasks::try_concurrently,
 };
 
 /// How many blobs one look asks a store for.
 const SAMPLE: usize = 16;
 /// It stops at this size, since some stores send a whole blob to a client that has gone.
 const SAMPLE_BYTES: u64 = 3 << 20;
-/// How many log entries it asks a home store for, and how many grants.
-const RECORDS: usize = 8;
 const BLOBS_AT_ONCE: usize = 16;
 /// Keeps the running admins from all refilling at once.
 const STAGGER: Duration = Duration::from_secs(10);
@@ -36,14 +30,10 @@ impl Space {
             return Ok(());
         }
         let marker = self.top().stratum.key.marker().name;
-        let rng = &mut self.rng();
-        let (mut blobs, mut records) = (self.draw_blobs(rng)?, self.draw_records(store, rng)?);
+        let mut blobs = self.draw_blobs()?;
         for is_last_look in [false, true] {
             blobs = self.short_on(store, blobs.into_iter().map(Ok), Traffic::Control).await?;
-            records = self.only_elsewhere(store, records).await?;
-            let has_all =
-                blobs.is_empty() && records.is_empty() && self.has_own_share(store).await?;
-            if has_all && self.reach.holds(store, marker, Traffic::Move).await? {
+            if blobs.is_empty() && self.reach.holds(store, marker, Traffic::Move).await? {
                 return Ok(());
             }
             if !is_last_look {
@@ -103,53 +93,8 @@ impl Space {
             && self.with(|state| state.is_acting_admin() && !state.is_abandoned())
     }
 
-    /// Some of the grants and of the newest epoch's log entries that `store` should hold.
-    fn draw_records(&self, store: StoreId, rng: &mut StdRng) -> Result<Vec<Name>> {
-        let top = self.top();
-        if !top.stratum.homes.contains(&store) {
-            return Ok(Vec::new());
-        }
-        let logs = self.with(State::saved_log_lengths).remove(&top.id()).unwrap_or_default();
-        let entries =
-            logs.into_iter().flat_map(|(device, end)| (0..end).map(move |at| (device, at)));
-        let entries = entries.sample(rng, RECORDS).into_iter();
-        let mut names =
-            Vec::from_iter(entries.map(|(device, at)| top.stratum.key.log(device, at).name));
-        let grants = self.grant_sites()?.into_iter().filter(|site| site.belongs_on(store));
-        names.extend(grants.sample(rng, RECORDS).iter().map(|site| self.grant_name(site)));
-        Ok(names)
-    }
-
-    /// Those of these records that `store` lacks, and that another home store has.
-    async fn only_elsewhere(&self, store: StoreId, records: Vec<Name>) -> Result<Vec<Name>> {
-        let homes = &self.reach.existing(&self.top().stratum.homes);
-        let looks = records.into_iter().map(|name| async move {
-            let holds = |home| self.reach.holds(home, name, Traffic::Move);
-            if !holds(store).await? {
-                for other in homes.iter().filter(|home| **home != store) {
-                    if holds(*other).await.or_else(Error::unless_transient)? {
-                        return Ok(Some(name));
-                    }
-                }
-            }
-            Ok(None)
-        });
-        Ok(try_concurrently(RECORDS, looks).await?.into_iter().flatten().collect())
-    }
-
-    /// Whether `store` has this device's share or its parity, if it should. No change of keys renews that.
-    async fn has_own_share(&self, store: StoreId) -> Result<bool> {
-        let Some(ticket) = self.reach.anchor().map(|it| it.ticket) else { return Ok(true) };
-        // Only a pickup of three shares can be given a parity.
-        match ticket.homes.iter().position(|home| *home == store) {
-            Some(index) if ticket.homes.len() > 2 => {
-                self.reach.holds(store, ticket.share_name(index), Traffic::Move).await
-            }
-            _ => Ok(true),
-        }
-    }
-
-    fn draw_blobs(&self, rng: &mut StdRng) -> Result<Vec<BlobId>> {
+    fn draw_blobs(&self) -> Result<Vec<BlobId>> {
+        let rng = &mut self.rng();
         let mut drawn = self.expected_blobs().sample(rng, SAMPLE);
         drawn.shuffle(rng);
         let (mut blobs, mut bytes) = (Vec::new(), 0);
