@@ -13,3 +13,6 @@ that it was paired with along.
 **Cost.** None.
 
 **Tests.** In `crates/folder/src/tests`: `random.rs`.
+
+A tester, a model, met it again in a replay that ended with different folders, and wrote the case
+`deleted-conflict-copy-stays-after-second-edit`.

@@ -1,0 +1,15 @@
+# adopted-database-replaces-colleagues-side
+
+**Found by.** The tester who tried to break the fixes for databases, a model.
+
+**How it showed.** A new database passes for a colleague's, and replaces it on every device. Three people each make a
+`leads.db`. Ana's program and Cy's leave their row in the log, so their main files have equal bytes. Ana's is saved, as
+a conflict copy of Ben's. Cy then syncs for the first time. His main file is taken for Ana's version, and saved over it
+with his log. Her copy is deleted everywhere, and only her log stays, under a name that fits no database. `attach` does
+the same.
+
+**Cause.** adoption.rs `recognise` matches the main file alone, and `is_like` waives the time for a bond.
+
+**Fix.** It is open. No fix has been tried.
+
+**Tests.** In `tests/cases`: `adopted-database-replaces-colleagues-side`, which is expected to fail.
