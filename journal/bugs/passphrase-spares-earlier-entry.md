@@ -1,0 +1,13 @@
+# passphrase-spares-earlier-entry
+
+**Found by.** The tester of the client on a reporter's laptop, a model.
+
+**How it showed.** A device ran `forget --force` in an outage, joined again, and set a passphrase. That exited 0 with no
+warning. A backup of the home from before then fetched a file that was saved afterwards.
+
+**Cause.** cli/commands/passphrase.rs `retire_old_copies` retires only the present entry's pickups. It lacks the look at
+`own_entries_with_keys` that `travel` has.
+
+**Fix.** It is open.
+
+**Tests.** In `tests/cases`: `passphrase-spares-earlier-entry`, which is expected to fail.
