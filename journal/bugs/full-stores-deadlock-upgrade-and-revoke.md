@@ -1,0 +1,14 @@
+# full-stores-deadlock-upgrade-and-revoke
+
+**Found by.** The tester of the operator's tools, a model.
+
+**How it showed.** An admin installed this release while the stores were full, so the upgrade waited, and cut a laptop
+off. `compact` then refused because a change of keys was under way, and that waited for room. Without the revocation,
+`compact` made room and the upgrade finished.
+
+**Cause.** `check_compactable` in engine/src/upkeep/compact.rs refuses while `awaits_upgrade` and not `is_still`. The
+upgrade, which would end both, needs puts.
+
+**Fix.** It is open.
+
+**Tests.** In `tests/cases`: `full-stores-deadlock-upgrade-and-revoke`, which is expected to fail.
