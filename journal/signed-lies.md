@@ -56,5 +56,5 @@ failing closed, and it could already stop them by revoking a sibling.
 To outlast the loss of either of two stores, each must open the pickup alone, and then a cut-off needs
 both. No scheme avoids that, so the joiner makes an ordinary ticket of two homes, which the first release
 also understands. Moving a two-share pickup sooner had been tried, and cannot help if the disk goes before
-the third store returns. The first pickup stays for backups, so that device's `cut off` always waits for
-those two stores. Its present pickup is destroyed meanwhile.
+the third store returns. The first pickup stayed for backups, so that device's `cut off` always waited for
+those two stores, until [forwards](forwards.md) let it go.

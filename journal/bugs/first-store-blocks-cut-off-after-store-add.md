@@ -1,15 +1,19 @@
 # first-store-blocks-cut-off-after-store-add
 
-**Found by.** The tester of the core, a model.
+**Found by.** The tester of the core, a model. The joiner with two shares was in the list of open holes.
 
-**How it showed.** A space that began on one store cannot cut a device off while that store is out, though it has three
-homes now. The space is made on one store, a laptop joins, and two stores are added. Every device syncs. The first store
-then goes down, and saves go on. But the laptop's first pickup, which is kept for the sake of backups, lies on that
-store alone, and the cut-off waits for every pickup.
+**How it showed.** A space that began on one store could not cut a device off while that store was out, though it had
+three homes by then. The same held for good for a device that had joined while one of three was out.
 
-**Cause.** cut_off.rs destroy_pickups needs a quorum of every ticket's own homes; the old one-store pickup is kept
-(entry/pickup.rs).
+**Cause.** A pickup that had been moved stayed for the sake of backups, and `destroy_pickups` needs a quorum of each
+pickup's own stores.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A device destroys and retires a pickup once it has moved to other stores, and the cut-off does not wait for it.
+Backups follow a [forward](../forwards.md).
 
-**Tests.** In `tests/cases`: `first-store-blocks-cut-off-after-store-add`, which is expected to fail.
+**Cost.** One new kind of object, and one manifest and S + L for each device at each change of the homes. A backup no
+longer opens if it is older than a change of homes that an earlier release made, or names a pickup that had already been
+replaced on the old homes. The released programs follow no forward.
+
+**Tests.** In `tests/cases`: `first-store-blocks-cut-off-after-store-add`, `joiner-in-an-outage-needs-both-stores` and
+`backup-from-before-store-add`. All three failed before the fix.

@@ -9,6 +9,9 @@ pub const RECORD_BYTES_MAX: usize = 64 << 20;
 /// The largest pickup share, notice or bell. These are read constantly and hold a few fields.
 pub const SMALL_RECORD_BYTES_MAX: usize = 4 << 10;
 
+/// The largest forward. It describes three stores, whose credentials can be long.
+pub const FORWARD_BYTES_MAX: usize = 1 << 20;
+
 /// The largest file. Its chunk list must fit in one manifest.
 pub const FILE_BYTES_MAX: u64 = 256 << 30;
 

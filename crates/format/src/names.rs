@@ -118,6 +118,16 @@ impl Ticket {
         Place::new(self.share_name(index), unwrap_key.derive("share key", &()))
     }
 
+    /// The name of [`Self::forward`].
+    pub fn forward_name(&self) -> Name {
+        Name::from_digest(&self.seed.digest("forward", &()))
+    }
+
+    /// The anchor that took this one's place when the home stores changed.
+    pub fn forward(&self, unwrap_key: &Secret) -> Place {
+        Place::new(self.forward_name(), unwrap_key.derive("forward key", &()))
+    }
+
     /// The key to the [parity](crate::parity) that a home store holds in place of a lost share.
     pub fn parity_key(&self) -> Place {
         Place::derive(&self.seed, "parity key", &())

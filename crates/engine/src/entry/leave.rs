@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
-    reach::Reach,
+    reach::{Reach, forward_stores},
     state::State,
     tasks::{concurrently, try_concurrently},
 };
@@ -127,7 +127,7 @@ impl Space {
         only_last: bool,
         record: impl FnOnce() -> Result<()>,
     ) -> Result<EarlierPickups> {
-        let (mut earlier, mut homes) = (EarlierPickups::Destroyed, anchor.homes.clone());
+        let (mut earlier, mut last) = (EarlierPickups::Destroyed, anchor.clone());
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         // Only the database lists the earlier pickups, so the one that opens it goes last.
@@ -135,9 +135,12 @@ impl Space {
             match Self::open_to_leave(env, anchor).await {
                 Ok(space) => {
                     staleness = staleness.max(space.staleness());
-                    let destroyed = space.destroy_earlier_pickups(&anchor.ticket).await;
-                    let destroyed = destroyed.and(space.reach_homes_of(&anchor.ticket).await);
-                    homes = homes.iter().filter_map(|home| space.reach.spec(home.id)).collect();
+                    // A backup's anchor may have been forwarded.
+                    last = space.reach.anchor().unwrap_or(last);
+                    let destroyed = space.destroy_earlier_pickups(&last.ticket).await;
+                    let destroyed = destroyed.and(space.reach_homes_of(&last.ticket).await);
+                    last.homes =
+                        last.homes.iter().filter_map(|it| space.reach.spec(it.id)).collect();
                     if destroyed.is_err() {
                         // The next try can do without a store that has been declared destroyed.
                         let _ = space.recheck_epoch().await;
@@ -156,7 +159,7 @@ impl Space {
                 Err(error) => return Err(error),
             }
         }
-        let deleted = Reach::new(env.clone(), &homes, None).delete_shares(&anchor.ticket).await;
+        let deleted = Reach::new(env.clone(), &last.homes, None).delete_shares(&last.ticket).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
@@ -169,9 +172,8 @@ impl Space {
     async fn open_to_leave(env: &Env, anchor: &Anchor) -> Result<Self> {
         match Self::open(env.clone(), anchor.clone()).await {
             Err(Error::Cloned) => {
-                let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
-                let keys = DeviceKeys::new(reach.fetch_pickup().await?);
-                Self::reopen(reach, anchor.space, keys)
+                let (reach, root) = Reach::enter(env, anchor.clone()).await?;
+                Self::reopen(reach, anchor.space, DeviceKeys::new(root))
             }
             opened => opened,
         }
@@ -191,6 +193,7 @@ impl Space {
             self.move_pickup(present()?, confidants.ok_or(waiting)?).await?;
         }
         self.destroy_earlier_pickups(&present()?.ticket).await?;
+        self.destroy_forwards_to(&present()?.ticket).await?;
         self.retire_tickets(Some(&present()?.ticket)).await?;
         self.clock().sleep(self.staleness()).await;
         Ok(())
@@ -200,8 +203,27 @@ impl Space {
         let (_, tickets) = self.tickets(self.me)?;
         let earlier = tickets.iter().filter(|ticket| ticket.seed != present.seed);
         // One whose store is out must not keep the others whole, since there may be no next try.
-        let deletions = earlier.map(|ticket| self.reach.delete_shares(ticket));
+        let deletions = earlier.map(async |ticket| {
+            let forward =
+                self.reach.delete_all(&ticket.homes, ticket.forward_name(), Traffic::Control);
+            let forward = async {
+                // One that stays leads only to a pickup that is destroyed too.
+                if ticket.homes != present.homes {
+                    let _ = forward.await;
+                }
+            };
+            tokio::join!(biased; self.reach.delete_shares(ticket), forward).0
+        });
         concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
+    }
+
+    /// Deletes every copy of any forward that could lead an earlier disk straight to this pickup.
+    async fn destroy_forwards_to(&self, present: &Ticket) -> Result<()> {
+        for ticket in self.tickets(self.me)?.1 {
+            let stores = forward_stores(&ticket.homes, &present.homes);
+            self.reach.delete_all(&stores, ticket.forward_name(), Traffic::Control).await?;
+        }
+        Ok(())
     }
 
     /// Whether no disk can open the space as a device that is still in the roster, as after a journey.
@@ -212,10 +234,12 @@ impl Space {
             state.roster.devices.get(&device).is_some_and(|it| it.sponsor.is_none())
                 && state.chains.get(device).head.sequence == 0
         };
-        if self.with(|state| state.has_retired_all(device) || never_began(state)) {
+        let unretired = self.unretired_tickets(device)?;
+        let has_said_so = |state: &State| unretired.is_empty() && state.has_retired_all(device);
+        if self.with(|state| has_said_so(state) || never_began(state)) {
             return Ok(true);
         }
-        for ticket in self.unretired_tickets(device)?.iter().rev() {
+        for ticket in unretired.iter().rev() {
             let existing = self.reach.existing(&ticket.homes);
             let shares = ticket.homes.iter().enumerate().filter(|(_, it)| existing.contains(it));
             let mut looks = FuturesUnordered::from_iter(shares.map(|(index, home)| {
@@ -237,7 +261,7 @@ impl Space {
 
 impl Reach {
     /// Asks every home store to delete its share, and succeeds if too few can be left to open it.
-    async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
+    pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
         let existing = self.existing(&ticket.homes);
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
         let deletions = shares

@@ -143,6 +143,12 @@ impl Space {
     /// quick again, or a revoked device or a demoted admin knows its names.
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
         let _alone = self.pickup_turn.lock().await;
+        let next = self.move_pickup_if_due().await?;
+        let retry = self.retire_outgrown_pickups().await?;
+        Ok(if matches!(next, Next::Idle) { retry } else { next })
+    }
+
+    async fn move_pickup_if_due(&self) -> Result<Next> {
         self.reach.restate_anchor()?;
         let Some(anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
         let top = self.top();
@@ -217,7 +223,8 @@ impl Space {
     }
 
     /// Whether the pickup is on stores that are no longer the homes, has a slow flag that it no
-    /// longer needs or is known to a demoted admin, and can be moved now.
+    /// longer needs or is known to a demoted admin, and can be moved now. Or it has moved, and the
+    /// old one can be destroyed now.
     pub(crate) fn owes_pickup_move(&self) -> bool {
         let (old, new) = (self.reach.anchor().map(|it| it.ticket.homes), &self.top().stratum.homes);
         let is_due = old.is_some_and(|old| old != *new)
@@ -225,6 +232,7 @@ impl Space {
             || self.is_under_old_warden();
         let are_up = new.iter().all(|home| self.reach.trouble(*home).is_none());
         is_due && are_up && self.with(|state| state.standing.is_settled())
+            || self.outgrown_tickets().is_ok_and(|all| all.iter().any(|it| self.is_in_reach(it)))
     }
 
     async fn lacks_a_share(&self, anchor: &Anchor) -> Result<bool> {
@@ -269,12 +277,12 @@ impl Space {
         self.reach.heed_notice(&old).await?;
         self.reach.hold_lease().await?;
         self.with(State::check_writable)?;
+        self.reach.put_forward(&old, &anchor).await?;
         self.reach.set_anchor(anchor)?;
         self.reach.rare("a pickup was moved");
         self.update(|state, update| {
             state.edit_local(update, |local| local.pickup_postdates = confidants);
-            // The old shares stay for a disk that is restored from a backup, unless their store is no
-            // longer a home. Revoking and leaving destroy every pickup that was announced.
+            // A store that is no longer a home loses its share whenever it next answers.
             let shares = old.ticket.homes.iter().enumerate();
             for (index, home) in shares.filter(|(_, home)| !top.stratum.homes.contains(home)) {
                 let (name, stores) = (old.ticket.share_name(index), vec![*home]);

@@ -8,12 +8,14 @@ use std::time::Duration;
 use cranny_format::{
     DeviceId, StoreId,
     manifest::Fact,
-    pickup::{SealedTicket, Ticket},
+    pickup::{SealedTicket, Ticket, write_quorum},
 };
 
-use crate::{Result, Space, Traffic, state::State, tasks::try_concurrently};
+use crate::{Error, Result, Space, Traffic, state::State, tasks::try_concurrently, upkeep::Next};
 
 const REQUESTS_AT_ONCE: usize = 64;
+/// How soon a former home that is out is asked again.
+const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl State {
     /// The tickets that a device has retired, as far as they open.
@@ -40,16 +42,76 @@ impl Space {
 
     /// Says that none of this device's pickups but `kept` is to be mended or left in a store.
     pub(super) async fn retire_tickets(&self, kept: Option<&Ticket>) -> Result<()> {
+        let mut tickets = self.unretired_tickets(self.me)?;
+        tickets.retain(|ticket| kept.is_none_or(|kept| kept.seed != ticket.seed));
+        self.announce_retired(&tickets).await
+    }
+
+    async fn announce_retired(&self, tickets: &[Ticket]) -> Result<()> {
         let (top, owner) = (self.top(), self.with(|state| state.local.member_key.clone()));
         let mut facts = Vec::new();
-        for ticket in self.unretired_tickets(self.me)? {
-            if kept.is_none_or(|kept| kept.seed != ticket.seed) {
-                let ticket =
-                    SealedTicket::in_epoch(&ticket, self.me, &top, &owner, &mut self.rng())?;
-                facts.push(Fact::Pickup { ticket, lease: Duration::ZERO });
-            }
+        for ticket in tickets {
+            let ticket = SealedTicket::in_epoch(ticket, self.me, &top, &owner, &mut self.rng())?;
+            facts.push(Fact::Pickup { ticket, lease: Duration::ZERO });
         }
         if facts.is_empty() { self.flush().await } else { self.publish(facts).await }
+    }
+
+    /// This device's pickups on other sets of stores, once it has moved to the present homes.
+    pub(super) fn outgrown_tickets(&self) -> Result<Vec<Ticket>> {
+        let homes = &self.top().stratum.homes;
+        let has_moved = self.reach.anchor().is_some_and(|it| it.ticket.homes == *homes);
+        let has_several = |state: &State| {
+            let pickups = state.roster.devices.get(&self.me).map_or(0, |me| me.pickups);
+            let retired = state.roster.retired.get(&self.me).map_or(0, Vec::len);
+            state.standing.is_settled() && pickups > retired + 1
+        };
+        if !has_moved || !self.is_caught_up() || !self.with(has_several) {
+            return Ok(Vec::new());
+        }
+        let mut tickets = self.unretired_tickets(self.me)?;
+        tickets.retain(|ticket| ticket.homes != *homes);
+        Ok(tickets)
+    }
+
+    /// Whether enough of a pickup's stores seem to be up to destroy it.
+    pub(super) fn is_in_reach(&self, ticket: &Ticket) -> bool {
+        let homes = self.reach.existing(&ticket.homes);
+        let up = homes.iter().filter(|home| self.reach.trouble(**home).is_none());
+        up.count() >= write_quorum(ticket.homes.len()).min(homes.len())
+    }
+
+    /// Destroys the [outgrown](Self::outgrown_tickets) pickups, for a cut-off would need their stores too.
+    pub(super) async fn retire_outgrown_pickups(&self) -> Result<Next> {
+        let (mut destroyed, mut next) = (Vec::new(), Next::Idle);
+        for ticket in self.outgrown_tickets()? {
+            match self.reach.delete_shares(&ticket).await {
+                Ok(()) => destroyed.push(ticket),
+                // A former home may be off for good, which is no trouble of this device's.
+                Err(Error::Unavailable { .. }) if !self.is_in_reach(&ticket) => {
+                    next = Next::After(RETRY_PAUSE);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(lease) = destroyed.iter().map(|ticket| ticket.lease).max() {
+            // A revoker takes this word in place of its own waits.
+            let lease = lease.max(self.reach.lease_length());
+            self.clock().sleep_until(self.now() + self.staleness() + lease).await;
+            self.announce_retired(&destroyed).await?;
+        }
+        Ok(next)
+    }
+
+    /// Those of a device's `tickets` that a cut-off must wait for: all but the ones that it has
+    /// outgrown and destroyed. A device that leaves retires its last pickup before it destroys that.
+    pub(crate) fn standing_tickets(&self, device: DeviceId, tickets: &[Ticket]) -> Vec<Ticket> {
+        let retired = self.with(|state| state.retired_tickets(device, self));
+        let kept = Vec::from_iter(tickets.iter().filter(|ticket| !retired.contains(ticket)));
+        let stands = |ticket: &&Ticket| {
+            kept.is_empty() || kept.iter().any(|kept| kept.homes == ticket.homes)
+        };
+        tickets.iter().filter(stands).cloned().collect()
     }
 
     /// Deletes the shares of retired pickups that a store serves. A revoked device's are its revoker's.

@@ -1,6 +1,7 @@
 //! A device's reach into the stores: single requests, quorums, and the read lease over both.
 
 mod cover;
+mod forward;
 mod health;
 mod lease;
 mod quorum;
@@ -32,6 +33,7 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 pub use self::thrift::Urgency;
 pub(crate) use self::{
     cover::Cover,
+    forward::forward_stores,
     quorum::{Found, Rest},
     survey::Need,
 };

@@ -105,7 +105,11 @@ impl Space {
 
     /// One pass over the pickups known now. It counts only if no other turns up meanwhile.
     async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
-        let (count, tickets) = self.tickets(device)?;
+        let (count, opened) = self.tickets(device)?;
+        let tickets = match everywhere {
+            true => opened.clone(),
+            false => self.standing_tickets(device, &opened),
+        };
         let is_short = |ticket: &Ticket| self.reach.existing(&ticket.homes) != ticket.homes;
         if tickets.iter().any(is_short) && self.with(|state| state.ever_was(device, Role::Admin)) {
             self.ask_destroyed_stores().await?;
@@ -184,7 +188,7 @@ impl Space {
             if state.local.cloned {
                 return Err(Error::Cloned);
             }
-            if tickets.len() < count {
+            if opened.len() < count {
                 state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
             }
             state.edit_local(update, |local| {

@@ -149,6 +149,7 @@ fn anchor_and_ticket() {
     let unsent = Some(profile());
     let anchor = Anchor { space: space(), unwrap_key, ticket: ticket(), homes, joining, unsent };
     assert_eq!(thaw_plain("anchor", &anchor), anchor);
+    check_sealed("2/forward", &ticket().forward(&secret("unwrap")), anchor);
 
     let sealed: SealedTicket = thaw_plain("sealed-ticket", &sealed_ticket());
     assert_eq!(sealed.open_as_admin(laptop().id(), &secret("warden")), Ok(ticket()));

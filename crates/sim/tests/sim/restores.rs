@@ -73,7 +73,7 @@ fn a_restored_device_does_not_write_over_an_entry_that_one_store_has_left() {
 }
 
 #[test]
-fn a_backup_from_before_a_home_was_retired_catches_up_once_its_other_two_answer() {
+fn a_backup_from_before_a_home_was_retired_catches_up_with_another_out() {
     play(Setup { stores: 4, threat: Some(Threat::Faults), ..setup() }, async |cluster| {
         let (admin, [writer]) = team(cluster, [Writer]).await;
         let (backup, share) = (writer.snapshot(), shares(&writer)[0]);
@@ -84,16 +84,14 @@ fn a_backup_from_before_a_home_was_retired_catches_up_once_its_other_two_answer(
         cluster.world().sleep(STALENESS).await;
         cluster.store(1).stop();
         writer.restore(backup);
-        writer.start();
-        cluster.world().sleep(2 * PAST_THE_PROMISE).await;
-        assert!(writer.try_space().is_none());
         // It opens some rounds of the checker before it has read everything.
         let slow = Duration::from_millis(300);
         for store in cluster.world().stores() {
             store.tune(|profile| (profile.latency, profile.latency_tail) = (slow, slow));
         }
-        cluster.store(1).start();
+        writer.start();
         assert!(cluster.world().until(secs(30), || writer.entry("plan").is_some()).await);
+        cluster.store(1).start();
     });
 }
 

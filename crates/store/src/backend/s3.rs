@@ -173,6 +173,10 @@ impl S3 {
         let marked = ask(&Verb::Delete, None).await?;
         let [version, marker] = [&stored, &marked].map(|reply| version_of(reply).to_owned());
         interpret(&Verb::Delete, marked)?;
+        // A full SeaweedFS cannot be told from a failing one. It marks each deletion if it keeps versions.
+        if is_seaweed_failure(&stored) && !self.keeps_versions.load(Relaxed) {
+            return Ok(false);
+        }
         match interpret(&put, stored) {
             // Nothing can be tried, so any sign of old versions has to count.
             Err(failure) if failure.error.kind == StoreErrorKind::Full => {
@@ -257,6 +261,14 @@ fn is_granted(reply: Reply) -> Result<bool, Failure> {
         true => interpret(&Verb::Delete, reply).map(|_| true),
         false => web::is_granted(&reply),
     }
+}
+
+/// Whether SeaweedFS itself says that it has failed, as it does to every put once it is full.
+fn is_seaweed_failure(reply: &Reply) -> bool {
+    let server = reply.headers.get(header::SERVER);
+    server.is_some_and(|name| name.as_bytes().starts_with(b"SeaweedFS"))
+        && reply.status.as_u16() == 500
+        && element(&reply.body, "Code") == "InternalError"
 }
 
 /// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too.

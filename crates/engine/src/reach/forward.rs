@@ -1,0 +1,65 @@
+//! Forwards: how a disk's backup finds the pickup that took the place of its own on other stores.
+//!
+//! A forward holds the new anchor under the old one's key, and no share. So a cut-off need not reach it.
+
+use cranny_format::{StoreId, keys::Secret, limits::FORWARD_BYTES_MAX, pickup::Anchor};
+
+use super::{Cover, Need, Reach};
+use crate::{Env, Error, Result, Traffic};
+
+/// How many forwards one start follows. Each is kept, so the next start goes on from there.
+const HOPS_MAX: usize = 16;
+
+impl Reach {
+    /// Fetches the pickup that an anchor names, or that it has been forwarded to.
+    pub async fn enter(env: &Env, mut anchor: Anchor) -> Result<(Self, Secret)> {
+        for _ in 0..HOPS_MAX {
+            let reach = Self::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+            let error = match reach.fetch_pickup().await {
+                Ok(root) => return Ok((reach, root)),
+                Err(error @ (Error::PickupLost | Error::Unavailable { .. })) => error,
+                Err(error) => return Err(error),
+            };
+            anchor = reach.read_forward(&anchor).await?.ok_or(error)?;
+            reach.rare("a backup was forwarded to a later pickup");
+            env.disk.save_anchor(&anchor)?;
+        }
+        Err(Error::PickupLost)
+    }
+
+    async fn read_forward(&self, anchor: &Anchor) -> Result<Option<Anchor>> {
+        if anchor.joining.is_some() || self.discounted().is_empty() {
+            return Ok(None);
+        }
+        let place = &anchor.ticket.forward(&anchor.unwrap_key);
+        let ask = |store| async move {
+            let bytes = self.get_unleased(store, place.name, FORWARD_BYTES_MAX, Traffic::Lease);
+            let next = bytes.await?.and_then(|bytes| place.open::<Anchor>(bytes).ok());
+            Ok(next.filter(|next| next.ticket.is_valid() && next.space == anchor.space))
+        };
+        // Only a store that has just answered is asked, so one that is out costs no second wait.
+        let lacking = Vec::from_iter(self.discounted());
+        let survey = self.survey(&lacking, Need::Present, ask).await;
+        match (survey.found.into_iter().next(), survey.error) {
+            (None, Some(error)) => Err(error),
+            (found, _) => Ok(found.map(|(_, next)| next)),
+        }
+    }
+
+    /// Leaves the way from `old` to `new` on the stores that both use, if they differ in any.
+    pub async fn put_forward(&self, old: &Anchor, new: &Anchor) -> Result<()> {
+        let stores = forward_stores(&old.ticket.homes, &new.ticket.homes);
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let place = old.ticket.forward(&old.unwrap_key);
+        let sealed = place.seal(new, &mut self.runtime().rng());
+        let cover = Cover::READ_LEASE;
+        self.put_until(&cover, &stores, place.name, sealed, stores.len()).await.map(drop)
+    }
+}
+
+/// The stores that may hold a forward from a pickup on `old` to one on `new`.
+pub(crate) fn forward_stores(old: &[StoreId], new: &[StoreId]) -> Vec<StoreId> {
+    old.iter().copied().filter(|store| old != new && new.contains(store)).collect()
+}
