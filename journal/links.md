@@ -52,3 +52,11 @@ on one store. Every keeper must also know which moves it may follow, and the rec
 
 A link that is left behind keeps its last version rather than ending, since tidying up a folder should
 not cut a lawyer off, and its holder could have had those bytes already.
+
+## A document goes on only with its own past
+
+A link follows a document, and the device that writes a version may not know of the link. So the rule is the writer's,
+link or no link: other bytes never continue a document. A restore knows whose bytes it saves. A save has to infer it: from
+the inode, then from the times, and, since an editor's save wipes out both, from the stored bytes of the files that have
+vanished. Only that last step costs requests, so it is taken only for linked documents. Ending a link whenever an editor's
+save meets any deletion would be simpler, and would end most links within days.

@@ -6,8 +6,12 @@
 lies beside the folder, and is older than the shared `report.txt`. He moves it over that. Cranny tells this from an
 editor's save by the file's time of birth, which such a disk does not give.
 
-**Cause.** `replaced.rs` tells a replacement by its time of birth, which these disks do not give.
+**Cause.** A replacement was told from an editor's save by its time of birth alone. Some disks keep none, and a move
+between disks gives a new one.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** `Stamp::predates` takes the earlier of the times of birth and of the last write, on every disk.
 
-**Tests.** In `tests/cases`: `link-shows-file-moved-over-it-on-ntfs`, which is expected to fail.
+**Cost.** An older copy of the same file that is put in its place as a new file, with its old time, starts a new
+document too. `history` joins the two, and a link says that its file is deleted.
+
+**Tests.** The case of this name, and `an_older_file_from_another_disk_does_not_continue_the_one_that_it_replaces`.

@@ -6,8 +6,11 @@
 colleague's work. The lost laptop edits a file twice. Ana undoes from a time between the two, learns that the laptop
 went missing earlier, and undoes again. That exits 0 with nothing restored: "someone has changed it since".
 
-**Cause.** exposure.rs `judge`: an earlier undo counts as BuiltOn.
+**Cause.** The first undo saved the thief's earlier text under an honest signature, which counted as a colleague's work.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A version that follows a run of suspect ones and only repeats one of them belongs to that run.
+`past/tampering.rs` follows a change by its content, and not by who signed last.
 
-**Tests.** In `tests/cases`: `undo-again-leaves-earlier-edit`, which is expected to fail.
+**Cost.** A colleague who goes from a thief's second text back to the first is undone too. The history keeps it.
+
+**Tests.** The case of this name.

@@ -6,8 +6,12 @@
 lost laptop edits a file, a colleague renames it, and the laptop edits it again. Only the last run of the laptop's
 versions is judged, so `undo` goes back to the renamed one, which has the first forged text.
 
-**Cause.** past/exposure.rs `weigh` judges only the last run of suspect versions.
+**Cause.** Only a suspect version with no suspect descendant was judged, so a colleague's change between two runs hid
+the first.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** Every run is judged, and one that a colleague has built on is named. `past/tampering.rs` follows a change by
+its content, and not by who signed last.
 
-**Tests.** In `tests/cases`: `undo-keeps-earlier-edit-unnamed`, which is expected to fail.
+**Cost.** `exposure` may list a file once for each run.
+
+**Tests.** The case of this name.

@@ -6,8 +6,12 @@
 The lost laptop plants a file, in one save with others that it then deletes. The history period passes, and the admin's
 compaction, which `run` also does by itself, repacks the file. Nobody has changed it.
 
-**Cause.** past/exposure.rs `judge`: last.live is false after a repack.
+**Cause.** The repack superseded the thief's version, and counted as a colleague's change.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A repack belongs to the run that it repeats. `past/tampering.rs` follows a change by its content, and not by
+who signed last.
 
-**Tests.** In `tests/cases`: `undo-leaves-repacked-file`, which is expected to fail.
+**Cost.** None. Once a further history period has passed and the thief's version is dropped, nothing says who wrote the
+file.
+
+**Tests.** The case of this name.

@@ -7,8 +7,11 @@ and the lost laptop edit one file at once, and Ana gives the conflict copy a nam
 the first document, so `undo` takes the edit for undone. It says nothing of that file, while the thief's text is in the
 folder under an honest name.
 
-**Cause.** exposure.rs `judge`: `is_gone` ignores offshoots.
+**Cause.** The side was deleted in its document and went on as an offshoot, so it counted as undone.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A version that lives on in an offshoot is named, under its present path. `past/tampering.rs` follows a change
+by its content, and not by who signed last.
 
-**Tests.** In `tests/cases`: `undo-misses-renamed-conflict-copy`, which is expected to fail.
+**Cost.** One more look in the catalogue for each superseded suspect version.
+
+**Tests.** The case of this name.

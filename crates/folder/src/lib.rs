@@ -36,6 +36,7 @@ mod intent;
 mod job;
 mod knots;
 mod latecomers;
+mod likeness;
 mod limits;
 mod loans;
 mod lookup;

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use cranny_engine::{Batch, Change, Outcome, Target, Written};
+use cranny_engine::{Batch, Change, Outcome, Target, VersionRef, Written};
 use cranny_format::DocPath;
 use futures::future::{Either, select};
 
@@ -28,11 +28,13 @@ pub struct Outgoing {
     pub is_newcomer: bool,
     /// The time that it is saved with, if it is one of a database's several files.
     pub bond: Option<i64>,
+    /// If it is an unknown file at a linked path, the vanished files that it may have been made from.
+    pub vanished: Option<Vec<VersionRef>>,
 }
 
 impl Outgoing {
     pub fn new(case: Box<Case>, moved_from: Option<Box<Case>>) -> Self {
-        Self { case, moved_from, is_newcomer: false, bond: None }
+        Self { case, moved_from, is_newcomer: false, bond: None, vanished: None }
     }
 
     /// The paths that it changes.
@@ -119,7 +121,8 @@ impl Outgoing {
 }
 
 /// Saves changes in one manifest, and records them in the same write.
-pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
+pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) -> Result<Report> {
+    shared.part_lookalikes(&tree, &mut all).await?;
     let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
     let (folder, disk, secured) = (shared.clone(), tree.clone(), paths.clone());
     offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&secured))).await?;

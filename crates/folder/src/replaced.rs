@@ -3,21 +3,22 @@
 //! An editor's save continues the document. Any other file keeps or starts its own, and the one that
 //! it replaced is deleted. So a link never shows it, not even one that this device has yet to hear of.
 
-use std::{collections::HashSet, os::unix::fs::MetadataExt};
+use std::{collections::HashSet, os::unix::fs::MetadataExt, sync::Arc};
 
-use cranny_engine::LinkStage;
+use cranny_engine::{LinkStage, VersionRef};
 use cranny_format::DocPath;
 
 use crate::{
+    Result,
     disk::{Stamp, Tree},
     folder::Shared,
     index::Record,
+    likeness,
+    past::lineage::each_history,
     plan::Step,
     push::Outgoing,
+    workers::offload,
 };
-
-/// How far apart the times may be that one rename gives a file and the folder that it left.
-const TICK_NS: i64 = 12_000_000;
 
 impl Shared {
     /// Makes newcomers of the files that replaced others and are no edits of them.
@@ -39,16 +40,18 @@ impl Shared {
             {
                 Some((from, mover)) => !self.is_side_of(from, mover, record),
                 None if stamp.is_same_file(&copy.stamp) => false,
-                // An editor makes its new file after the old one was last written.
-                None if (1..copy.stamp.changed_ns).contains(&stamp.born_ns) => true,
-                None => {
-                    linked.contains(&record.version.doc)
-                        && self.resembles_vanished(tree, path, [copy.stamp, stamp], &moved)
+                None if stamp.predates(&copy.stamp) => true,
+                None if linked.contains(&record.version.doc) => {
+                    let gone = self.unexplained(&moved);
+                    let records = gone.iter().filter_map(|it| self.index.record(it).ok()?);
+                    push.vanished = Some(records.map(|it| it.version).collect());
+                    gone.iter().any(|from| self.left_at_once(tree, from, path, stamp))
                 }
+                None => false,
             };
             if is_another {
-                push.is_newcomer = true;
-                deletions.push(Outgoing::new(push.case.taking(Step::Vanish), None));
+                push.vanished = None;
+                deletions.push(push.part());
             }
         }
         pushes.append(&mut deletions);
@@ -63,28 +66,68 @@ impl Shared {
                 && history().any(|it| it.version.offshoot().doc == mover.version.doc)
     }
 
-    /// Whether an unknown file may be one that has vanished, saved by an editor and then moved. The
-    /// folder that it left changed at that very moment, or it changed later and the size fits.
-    fn resembles_vanished(
-        &self,
-        tree: &Tree,
-        path: &DocPath,
-        [old, new]: [Stamp; 2],
-        moved: &HashSet<DocPath>,
-    ) -> bool {
-        let gone = {
-            let state = self.state.lock();
-            let files = state.vanished.files().filter(|(from, _)| !moved.contains(*from));
-            Vec::from_iter(files.map(|(from, stamp)| (from.clone(), stamp.size)))
-        };
-        gone.into_iter().any(|(from, size)| {
-            let folder = tree.nearest_folder(&from);
-            let place = folder.as_ref().map_or(self.root.clone(), |it| self.root.join(it.as_str()));
-            let changed_ns = std::fs::symlink_metadata(place)
-                .map_or(i64::MAX, |it| it.ctime() * 1_000_000_000 + it.ctime_nsec());
-            let is_at_once = changed_ns == new.changed_ns && folder != path.parent();
-            let fits = size.abs_diff(new.size) < old.size.abs_diff(new.size);
-            is_at_once || fits && changed_ns >= new.changed_ns - TICK_NS
-        })
+    /// The files that have vanished, and that no rename accounts for.
+    fn unexplained(&self, moved: &HashSet<DocPath>) -> Vec<DocPath> {
+        let state = self.state.lock();
+        let paths = state.vanished.files().map(|(from, _)| from);
+        paths.filter(|from| !moved.contains(*from)).cloned().collect()
+    }
+
+    /// Whether the folder that a file has left changed at the very moment of an arrival elsewhere.
+    fn left_at_once(&self, tree: &Tree, from: &DocPath, to: &DocPath, new: Stamp) -> bool {
+        let folder = tree.nearest_folder(from);
+        let place = folder.as_ref().map_or(self.root.clone(), |it| self.root.join(it.as_str()));
+        let changed_ns =
+            std::fs::symlink_metadata(place).map(|it| it.ctime() * 1_000_000_000 + it.ctime_nsec());
+        changed_ns.is_ok_and(|at| at == new.changed_ns) && folder != to.parent()
+    }
+
+    /// Makes newcomers of the unknown files at linked paths that are more like a file which has
+    /// vanished than like the one that they replace. An editor's save leaves no other trace of a move.
+    pub async fn part_lookalikes(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        pushes: &mut Vec<Outgoing>,
+    ) -> Result<()> {
+        for at in 0..pushes.len() {
+            let push = &mut pushes[at];
+            let (Some(vanished), Some(record), Some(stamp)) =
+                (push.vanished.take(), &push.case.facts.record, push.case.facts.stamp())
+            else {
+                continue;
+            };
+            let (shared, old) = (self.clone(), record.version);
+            let others = offload(&*self.runtime, move || shared.departed(vanished, stamp)).await?;
+            if likeness::is_more_like(self, tree, (&push.case.path, stamp), others, old).await? {
+                let deletion = push.part();
+                pushes.push(deletion);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the files whose deletion this device has saved since a file was written. Without the
+    /// stores a deletion is queued, while the file has to wait.
+    fn departed(&self, mut all: Vec<VersionRef>, new: Stamp) -> Result<Vec<VersionRef>> {
+        let since = u64::try_from(new.made_ns() / 1_000_000_000).unwrap_or(0);
+        let me = self.space.devices().into_iter().find(|it| it.id == self.device);
+        if me.is_some_and(|me| me.active_at >= Some(since)) {
+            each_history(&self.space, |history| {
+                let own = history.iter().filter(|it| it.author == self.device && it.time >= since);
+                for deletion in own.filter(|it| it.live && it.path.is_none()) {
+                    let parents = deletion.parents.iter();
+                    all.extend(parents.map(|id| VersionRef { id: *id, ..deletion.version }));
+                }
+            })?;
+        }
+        Ok(all)
+    }
+}
+
+impl Outgoing {
+    /// Lets the file start its own document, and returns the deletion of the one that it replaces.
+    fn part(&mut self) -> Self {
+        self.is_newcomer = true;
+        Self::new(self.case.taking(Step::Vanish), None)
     }
 }

@@ -18,7 +18,7 @@ use crate::{
 const NAMED_MAX: usize = 10;
 
 const LIMITS: &str = "A device states what it fetches before it does. Whoever used it before its \
-    revocation was done could have fetched more. Files whose history has been freed are not counted.";
+    revocation was done could have fetched more.";
 
 /// Report what a lost device could have held, and what it changed
 #[derive(clap::Args)]
@@ -111,6 +111,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "device": words::device(&device),
             "followed": Vec::from_iter(exposure.followed.iter().map(|path| path.as_ref().map_or("", |path| path.as_str()))),
             "could_hold": Vec::from_iter(exposure.could_hold.iter().map(|(path, _)| path)),
+            "could_hold_unnamed": exposure.could_hold_unnamed,
             "within_reach": exposure.within_reach,
             "lent": loans.as_ref().map(|all| Vec::from_iter(all.iter().map(loan))),
             "limits": LIMITS,
@@ -194,6 +195,10 @@ fn held(exposure: &Exposure, list: bool) -> Vec<String> {
     ];
     let named = exposure.could_hold.iter().filter(|_| list);
     lines.extend(named.map(|(path, _)| format!("    {}", words::safe(path))));
+    if exposure.could_hold_unnamed > 0 {
+        let files = words::count(exposure.could_hold_unnamed, "deleted file");
+        lines.push(format!("  It could also hold {files}, of which no name is kept any more."));
+    }
     lines.push(format!(
         "  It had the names of {}, and its keys opened them all.",
         words::count(exposure.within_reach, "file")

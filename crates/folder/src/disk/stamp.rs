@@ -46,6 +46,23 @@ impl Stamp {
         (self.inode, self.born_ns) == (other.inode, other.born_ns)
     }
 
+    /// A time at which the file, or what it holds, was there already. A move between disks gives a
+    /// new time of birth, and some disks keep none.
+    pub fn made_ns(&self) -> i64 {
+        if self.born_ns == 0 { self.modified_ns } else { self.born_ns.min(self.modified_ns) }
+    }
+
+    /// Whether this file was there before the one that it replaces last changed. An editor makes its
+    /// new file afterwards, though it may give it the old one's time.
+    pub fn predates(&self, old: &Self) -> bool {
+        let is_coarse = self.born_ns == 0 && self.modified_ns % 1_000_000_000 == 0;
+        let slack_ns = if is_coarse { COARSE_TICK.as_nanos() as i64 } else { 0 };
+        match self.modified_ns == old.modified_ns {
+            true => (1..old.changed_ns).contains(&self.born_ns),
+            false => self.made_ns().saturating_add(slack_ns) < old.changed_ns,
+        }
+    }
+
     /// Where a disk keeps no time of birth, this changes with every write.
     pub fn id(&self) -> FileId {
         match self.born_ns {

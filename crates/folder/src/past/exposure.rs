@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     doubts::Doubts,
     horizon::furthest,
-    lineage::{ancestors, each_history, is_withdrawal, last_sound, made_at, shape},
+    lineage::{each_history, may_have_lain_in},
     rewrite::{Restored, Rewrite},
+    tampering::review,
 };
 use crate::{Folder, Result, Selection, workers::offload};
 
@@ -35,6 +36,9 @@ pub struct Exposure {
     pub followed: Vec<Option<DocPath>>,
     /// The documents that it wrote or that were ever in those places, each with its latest size.
     pub could_hold: Vec<(DocPath, u64)>,
+    /// How many more it could hold, which were deleted and whose names went with their history.
+    #[serde(default)]
+    pub could_hold_unnamed: u64,
     /// How many documents its keys opened. It knew their names, and a thief could fetch any of them
     /// without saying so.
     pub within_reach: u64,
@@ -140,7 +144,7 @@ impl Suspects {
             false => Selection::only(followed.iter().flatten().cloned()),
         };
         let mut exposure = Exposure { followed: places.roots(), ..Exposure::default() };
-        let mut rewrites = Vec::new();
+        let (mut rewrites, mut failure) = (Vec::new(), None);
         // A device that it let in and that is still there can read on.
         let horizon = furthest(space, enrolled.iter().copied().chain([self.device]))?;
         let could_read = |one: &&Revision| {
@@ -151,30 +155,23 @@ impl Suspects {
             let files = history.iter().filter(could_read);
             let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
             exposure.within_reach += u64::from(files.clone().next().is_some());
-            let was_there = |one: &Revision| space.once_lay_in(one.version.doc, &exposure.followed);
             if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path))
-                || history.first().is_some_and(|one| was_there(one).unwrap_or(true))
+                || may_have_lain_in(space, history, &exposure.followed)
             {
+                exposure.could_hold_unnamed +=
+                    u64::from(history.iter().all(|it| it.path.is_none()));
                 let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
                 exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
             }
-            // The last of each run of suspect versions.
-            let suspect = history.iter().filter(|one| is_suspect(one));
-            let earlier = ancestors(history, suspect.clone());
-            for last in suspect.filter(|one| !earlier.contains(&one.version.id)) {
-                let (tampered, undo) = judge(history, last, &is_suspect);
-                exposure.changed.push(tampered);
-                rewrites.extend(undo);
-            }
-            for last in history.iter().filter(|it| it.live && may_be_suspect(it) && !is_suspect(it))
-            {
-                let (tampered, _) = judge(history, last, &may_be_suspect);
-                let stands = tampered.fate != Fate::Undone;
-                exposure
-                    .changed
-                    .extend(stands.then_some(Tampered { fate: Fate::InDoubt, ..tampered }));
+            match review(space, history, is_suspect, may_be_suspect) {
+                Ok((changed, undo)) => {
+                    exposure.changed.extend(changed);
+                    rewrites.extend(undo);
+                }
+                Err(error) => failure = Some(error),
             }
         })?;
+        failure.map_or(Ok(()), Err)?;
         exposure.enrolled = enrolled.into_iter().collect();
         exposure.could_hold.sort();
         // A deletion is plain to see, and a quiet edit is not.
@@ -183,53 +180,4 @@ impl Suspects {
             .sort_by_key(|one| (one.after.is_none(), one.after.clone().or(one.before.clone())));
         Ok((exposure, rewrites))
     }
-}
-
-/// Describes the run of suspect versions that ends with `last`, and how to undo it.
-fn judge(
-    history: &[Revision],
-    last: &Revision,
-    is_suspect: &impl Fn(&Revision) -> bool,
-) -> (Tampered, Vec<Rewrite>) {
-    let sound = last_sound(history, last, |one| !is_suspect(one));
-    let before: Vec<_> = sound.iter().flatten().filter(|one| one.path.is_some()).collect();
-    let live = || history.iter().filter(|one| one.live && one.path.is_some());
-    let is_as_before = match before.is_empty() {
-        true => sound.is_some() && live().next().is_none(),
-        false => before.iter().all(|old| live().any(|one| shape(one) == shape(old))),
-    };
-    // Someone else's concurrent work on the same version stands in for that version.
-    let honest = history
-        .iter()
-        .filter(|one| !is_suspect(one) && !one.version.is_repack() && !is_withdrawal(history, one));
-    let (work, deletions): (Vec<_>, Vec<_>) = honest.partition(|one| one.path.is_some());
-    // A later deletion may be that of a conflict copy, by someone who meant to keep the file.
-    let ended = deletions.iter().copied().filter(|one| one.live && made_at(one) <= last.seen_at);
-    let mut carried_on = ancestors(history, work.into_iter().filter(|one| one.live).chain(ended));
-    carried_on.extend(deletions.iter().flat_map(|one| &one.parents));
-    let lacking = before.iter().filter(|old| !carried_on.contains(&old.version.id));
-    let mut base = vec![last.version];
-    let mut undo: Vec<_> = lacking
-        .filter_map(|old| {
-            let (base, like) = (std::mem::take(&mut base), Some(Revision::clone(old)));
-            Some(Rewrite { base, path: old.path.clone()?, like })
-        })
-        .collect();
-    undo.extend(last.path.clone().filter(|_| !base.is_empty()).map(|path| Rewrite {
-        base,
-        path,
-        like: None,
-    }));
-
-    let is_gone = !live().any(|one| ancestors(history, [one]).contains(&last.version.id));
-    let fate = match (last.live, sound.is_some()) {
-        (true, false) => Fate::Permanent,
-        (true, true) if undo.is_empty() => Fate::Undone,
-        (true, true) => Fate::Standing,
-        (false, _) if is_as_before || is_gone && live().next().is_some() => Fate::Undone,
-        (false, _) => Fate::BuiltOn,
-    };
-    undo.retain(|_| fate == Fate::Standing);
-    let (before, after) = (before.first().and_then(|old| old.path.clone()), last.path.clone());
-    (Tampered { before, after, claimed_at: last.time, seen_at: last.seen_at, fate }, undo)
 }

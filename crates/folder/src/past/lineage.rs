@@ -24,6 +24,14 @@ pub fn each_history(space: &Space, mut visit: impl FnMut(&[Revision])) -> Result
     Ok(())
 }
 
+/// Whether versions of a document that are no longer kept may have lain in one of these places. A
+/// device that joined later cannot tell where a deleted file lay.
+pub fn may_have_lain_in(space: &Space, history: &[Revision], places: &[Option<DocPath>]) -> bool {
+    let lay_in = |places| space.once_lay_in(history[0].version.doc, places).unwrap_or(true);
+    let is_nameless = history.iter().all(|one| one.path.is_none());
+    lay_in(places) || is_nameless && !places.is_empty() && !lay_in(&[None])
+}
+
 /// When a version was made. A clock that ran ahead cannot put it after others saw it.
 pub fn made_at(version: &Revision) -> u64 {
     version.time.min(version.seen_at)

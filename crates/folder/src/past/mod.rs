@@ -11,6 +11,7 @@ pub mod lineage;
 mod restore;
 mod rewind;
 mod rewrite;
+mod tampering;
 
 pub use exposure::{Exposure, Fate, Suspects, Tampered};
 pub use history::history_at;

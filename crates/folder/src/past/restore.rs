@@ -46,8 +46,9 @@ impl Folder {
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
         let _driver = self.0.driver();
         let undeleted = self.clear_way(rewind.scope.as_ref()).await?;
-        let space = self.0.space.clone();
-        let (rewrites, mut done) = offload(&*self.0.runtime, move || rewind.plan(&space)).await?;
+        let (space, ignores) = (self.0.space.clone(), self.0.state.lock().ignores.clone());
+        let plan = move || rewind.plan_sparing(&space, &ignores);
+        let (rewrites, mut done) = offload(&*self.0.runtime, plan).await?;
         let is_final = |path: &DocPath| rewrites.iter().all(|one| one.path != *path);
         done.restored.extend(undeleted.restored.into_iter().filter(is_final));
         self.rewrite(rewrites, done).await
@@ -145,15 +146,11 @@ impl Rewrite {
                 namesakes.min_by_key(|one| one.sequence).unwrap_or(like)
             }
         };
-        let base = match &present {
-            Some(entry) => [&[entry.version], &entry.twins[..]].concat(),
-            // If the document lives on under another name, this becomes a new one.
-            None => {
-                let live = space.history(like.version.doc)?.into_iter().filter(|one| one.live);
-                let deletions = live.map(|one| one.path.is_none().then_some(one.version));
-                deletions.collect::<Option<_>>().unwrap_or_default()
-            }
-        };
+        // If the document lives on under another name, this becomes a new one.
+        let live = space.history(like.version.doc)?.into_iter().filter(|one| one.live);
+        let deletions = live.map(|one| one.path.is_none().then_some(one.version));
+        let mut base: Vec<_> = deletions.collect::<Option<_>>().unwrap_or_default();
+        base.extend(present.iter().flat_map(|it| [&it.version].into_iter().chain(&it.twins)));
         Ok(Self { base, path: path.clone(), like: Some(like) })
     }
 }

@@ -1,15 +1,15 @@
 //! Planning a return to a moment. This reads only the catalogue.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, slice::from_ref};
 
 use cranny_engine::{Revision, Space};
 use cranny_format::DocPath;
 
 use super::{
-    lineage::{ancestors, each_history, live_at, shape},
+    lineage::{ancestors, each_history, lineage, live_at, may_have_lain_in, shape},
     rewrite::{Restored, Rewrite},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, SkipReason, Skipped, ignores::Ignores};
 
 /// A return to how things were.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,18 +29,53 @@ impl Rewind {
     /// What [`crate::Folder::rewind`] would save, and what it cannot bring back. No file outside the
     /// scope changes: one that has moved out stays, and what it was comes back as a new document.
     pub fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
+        self.plan_sparing(space, &Ignores::default())
+    }
+
+    /// [`Self::plan`], which leaves alone what this device ignores, unless the user has named that.
+    pub(crate) fn plan_sparing(
+        &self,
+        space: &Space,
+        ignores: &Ignores,
+    ) -> Result<(Vec<Rewrite>, Restored)> {
+        let is_named = self.scope.iter().any(|it| {
+            let is_file = space.entry(it).is_ok_and(|it| it.is_some_and(|it| it.file.is_some()));
+            ignores.covers(it.as_str(), !is_file)
+        });
+        Planner { rewind: self, ignores: (!is_named).then_some(ignores) }.plan(space)
+    }
+}
+
+struct Planner<'a> {
+    rewind: &'a Rewind,
+    ignores: Option<&'a Ignores>,
+}
+
+impl Planner<'_> {
+    fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
+        let Rewind { scope, moment, remove_newer } = self.rewind;
         let (mut rewrites, mut done, mut existed) = (Vec::new(), Restored::default(), false);
-        let mut newer = Newer::new();
-        each_history(space, |history| match live_at(history, self.moment) {
+        let (mut newer, mut lacks_nameless) = (Newer::new(), false);
+        each_history(space, |history| match live_at(history, *moment) {
             Some(then) => {
                 existed |= then.iter().any(|one| self.is_inside(one));
                 rewrites.extend(self.plan_document(history, &then, &mut newer));
             }
-            None => {
-                let inside = history.iter().find(|one| self.is_inside(one));
-                inside.iter().flat_map(|one| &one.path).for_each(|path| done.note_expired(path));
-            }
+            None => match history.iter().find(|one| self.is_inside(one)) {
+                Some(inside) => inside.path.iter().for_each(|path| done.note_expired(path)),
+                None if history.iter().any(|one| self.is_in_scope(one)) => {}
+                None => lacks_nameless |= may_have_lain_in(space, history, from_ref(scope)),
+            },
         })?;
+        if lacks_nameless {
+            let why =
+                "that time is past the history period, and what has gone since is no longer kept";
+            let path = scope.as_ref().map_or(".".to_owned(), DocPath::to_string);
+            done.failed.push(Skipped { path, reason: SkipReason::Failed(why.into()) });
+        }
+        if !existed && let Some(renamed) = self.plan_renamed(space)? {
+            return Ok((renamed, done));
+        }
         if !existed && done.failed.is_empty() {
             return Err(Error::Invalid(
                 "nothing was there at that time; check the path and the time".into(),
@@ -60,7 +95,7 @@ impl Rewind {
         for rewrite in &mut rewrites {
             rewrite.base.extend(newer.remove(&rewrite.path).into_iter().flat_map(versions));
         }
-        let removed = newer.into_iter().filter(|(_, all)| self.remove_newer && !all.is_empty());
+        let removed = newer.into_iter().filter(|(_, all)| *remove_newer && !all.is_empty());
         rewrites.extend(removed.map(|(path, all)| Rewrite {
             base: versions(all),
             path,
@@ -107,8 +142,32 @@ impl Rewind {
         rewrites
     }
 
+    /// If the scope is a file that had another name then, it gets that content and keeps its name.
+    fn plan_renamed(&self, space: &Space) -> Result<Option<Vec<Rewrite>>> {
+        let Some(path) = self.rewind.scope.clone() else { return Ok(None) };
+        let Some(entry) = space.entry(&path)? else { return Ok(None) };
+        let history = space.history(entry.version.doc)?;
+        let Some(present) = history.iter().find(|it| it.version == entry.version) else {
+            return Ok(None);
+        };
+        let line = lineage(&history, &[present]);
+        let mut then = live_at(&history, self.rewind.moment).into_iter().flatten();
+        let old = then.find(|it| it.file.is_some() && line.contains(&it.version.id));
+        Ok(old.map(|old| {
+            let base = [&[entry.version], &entry.twins[..]].concat();
+            let has_changed = shape(old).1 != shape(present).1;
+            Vec::from_iter(has_changed.then(|| Rewrite { base, path, like: Some(old.clone()) }))
+        }))
+    }
+
     fn is_inside(&self, version: &Revision) -> bool {
-        let path = version.path.as_ref();
-        path.is_some_and(|path| self.scope.as_ref().is_none_or(|scope| path.is_within(scope)))
+        let mut rules = self.ignores.iter().zip(&version.path);
+        self.is_in_scope(version)
+            && !rules.any(|(rules, path)| rules.covers(path.as_str(), version.file.is_none()))
+    }
+
+    fn is_in_scope(&self, version: &Revision) -> bool {
+        let (path, scope) = (version.path.as_ref(), self.rewind.scope.as_ref());
+        path.is_some_and(|path| scope.is_none_or(|scope| path.is_within(scope)))
     }
 }

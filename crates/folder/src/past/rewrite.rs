@@ -2,10 +2,11 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use cranny_engine::{Change, Revision, Target, VersionRef};
-use cranny_format::DocPath;
+use cranny_engine::{Change, Revision, Space, Target, VersionRef};
+use cranny_format::{DocPath, VersionId};
 use serde::{Deserialize, Serialize};
 
+use super::lineage::lineage;
 use crate::{
     Folder, Result, SkipReason, Skipped, Tampered, content,
     knots::{pack, tie},
@@ -35,6 +36,27 @@ pub struct Rewrite {
     pub path: DocPath,
     /// The version whose state it takes, or `None` to delete.
     pub like: Option<Revision>,
+}
+
+impl Rewrite {
+    /// The base to save it with. A document goes on only with its own past, since a link may follow
+    /// it. Any other file starts a new one, and those that it replaces are deleted.
+    fn base_to_save(&self, space: &Space) -> Result<Vec<VersionRef>> {
+        let mut base = self.base.clone();
+        let Some(like) = self.like.as_ref().map(|like| like.version) else { return Ok(base) };
+        base.sort_by_key(|it| it.doc != like.doc);
+        let Some(doc) = base.first().map(|it| it.doc).filter(|it| *it != like.doc) else {
+            return Ok(base);
+        };
+        let history = space.history(like.doc)?;
+        let origin = Vec::from_iter(history.iter().filter(|it| it.version.offshoot().doc == doc));
+        if !lineage(&history, &origin).contains(&like.id) {
+            // No version has this name, so the document is new, and the same on every device.
+            let mixed = VersionId(std::array::from_fn(|at| like.id.0[at] ^ base[0].id.0[at]));
+            base.insert(0, VersionRef { doc, id: mixed }.offshoot());
+        }
+        Ok(base)
+    }
 }
 
 impl Restored {
@@ -93,7 +115,7 @@ impl Folder {
                     fail(one, error.clone());
                     continue;
                 }
-                changes.push(Change { base: one.base.clone(), target });
+                changes.push(Change { base: one.base_to_save(&self.0.space)?, target });
                 attempted.push((one, self.names_of(&one.base)?));
             }
             let outcomes = self.0.save_unrecorded(changes).await?;

@@ -88,6 +88,68 @@ fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
 }
 
 #[test]
+fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
+    for is_moved in [false, true] {
+        with_two(async |a, _| {
+            // Each time, the sizes say the opposite.
+            let (shared, private) = (noise(1, 1000), noise(2, 2000));
+            a.write("shared", &shared);
+            a.write("private", &private);
+            a.sync().await;
+            let doc = a.doc("shared");
+            a.space().share(doc).await.unwrap();
+            a.remove("private");
+            let longer = [shared, noise(3, 1000)].concat();
+            a.write("editor's", if is_moved { &private[..1000] } else { &longer });
+            a.rename("editor's", "shared");
+            assert!(a.sync().await.is_in_sync());
+            assert_eq!((a.names(), a.doc("shared") != doc), (vec!["shared".into()], is_moved));
+        });
+    }
+}
+
+#[test]
+fn an_older_file_from_another_disk_does_not_continue_the_one_that_it_replaces() {
+    with_two(async |a, _| {
+        let before = save_named(a, &["shared"]).await;
+        a.write("copy", "private");
+        let copy = fs::File::options().write(true).open(a.at("copy")).unwrap();
+        copy.set_modified(std::time::SystemTime::now() - Duration::from_secs(3600)).unwrap();
+        drop(copy);
+        a.rename("copy", "shared");
+        a.sync().await;
+        assert_ne!(a.doc("shared"), before["shared"]);
+    });
+}
+
+#[test]
+fn a_restore_continues_a_document_only_with_its_own_past() {
+    for is_kept in [true, false] {
+        with_two(async |a, _| {
+            let draft = save_named(a, &["report"]).await["report"];
+            let first = a.space().history(draft).unwrap()[0].version.id.to_string();
+            if is_kept {
+                a.rename("report", "private")
+            } else {
+                a.remove("report")
+            }
+            a.sync().await;
+            a.write("report", "redacted");
+            a.sync().await;
+            let shared = a.doc("report");
+            let redacted = a.space().history(shared).unwrap()[0].version.id.to_string();
+            for _ in 0..2 {
+                a.restore(&path("report"), Some(&first)).await.unwrap();
+                assert_eq!(a.tree()["report"], "report");
+                assert_eq!(a.space().history(shared).unwrap()[0].path, None);
+                a.restore(&path("report"), Some(&redacted)).await.unwrap();
+                assert_eq!((a.doc("report"), a.names().len()), (shared, 1 + usize::from(is_kept)));
+            }
+        });
+    }
+}
+
+#[test]
 fn a_link_keeps_to_its_own_file_of_a_pair_from_an_earlier_release() {
     with_two(async |a, b| {
         a.write("story", "\0first");

@@ -169,6 +169,23 @@ fn undo_spares_what_a_colleague_may_have_seen_while_this_device_was_off() {
 }
 
 #[test]
+fn undo_names_a_change_in_doubt_that_it_goes_back_to() {
+    with_two(async |a, lost| {
+        lost.write("story", "honest");
+        lost.sync().await;
+        let since = moment(a).await;
+        lost.write("story", "forged");
+        lost.sync().await;
+        let suspects = Suspects { device: lost.space().device(), since, trust_its_clock: false };
+        for _ in 0..2 {
+            let done = a.undo(suspects.clone()).await.unwrap();
+            let fates = Vec::from_iter(done.left_alone.iter().map(|one| one.fate));
+            assert_eq!((a.contents(), fates), (vec!["honest".into()], vec![Fate::InDoubt]));
+        }
+    });
+}
+
+#[test]
 fn a_restore_brings_back_held_deletions_only_where_it_is_asked_to() {
     with_two(async |a, _| {
         (0..30).for_each(|number| a.write(&format!("desk/{number}"), "text"));

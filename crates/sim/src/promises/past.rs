@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Space, VersionRef};
+use cranny_engine::{Revision, Space, VersionRef};
 use cranny_folder::{Rewind, Rewrite, Suspects, history_at};
 use cranny_format::{DeviceId, DocPath};
 
@@ -86,8 +86,15 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
         |author: DeviceId| history.descends_from(author, suspects.device) || is_puppet(author);
     let bases: BTreeSet<_> = rewrites.iter().flat_map(|rewrite| &rewrite.base).collect();
     for base in &bases {
-        let author = space.revision(**base).ok().flatten().map(|revision| revision.author);
-        demand!(Views, author.is_some_and(is_theirs), "{node}'s undo takes back {base:?} too");
+        // A repack, or an earlier undo, may hold the thief's very file under another's signature.
+        let all = space.history(base.doc).unwrap_or_default();
+        let file = |it: &Revision| it.path.clone().zip(it.file.map(|file| file.hash));
+        let is_loot = all.iter().find(|it| it.version == **base).is_some_and(|base| {
+            let is_alike =
+                |it: &Revision| it == base || file(it).is_some() && file(it) == file(base);
+            all.iter().any(|it| is_theirs(it.author) && is_alike(it))
+        });
+        demand!(Views, is_loot, "{node}'s undo takes back {base:?} too");
     }
     if !can_judge(&history, space) || has_dropped(&history, space) {
         return;
