@@ -1,0 +1,50 @@
+"""A laptop that sleeps, with unsaved work, while a copy of its disk goes on."""
+
+import contextlib
+import os
+import shutil
+import time
+from collections.abc import Callable
+
+import rig
+from folders import put
+from world import Device, World
+
+
+def sleep_beside_copy(world: World, old: Device, work: Callable[[], object]) -> Device:
+    """`old` loses its network, its user does `work`, and its lid is closed. Returns the copy, which has saved a file."""
+    old.disconnect()
+    disk, new = old.backup("copy"), Device(world, "new")
+    shutil.rmtree(new.root)
+    shutil.copytree(disk, new.root)
+    time.sleep(6)  # until its leases have run out
+    work()
+    time.sleep(2)
+    old.freeze()
+    hidden = old.folder.rename(old.root / "hidden")
+    new.do("attach", new.folder, "--from", old.folder)
+    hidden.rename(old.folder)
+    put(new, "letter", b"from the new laptop\n")
+    new.do("sync")
+    return new
+
+
+def add_news(device: Device) -> None:
+    """Saves enough that a slow link takes some seconds over it."""
+    for _ in range(3000):
+        put(device, f"archive/{os.urandom(60).hex()}", b"")
+    device.do("sync")
+
+
+def saves_on_waking(world: World, old: Device, path: str) -> bool:
+    """Opens the lid, on a slow link. Says whether it calls `path` saved before it stops."""
+    world.bytes_per_s[old.name] = 60_000
+    old.reconnect()
+    old.thaw()
+
+    def has_said(event: str) -> bool:
+        return any((it.get("dev"), it.get("event")) == (old.name, event) and it["path"] in (None, path) for it in world.events)
+
+    with contextlib.suppress(rig.Short):
+        rig.wait_until(lambda: has_said("saved") or has_said("stopped"), 40, "the old laptop")
+    return has_said("saved")
