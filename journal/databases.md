@@ -19,8 +19,12 @@ four are a checksum, since `trip` and `trip-journal` may be written in one tick 
 ## One unit
 
 - The space shows each log beside its own version, and names it after that version's conflict copy.
-- A log has no case of its own. It rides in its database's through moves, grace periods and brakes, so none
-  of those knows of logs.
+- A log has no case of its own. It rides in its database's through moves and grace periods, so neither
+  knows of logs.
+- Whatever is asked of a file is asked of the whole: whether it is ignored, destroyed or a copy of a version.
+  Six bugs came of asking the main file alone.
+- Only a program that writes the main file can spend a log. One that goes while that is unwritten has lost its
+  rows, which is damage and no edit.
 - If any file changed, all are saved. An edit then beats a deletion for both or for neither.
 - If any is behind, all are replaced: the old main file leaves, the logs change, the new one arrives. Any
   order of two swaps has a moment with the wrong pair. This one has a moment with no database. It costs a

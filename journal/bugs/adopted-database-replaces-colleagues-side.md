@@ -8,8 +8,10 @@ a conflict copy of Ben's. Cy then syncs for the first time. His main file is tak
 with his log. Her copy is deleted everywhere, and only her log stays, under a name that fits no database. `attach` does
 the same.
 
-**Cause.** adoption.rs `recognise` matches the main file alone, and `is_like` waives the time for a bond.
+**Cause.** Each file was recognised by itself, and new databases often have equal main files.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** An unrecorded database passes for a saved version only if its logs do too.
 
-**Tests.** In `tests/cases`: `adopted-database-replaces-colleagues-side`, which is expected to fail.
+**Cost.** An adopted copy whose log has newer rows becomes a conflict, like any other adopted file that was edited.
+
+**Tests.** In `tests/cases`: `adopted-database-replaces-colleagues-side`.

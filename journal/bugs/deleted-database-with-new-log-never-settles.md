@@ -7,8 +7,12 @@ leaves a row in `leads.db-wal`. Before he syncs he deletes `leads.db`, as a file
 Every `sync` then exits 75 with "2 changes not saved yet". Nothing is listed as waiting or skipped, the deletion never
 goes out, and Ana's later version never comes back to its name.
 
-**Cause.** database/mod.rs `unite`, LeftBehind: a changed log is Trouble::Changed for ever.
+**Cause.** The log waited for its database's deletion. The deletion waited for the log, which by its name might replace
+it.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A deletion does not wait for the file's own log. The log is saved after it, as a plain file.
 
-**Tests.** In `tests/cases`: `deleted-database-with-new-log-never-settles`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** In `tests/cases`: `deleted-database-with-new-log-never-settles`. In `crates/folder/src/tests/databases.rs`:
+`a_log_that_outlives_its_database_is_saved_in_the_same_pass`.

@@ -6,8 +6,10 @@
 `sources.db`. Its log holds a row, and is kept back with it. She then moves the database out of the folder, to be safe,
 and overlooks the log.
 
-**Cause.** `database_at` finds no database once the main file is gone, so nothing holds the log back.
+**Cause.** A log was ignored with its database only while that could be found.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A file that is named like the log of an ignored path, and does not start like text, is ignored too.
 
-**Tests.** In `tests/cases`: `ignored-databases-log-is-sent-once-alone`, which is expected to fail.
+**Cost.** A binary document named `NAME-journal`, `NAME-wal` or `NAME.wal` is left out if `NAME` is.
+
+**Tests.** In `tests/cases`: `ignored-databases-log-is-sent-once-alone`.

@@ -5,8 +5,11 @@
 **How it showed.** `deletions --undo` publishes the overwritten databases that it should discard. On Ben's device 25
 databases and their logs are turned into noise, and the brake holds them. He undoes that.
 
-**Cause.** `plan_changed` in `database/plan.rs` sets the spoiled file aside instead of discarding it.
+**Cause.** The brake did not know the spoiled log, so it counted as unsaved work and was set aside with its main file.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** The brake holds logs too, and `--undo` gives up each file that it held.
 
-**Tests.** In `tests/cases`: `undone-overwrites-publish-databases`, which is expected to fail.
+**Cost.** None. A database in which one file is spoiled and the other holds unsaved work is still set aside whole.
+
+**Tests.** In `tests/cases`: `undone-overwrites-publish-databases`. In `crates/folder/src/tests/databases.rs`:
+`lost_logs_stay_held_through_a_restart_until_the_user_decides`.

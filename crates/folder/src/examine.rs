@@ -117,6 +117,8 @@ impl Examiner<'_> {
         let main = database.as_ref().map(|it| &it.main).filter(|main| *main != path);
         if let Some(main) = main {
             facts.ignored = self.is_ignored(main)?;
+        } else if let Some(main) = self.former_main(path) {
+            facts.ignored |= self.is_ignored(&main)?;
         }
         let is_in_use = database.as_ref().is_some_and(|database| database.is_in_use);
         let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;

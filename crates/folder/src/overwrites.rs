@@ -83,17 +83,13 @@ impl Examiner<'_> {
     pub fn brake_overwrites(&self, cases: &mut [Box<Case>]) -> Result<()> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
         for (at, case) in cases.iter().enumerate().filter(|(_, case)| case.step == Step::Save) {
-            if let Some(stamp) = case.facts.stamp().filter(|_| case.facts.copy().is_some())
-                && self.destroys(case, case)?
-            {
-                let suspect = (case.path.clone(), stamp);
-                if !self.shared.state.lock().overwrites.confirmed.contains(&suspect) {
-                    positions.push(at);
-                    suspects.push(suspect);
-                }
-            } else {
-                self.shared.state.lock().overwrites.release(&case.path);
-            }
+            let mut destroyed = self.destroyed(case)?;
+            let overwrites = &mut self.shared.state.lock().overwrites;
+            let is_sound = |part: &&Case| destroyed.iter().all(|(path, _)| *path != part.path);
+            case.with_logs().filter(is_sound).for_each(|part| overwrites.release(&part.path));
+            destroyed.retain(|suspect| !overwrites.confirmed.contains(suspect));
+            positions.extend((!destroyed.is_empty()).then_some(at));
+            suspects.append(&mut destroyed);
         }
         let now = self.shared.runtime.wall();
         if !suspects.is_empty() && self.shared.state.lock().brake(&suspects, self.acting, now) {

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use cranny_engine::databases::database_of;
 use cranny_format::{DocId, DocPath};
 
 use crate::{examine::ancestors, plan::Step, push::Outgoing, state::State};
@@ -162,6 +163,7 @@ impl State {
         self.queued.contains_key(path)
             && self.vanished.get(path).is_none()
             && !self.vanished.is_awaited_by(path)
+            && database_of(path).is_none_or(|(main, _)| self.vanished.get(&main).is_none())
     }
 }
 

@@ -57,6 +57,8 @@ pub struct Log {
     is_filled: bool,
     /// Whether the ignore rules keep it from being sent.
     is_ruled_out: bool,
+    /// Whether its saved rows are gone, though no program has written them to the main file.
+    is_lost: bool,
     /// Whether the space shows it with the version that it shows of the database.
     is_shown: bool,
     /// Whether its version is live, and that of its database is not.
@@ -93,9 +95,9 @@ impl Case {
         }
         self.database = None;
         let is_held = matches!(self.step, Step::Wait(_) | Step::Skip(_));
-        let release = |Log { case, is_filled, .. }: Log| {
+        let release = |Log { case, is_filled, is_lost, .. }: Log| {
             let step = match case.step {
-                _ if is_held && is_filled => self.step.clone(),
+                _ if is_held && (is_filled || is_lost) => self.step.clone(),
                 _ if is_held => Step::Rest,
                 step => step,
             };
@@ -170,6 +172,26 @@ impl Examiner<'_> {
         }
         let is_in_use = has_rows && is_changed && tree.is_being_written(&main);
         Ok(Some(Database { main, logs, is_in_use }))
+    }
+
+    /// The main file whose log a file seems to be, where no such database is left.
+    pub fn former_main(&self, path: &DocPath) -> Option<DocPath> {
+        // Every kind of log has a zero among its first bytes, and text has none.
+        database_of(path).map(|(main, _)| main).filter(|_| head(self.tree, path).contains(&0))
+    }
+
+    /// The files of a database, or the one file of another case, whose saved content is destroyed.
+    /// A log that is gone goes by its main file's stamp.
+    pub fn destroyed(&self, case: &Case) -> Result<Vec<(DocPath, Stamp)>> {
+        let mut parts = Vec::from_iter(self.destroys(case, case)?.then_some(case));
+        for log in &case.logs {
+            // A program empties a log whenever it has written the rows to the main file.
+            if log.is_lost || log.is_filled && self.destroys(&log.case, &log.case)? {
+                parts.push(&log.case);
+            }
+        }
+        let stamped = |it: &Case| Some((it.path.clone(), it.facts.stamp().or(case.facts.stamp())?));
+        Ok(parts.into_iter().filter_map(stamped).collect())
     }
 
     /// Whether a path is SQLite's index of a log.
@@ -264,7 +286,14 @@ impl Examiner<'_> {
         };
         let is_ruled_out = self.ignores.covers(case.path.as_str(), false);
         let is_filled = is_filled(self.tree, &case.path);
-        Ok(Log { case, is_filled, is_ruled_out, is_shown, is_orphan })
+        let is_lost = !is_filled && plan::has_lost_log(main, &case);
+        let mut log = Log { case, is_filled, is_ruled_out, is_lost, is_shown, is_orphan };
+        let is_undone =
+            |stamp| self.shared.state.lock().overwrites.is_undone(&log.case.path, stamp);
+        if is_lost && (is_ruled_out || main.facts.stamp().is_some_and(is_undone)) {
+            log.take_back();
+        }
+        Ok(log)
     }
 
     fn are_paired(&self, main: Option<&Entry>, log: &Entry) -> Result<bool> {

@@ -1,13 +1,14 @@
 //! One step for a database and its logs, from those that each would take alone. Nothing here does I/O.
 //!
 //! If any of the files was changed here, all are saved. If not, and any is behind, all are replaced.
+//! They pass for copies of a saved version only if each of them does.
 
 use super::Log;
 use crate::{
     SkipReason, WaitReason,
     disk::Local,
     examine::Case,
-    plan::{Facts, Step, Wish},
+    plan::{self, Facts, Step, Wish},
 };
 
 /// How the files go on.
@@ -29,6 +30,7 @@ pub fn plan(main: &mut Case, is_open: bool) -> Verdict {
         main.step = Step::Wait(reason);
         return Verdict::Together;
     }
+    recognise_all_or_none(main);
     if main.facts.record.is_none() && main.facts.entry.is_some() {
         // A change must not supersede a log whose database stays live.
         let is_new = is_own(&main.step);
@@ -61,6 +63,32 @@ pub fn plan(main: &mut Case, is_open: bool) -> Verdict {
         main.step = Step::Wait(WaitReason::DatabaseOpen);
     }
     Verdict::Together
+}
+
+/// Whether a saved log that is spent or absent has taken its rows along.
+pub fn has_lost_log(main: &Case, log: &Case) -> bool {
+    let is_unwritten = main.facts.copy().zip(main.facts.stamp()).is_some_and(|(copy, stamp)| {
+        copy.stamp.modified_ns == stamp.modified_ns
+            && (main.facts.is_as_stamped() || main.facts.hash == Some(copy.info.hash))
+    });
+    let Some(saved) = log.facts.copy().map(|copy| copy.info) else { return false };
+    let is_edited = !log.facts.is_as_stamped() && log.facts.hash != Some(saved.hash);
+    is_unwritten && saved.size > 0 && (log.step == Step::Vanish || is_own(&log.step) && is_edited)
+}
+
+/// New databases often have equal main files, and differ only in their logs.
+fn recognise_all_or_none(main: &mut Case) {
+    let is_new = is_own(&main.step) || main.logs.iter().any(Log::is_changed);
+    if main.facts.record.is_some() || !is_new {
+        return;
+    }
+    let take_as_new = |case: &mut Case| {
+        if matches!(case.step, Step::Recognise(_)) {
+            case.step = plan::plan(&case.facts);
+        }
+    };
+    take_as_new(main);
+    main.logs.iter_mut().for_each(|log| take_as_new(&mut log.case));
 }
 
 fn plan_changed(main: &Case) -> Step {
@@ -132,6 +160,13 @@ impl Log {
     pub(super) fn is_changed(&self) -> bool {
         let Case { facts, step, .. } = &self.case;
         *step == Step::Vanish || is_own(step) && (self.is_filled || facts.record.is_some())
+    }
+
+    /// Has a lost log count as behind, and not as changed.
+    pub(super) fn take_back(&mut self) {
+        let is_there = self.case.facts.stamp().is_some();
+        (self.is_lost, self.case.facts.remnant) = (false, is_there);
+        self.case.step = if self.is_shown || is_there { Step::Fetch } else { Step::Forget };
     }
 
     /// Whether the database that the space shows has another log than this disk, or none.

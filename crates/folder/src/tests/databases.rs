@@ -173,6 +173,79 @@ fn a_database_is_evicted_and_got_with_its_log() {
 }
 
 #[test]
+fn lost_logs_stay_held_through_a_restart_until_the_user_decides() {
+    let harms: [fn(&Desk, &str); 3] = [
+        Desk::remove,
+        |desk, log| desk.write(log, ""),
+        |desk, log| desk.write(log, noise(1, 9000)),
+    ];
+    for (harm, undoes) in harms.into_iter().flat_map(|harm| [(harm, true), (harm, false)]) {
+        with_two(async |a, b| {
+            (0..25).for_each(|at| commit(a, &format!("{at}.db"), "1", End::LeavesLog));
+            sync_all(&[a, b]).await;
+            let log = |at| format!("{at}.db-wal");
+            (0..25).for_each(|at| harm(b, &log(at)));
+            b.sync().await;
+            (0..6).for_each(|at| b.write(&log(at), fs::read(a.at(&log(at))).unwrap()));
+            b.restart().await;
+            sync_all(&[b, a]).await;
+            assert_eq!(words(a), ["1"]);
+            let decided =
+                if undoes { b.undo_overwrites().await } else { b.confirm_overwrites().await };
+            assert_eq!(decided, Ok(19));
+            sync_all(&[b, a]).await;
+            assert_eq!((words(a) == ["1"], words(b) == ["1"]), (undoes, undoes));
+            assert!(read_all(a).len() == 25 && b.status().is_in_sync(), "{:?}", b.status());
+        });
+    }
+}
+
+#[test]
+fn logs_that_programs_spend_meet_no_brake() {
+    with_two(async |a, b| {
+        (0..25).for_each(|at| commit(a, &format!("{at}.db"), "1", End::LeavesLog));
+        sync_all(&[a, b]).await;
+        assert_eq!(b.names().len(), 50);
+        for at in 0..25 {
+            let database = Connection::open(b.at(&format!("{at}.db"))).unwrap();
+            database.query_one("select count(*) from notes", [], |_| Ok(())).unwrap();
+        }
+        sync_all(&[b, a]).await;
+        assert!(b.status().is_in_sync() && !a.at("0.db-wal").exists());
+        assert_eq!(words(a), ["1"]);
+    });
+}
+
+#[test]
+fn an_ignored_log_that_is_deleted_or_emptied_comes_back() {
+    let harms: [fn(&Desk, &str); 2] = [Desk::remove, |desk, log| desk.write(log, "")];
+    for harm in harms {
+        with_two(async |a, b| {
+            b.write(".crannyignore", "*-wal");
+            commit(a, "notes.db", "1", End::LeavesLog);
+            sync_all(&[a, b]).await;
+            harm(b, "notes.db-wal");
+            sync_all(&[b, a]).await;
+            assert_eq!([words(a), words(b)], [["1"]; 2]);
+            assert!(b.status().is_in_sync() && a.versions() == 2);
+        });
+    }
+}
+
+#[test]
+fn a_log_that_outlives_its_database_is_saved_in_the_same_pass() {
+    with_two(async |a, b| {
+        commit(a, "notes.db", "1", CLOSES);
+        sync_all(&[a, b]).await;
+        commit(b, "notes.db", "2", End::LeavesLog);
+        b.remove("notes.db");
+        assert!(b.sync().await.is_in_sync());
+        a.sync().await;
+        assert_eq!(a.names(), ["notes.db-wal"]);
+    });
+}
+
+#[test]
 fn random_work_on_databases_parts_none_from_its_log() {
     random::seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
 }
