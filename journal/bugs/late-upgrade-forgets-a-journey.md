@@ -6,10 +6,12 @@
 of two then went back to a backup. After `sync` and `check --repair`, a backup of the traveller's home fetched a file
 that was saved later still.
 
-**Cause.** The second release files a `Fact::Pickup` with a lease of zero under `later_tickets`, and drops the lease.
-`Roster::add_pickup` in state/roster.rs fills `retired` only as a manifest is applied, and nothing applies those again
-after an upgrade. So `sweep_retired_pickups` skips the share, and `mend_shares` in entry/parity.rs mends its pickup.
+**Cause.** The second release files a retired pickup as one more pickup, and drops the lease of zero that says so.
+Nothing applies those manifests again.
 
-**Fix.** It is open.
+**Fix.** A device announces a ticket a second time only to retire it, so a ticket that is listed twice counts as
+retired.
 
-**Tests.** In `tests/cases`: `late-upgrade-forgets-a-journey`, which is expected to fail.
+**Cost.** The sweep of a restored store opens the tickets of every device that has had several pickups.
+
+**Tests.** `tests/cases/late-upgrade-forgets-a-journey.py`, which failed before the fix.

@@ -6,10 +6,13 @@
 with the right time that had been up for 45 days. `compact` deleted the two earlier versions, which were seconds old. An
 admin's `run` compacts by itself.
 
-**Cause.** `Calendar::observe` in engine/src/state/calendar.rs takes any new boot id for a reboot of the same machine,
-and ends the gap at `now.wall - now.steady`. So all of the new machine's time since boot counts as borne out, although
-that boot began before the last reading was taken.
+**Cause.** `Calendar::observe` took any new boot for a reboot of the same machine, and counted all the time since that
+boot, although it had begun before the last reading.
 
-**Fix.** It is open.
+**Fix.** Only time between two readings of one boot counts in full.
 
-**Tests.** In `tests/cases`: `moved-home-frees-young-history`, which is expected to fail.
+**Cost.** The time between a boot and the first command after it counts as time switched off, so old versions may be
+freed that much later.
+
+**Tests.** `tests/cases/moved-home-frees-young-history.py`, which failed before the fix, and
+`another_machines_time_since_boot_proves_nothing`.

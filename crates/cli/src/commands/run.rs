@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::{
-    context::Context,
+    context::{Context, timed_out},
     failure::Failure,
     latch::{self, Latch},
     report, words,
@@ -76,7 +76,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     tokio::select! {
         ended = cx.within(futures::future::join(running, logging)) => {
-            ended.map_or(Ok(()), |(error, ())| Err(error.into()))
+            Err(ended.map_or_else(timed_out, |(error, ())| error.into()).into())
         }
         never = latch::lock_for_each_sleep(cx) => match never {},
     }

@@ -2,6 +2,7 @@ use std::{
     fs,
     os::unix::ffi::OsStrExt,
     path::{self, Path},
+    process, thread,
 };
 
 use anyhow::Result;
@@ -9,7 +10,12 @@ use cranny_format::Hash;
 use cranny_platform::files;
 use cranny_store::server::{self, Faults, Options};
 
-use crate::{Globals, failure::Failure, words};
+use crate::{
+    Globals,
+    context::timed_out,
+    failure::{Failure, Kind},
+    words,
+};
 
 /// Host a plain store: put, get and delete over HTTP, kept in a directory
 ///
@@ -32,6 +38,14 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     fs::create_dir_all(dir)?;
     // A service's user may have no home, and then only its manager can wait for the drive.
     let _ = note.map(|note| remember(&note));
+    if let Some(timeout) = globals.timeout {
+        // The store is safe against a stop at any point.
+        thread::spawn(move || {
+            thread::sleep(timeout);
+            timed_out().report();
+            process::exit(Kind::Unfinished as i32);
+        });
+    }
     Ok(server::run(args.options, Faults::default())?)
 }
 

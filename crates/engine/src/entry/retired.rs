@@ -1,9 +1,9 @@
 //! Pickups that their own device has destroyed, and that must stay gone when a store is restored.
 //!
 //! The device says so by announcing the ticket again, with a lease of zero. An older program takes that
-//! for one more pickup, whose names it knew already.
+//! for one more pickup, whose names it knew already. So a ticket that is listed twice is retired too.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId, StoreId,
@@ -18,12 +18,6 @@ const REQUESTS_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl State {
-    /// The tickets that a device has retired, as far as they open.
-    fn retired_tickets(&self, device: DeviceId, space: &Space) -> Vec<Ticket> {
-        let sealed = self.roster.retired.get(&device).into_iter().flatten();
-        sealed.filter_map(|ticket| self.open_ticket(device, ticket, &space.keys)).collect()
-    }
-
     /// Whether a device has retired as many pickups as it has had. That shows with no ticket opened.
     pub(super) fn has_retired_all(&self, device: DeviceId) -> bool {
         let retired = self.roster.retired.get(&device).map_or(0, Vec::len);
@@ -32,10 +26,18 @@ impl State {
 }
 
 impl Space {
+    /// Those of a device's `tickets` that it has retired.
+    fn retired_among(&self, device: DeviceId, tickets: &[Ticket]) -> Vec<Ticket> {
+        let sealed = self.with(|state| state.roster.retired.get(&device).cloned());
+        let said = sealed.iter().flatten().filter_map(|ticket| self.open_ticket(device, ticket));
+        let repeated = tickets.iter().enumerate().filter(|(at, it)| tickets[..*at].contains(it));
+        said.chain(repeated.map(|(_, ticket)| ticket.clone())).collect()
+    }
+
     /// The tickets of a device that open, less those that it has retired.
     pub(super) fn unretired_tickets(&self, device: DeviceId) -> Result<Vec<Ticket>> {
-        let retired = self.with(|state| state.retired_tickets(device, self));
         let (_, mut tickets) = self.tickets(device)?;
+        let retired = self.retired_among(device, &tickets);
         tickets.retain(|ticket| !retired.contains(ticket));
         Ok(tickets)
     }
@@ -106,7 +108,7 @@ impl Space {
     /// Those of a device's `tickets` that a cut-off must wait for: all but the ones that it has
     /// outgrown and destroyed. A device that leaves retires its last pickup before it destroys that.
     pub(crate) fn standing_tickets(&self, device: DeviceId, tickets: &[Ticket]) -> Vec<Ticket> {
-        let retired = self.with(|state| state.retired_tickets(device, self));
+        let retired = self.retired_among(device, tickets);
         let kept = Vec::from_iter(tickets.iter().filter(|ticket| !retired.contains(ticket)));
         let stands = |ticket: &&Ticket| {
             kept.is_empty() || kept.iter().any(|kept| kept.homes == ticket.homes)
@@ -116,11 +118,15 @@ impl Space {
 
     /// Deletes the shares of retired pickups that a store serves. A revoked device's are its revoker's.
     pub(crate) async fn sweep_retired_pickups(&self, store: StoreId) -> Result<()> {
-        let tickets = self.with(|state| {
-            let devices = state.roster.retired.keys();
-            let devices = devices.filter(|id| !state.standing.revoked.contains(id));
-            Vec::from_iter(devices.flat_map(|id| state.retired_tickets(*id, self)))
+        let devices = self.with(|state| {
+            let several = state.roster.devices.iter().filter(|(_, device)| device.pickups > 1);
+            let devices = several.map(|(id, _)| id).chain(state.roster.retired.keys());
+            BTreeSet::from_iter(devices.filter(|id| !state.standing.revoked.contains(id)).copied())
         });
+        let mut tickets = Vec::new();
+        for device in devices {
+            tickets.extend(self.retired_among(device, &self.tickets(device)?.1));
+        }
         let names = Vec::from_iter(tickets.iter().filter_map(|ticket| {
             Some(ticket.share_name(ticket.homes.iter().position(|home| *home == store)?))
         }));

@@ -165,11 +165,11 @@ impl Calendar {
             }
             Gap { from: last.wall + passed, to: now.wall, cause: Cause::Jump }
         } else {
-            let booted = now.wall.saturating_sub(now.boot.map_or(0, |_| now.steady));
+            // The time since this boot proves nothing: it may be another machine's, and have begun earlier.
             let was_behind = last.wall + BEHIND_SECONDS_MIN < self.witnessed;
             Gap {
                 from: last.wall,
-                to: booted,
+                to: now.wall,
                 cause: if was_behind { Cause::Jump } else { Cause::Off },
             }
         };
@@ -281,6 +281,12 @@ mod tests {
         assert_eq!(calendar.cutoff(now, MONTH), TODAY - 30 * DAY);
         let later = reading(2, 30 * DAY, TODAY + 70 * DAY);
         assert_eq!(calendar.cutoff(later, MONTH), TODAY + 40 * DAY);
+    }
+
+    #[test]
+    fn another_machines_time_since_boot_proves_nothing() {
+        let moved = reading(2, 45 * DAY, TODAY + 60 * DAY);
+        assert_eq!(after([reading(1, 0, TODAY)]).cutoff(moved, MONTH), TODAY - 30 * DAY);
     }
 
     #[test]
