@@ -8,8 +8,12 @@ a twin only by the space's marker, which the new disk lacks; it does not put an 
 under the other, as `create` does. While the other server is out, a write is called saved with one copy. Then that disk
 is lost, and the file with it.
 
-**Cause.** cli/store/place.rs require_other goes by markers only; no twin trial as in create.
+**Cause.** `store add` went by the space's markers alone, and a new disk has none.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** `Space::is_twin` also puts a trial object on the new store, waits S, and asks each of the space's stores for it.
+One that does not answer in three tries is passed over, or no dead store could be replaced. So a wiped store whose old
+name is out just then is still taken for a new one.
 
-**Tests.** In `tests/cases`: `wiped-store-is-added-under-a-second-name`, which is expected to fail.
+**Cost.** `store add` takes S longer, and up to 3L more while a store is out.
+
+**Tests.** In `tests/cases`: `wiped-store-is-added-under-a-second-name`.

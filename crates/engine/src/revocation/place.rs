@@ -1,12 +1,15 @@
 //! Telling a space's store from another place. Any empty folder acknowledges every deletion.
 
 use bytes::Bytes;
-use cranny_format::{Name, epoch::StoreSpec, limits::SMALL_RECORD_BYTES_MAX};
+use cranny_format::{Name, StoreId, epoch::StoreSpec, limits::SMALL_RECORD_BYTES_MAX};
 
-use crate::{Error, Result, Space, StoreErrorKind, Traffic};
+use crate::{Error, Result, Space, StoreErrorKind, Traffic, tasks::try_concurrently};
 
 /// How many epochs' markers are asked for. A store misses those of the time that it was out.
 const EPOCHS_MAX: usize = 32;
+const TRIAL: Bytes = Bytes::from_static(b"\x01trial");
+/// How often a store is asked for a trial object before it counts as out.
+const TRIES: usize = 3;
 
 impl Space {
     /// Whether another credential for one of the space's stores shows the same place.
@@ -20,7 +23,7 @@ impl Space {
         let old = connector.connect(&known.with_own(&self.reach.env.own_credentials));
         let (name, traffic) = (Name::random(&mut self.rng()), Traffic::Control);
         let trial = async {
-            old.put(name, Bytes::from_static(b"\x01trial"), traffic).await?;
+            old.put(name, TRIAL, traffic).await?;
             self.clock().sleep(known.staleness).await;
             connector.connect_afresh(spec).get(name, SMALL_RECORD_BYTES_MAX, traffic).await
         };
@@ -34,8 +37,42 @@ impl Space {
         }
     }
 
+    /// Whether a store that is to be added is one of the space's under another name, or a copy of one.
+    pub async fn is_twin(&self, spec: &StoreSpec) -> Result<bool> {
+        if self.is_found_at(spec).await? {
+            return Ok(true);
+        }
+        // One that was wiped shows nothing of the space. So the others are asked for what is put on it.
+        let client = self.reach.env.connector.connect_afresh(spec);
+        let (name, traffic) = (Name::random(&mut self.rng()), Traffic::Control);
+        let trial = async {
+            let put = self.reach.under_lease(async { Ok(client.put(name, TRIAL, traffic).await) });
+            put.await?.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause })?;
+            self.clock().sleep(spec.staleness.max(self.staleness())).await;
+            let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+            let looks = self.reach.existing(&stores).into_iter().map(|it| self.serves(it, name));
+            Ok(try_concurrently(stores.len().max(1), looks).await?.contains(&true))
+        };
+        let is_twin = trial.await;
+        let _ = client.delete(name, traffic).await;
+        is_twin
+    }
+
+    /// A store that is out does not, or no dead one could be replaced.
+    async fn serves(&self, store: StoreId, name: Name) -> Result<bool> {
+        for _ in 0..TRIES {
+            self.reach.hold_lease().await?;
+            let look = self.reach.holds(store, name, Traffic::Control);
+            if let Some(Ok(is_there)) = self.clock().timeout(self.reach.lease_length(), look).await
+            {
+                return Ok(is_there);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether `spec`'s URL and credential show what this space has put on its stores.
-    pub async fn is_found_at(&self, spec: &StoreSpec) -> Result<bool> {
+    async fn is_found_at(&self, spec: &StoreSpec) -> Result<bool> {
         let client = self.reach.env.connector.connect_afresh(spec);
         let markers: Vec<_> = self.with(|state| {
             let mut strata = Vec::from_iter(state.epochs.strata.values().filter(|it| !it.emptied));

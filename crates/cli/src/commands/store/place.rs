@@ -40,7 +40,7 @@ pub async fn require_same(session: &Session, spec: &StoreSpec, cx: &Context) -> 
 
 /// Fails if a store that is to be added is one of the space's under another name, or a copy of one.
 pub async fn require_other(session: &Session, spec: &StoreSpec, cx: &Context) -> Result<()> {
-    if !cx.retry(|| session.space.is_found_at(spec)).await? {
+    if !cx.retry(|| session.space.is_twin(spec)).await? {
         return Ok(());
     }
     let url = words::safe(&spec.url);
