@@ -30,3 +30,22 @@ The first idea was to give the chain the strict rule too: an unspared device's w
 which exist. A record spares only devices that stay, so a child that was honestly revoked years before is "unspared" in
 its sponsor's record, and its own children would all have gone on upgrade. Requests do list such a child. So the strict
 rule applies to requests, records keep their reading, and the next record names whoever the two differ on.
+
+## A thief who answers an unused invite
+
+The invite of a stolen admin can be answered by its thief, who is then sent what the joiner's folder holds. No change was made, because no
+look at the stores can tell. All that a joiner can name comes from the invite or its answer, so the thief can name it too, and can delete a
+notice and put back an old epoch. The stores then look exactly as they do when the sponsor is honest and every other admin is asleep.
+
+| option | outcome |
+|---|---|
+| The invite names a place for word of the sponsor's revocation | The thief deletes that. |
+| The invite names the other admins, and one must confirm | Every join would wait for a sleeping device, and with one admin nobody could confirm. |
+| Compare words with the inviter | It works, since it does not go through the stores. `pair` does that. |
+
+## An enrolment that a thief has erased
+
+A pickup has a random name, which only its device's disk and its sealed ticket hold. If the thief erases every copy of the papers, and every
+device that had read them is gone, no honest device can name the pickup, and such stores cannot list it. Tickets in the chain would be a
+second copy for the same thief to erase, under keys that it holds as well, and would change the format. That was not built. The part that it
+would mend is the one in which the chain's record survives and the papers do not.

@@ -27,3 +27,18 @@ credential to another server. They are keyed by the exact URL.
 Tests on real processes found two faults at once. A one-shot `sync` learned a new credential but
 left the old one in the device file, so the device was locked out after the cancellation. And
 `store destroyed` gave up on the dead store's errors before its own rotation could commit.
+
+## Notes in the logs
+
+A device's own login, its cancellation and a declared trash must reach every admin, and outlast closings. Only admins write epochs.
+
+| option | outcome |
+|---|---|
+| A new kind of fact | Earlier releases cannot parse the manifest, and would stop reading that device. |
+| Wait for every device's own login, known or not | Every revocation would need a confirmation. |
+| A holding under a path that no folder has | Chosen. Any role may state one, none can be taken back, and every release archives them. |
+
+## Dormant credentials
+
+A narrow credential that is replaced and not cancelled may be widened later. Listing it as strong would make every revocation wait for it.
+So it is listed under the complement of its store's id, where earlier releases pass over it, and is tried by each revocation.

@@ -6,7 +6,9 @@
 
 **Cause.** The second command found the request, and dropped its own options.
 
-**Fix.** It refuses options that differ from what the folder keeps, and names `evict` and `follow`. The first
-command's choice stands until then.
+**Fix.** The later options take the place of the earlier until the folder is attached. At first the command refused them, and the
+next `sync` still fetched everything. A folder that has joined meanwhile refuses other options, and names `evict` and `follow`.
 
-**Tests.** In `tests/cases`: `join-again-ignores-names-only`.
+**Cost.** None.
+
+**Tests.** In `tests/cases`: `join-again-ignores-names-only`, which no longer accepts a refusal.

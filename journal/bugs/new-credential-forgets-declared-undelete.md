@@ -7,8 +7,13 @@
 replaces the token as a matter of routine. The space now says that the store cannot undelete, and nothing says that this
 has changed. A revocation is `done` while the laptop's token works.
 
-**Cause.** cli/store/credentials.rs keeps a declared undelete only for webdav+.
+**Cause.** One flag held both what a probe had found of a credential and what an admin had declared of the server. A new credential
+reset it, and so did another admin's change while the declaration waited.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** The declaration is also a [note](../credentials.md#notes-in-the-logs) in the admin's log, which nothing takes back. `store credential` keeps the flag
+for such a store, and a revocation puts it back if it has lapsed. Keeping the flag always would have left no way from a
+wide key to a narrow one.
 
-**Tests.** In `tests/cases`: `new-credential-forgets-declared-undelete`, which is expected to fail.
+**Cost.** After a lapse, `store list` lacks the flag until the next revocation or `store credential`.
+
+**Tests.** In `tests/cases`: `new-credential-forgets-declared-undelete` and `waiting-undelete-lapses`.

@@ -7,8 +7,12 @@ out just then. The laptop is in `news`, and has asked to enter `legal`, which li
 another admin revokes it. The desk's next `sync` cannot read `news`, takes that for no objection, and lets the laptop
 into `legal`, where it stays once `news` is back. A pairing offer would have waited.
 
-**Cause.** engine/entry/gate.rs `is_sure` ignores unread spaces for plain invites.
+**Cause.** For plain invites the gate took a space that it could not read for no objection. So did one whose news took over 10 s to read.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A joiner waits while any other space of its sponsor is out of reach or unread, and `sync` says so. A slow link gets more time.
+A space that has stopped for good on this device holds nobody back. Waiting only for the spaces that the joiner was last
+known to be in would miss one that it entered and was revoked from since.
 
-**Tests.** In `tests/cases`: `outage-opens-the-gate`, which is expected to fail.
+**Cost.** A device with one space out of reach lets nobody into its others, until that is back or forgotten.
+
+**Tests.** In `tests/cases`: `outage-opens-the-gate` and `slow-space-opens-the-gate`.

@@ -8,8 +8,12 @@ first. Later someone turns on the server's index pages. The revocation finds tha
 until that one is cancelled. The first is never named or tried, so after `done` the login on the laptop's disk lists the
 space.
 
-**Cause.** Only credentials that were strong when replaced are recorded (engine/credentials.rs).
+**Cause.** Only credentials that were strong when replaced were recorded. Those of removed stores were tried for listing, and not for undeleting.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** Each epoch also carries the narrow ones that were replaced, as [dormant](../credentials.md#dormant-credentials). A revocation tries those and the removed
+stores' for both powers, and waits while one has either. An admin has the next epoch list a dormant one as strong, so the move goes on meanwhile. One that the store refuses twice is dropped.
 
-**Tests.** In `tests/cases`: `replaced-login-gains-listing-unnoticed`, which is expected to fail.
+**Cost.** The first `done` after a replacement takes up to 2 s longer, and sends the old credential a few times. Devices that join later learn
+a replaced credential that is not cancelled. A rotation by an earlier release forgets the dormant ones.
+
+**Tests.** In `tests/cases`: `replaced-login-gains-listing-unnoticed` and `leftover-credential-undeletes-unnoticed`.

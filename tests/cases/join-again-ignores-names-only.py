@@ -3,7 +3,7 @@
 Ben's first `join` gives up, since Ana is away. He runs it again, now with `--names-only`. The second
 command finds the request, and drops its own options without a word.
 
-Right: `--names-only` fetches nothing, or the command refuses.
+Right: `--names-only` holds, and nothing is fetched.
 CONTROL=1: the first `join` has the option too.
 """
 
@@ -24,5 +24,5 @@ def check() -> str:
         status, _ = ben.attempt("join", invite, ben.folder, "--names-only")
         ben.attempt("sync")
         figure = f"`join --names-only` exits {status}; ben has {sorted(ben.tree())}"
-        rig.expect(status != 0 or not ben.tree(), figure)
+        rig.expect(status == 0 and not ben.tree(), figure)
         return figure

@@ -4,7 +4,7 @@ The space goes over to a credential for each device, and the shared one is cance
 made at the start, on the admin's computer, and is told that it works. On any other computer the store refuses it.
 
 Right: `recover --check` tests the kit, which must restore the space with every device lost (docs/commands.md, recover).
-It fails, or says that a login is needed. CONTROL=1 keeps the shared credential.
+It fails, and says that a login is needed. CONTROL=1 keeps the shared credential.
 """
 
 from copies import try_kit
@@ -30,7 +30,7 @@ def check() -> str:
         del ana.env["CRANNY_STORE_TOKEN"]
         (ana.root / "kit").write_text(world.kit)
         checked, lines, said = ana.attempt("recover", "--check", "--kit-file", ana.root / "kit", timeout=15)
-        is_warned = checked != 0 or "login" in f"{lines}{said}"
+        is_warned = checked != 0 and "login" in f"{lines}{said}"
         status, _, text = try_kit(world, "new", 15)
         figure = f"recover --check exits {checked}; on a new computer recover exits {status}: {text[:120]}"
         expect(is_warned or status == 0, figure)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use cranny_engine::{Connector, Env, Runtime, Space};
 use cranny_folder::Folder;
-use cranny_format::{DeviceTag, enrolment::Profile};
+use cranny_format::{DeviceTag, enrolment::Profile, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -272,6 +272,17 @@ impl Device {
         if !root.is_dir() {
             let why = "the folder is missing; check that its drive is mounted, or make it anew";
             return Err(cranny_folder::Error::Paused(why.into()).into());
+        }
+        // An invite or a kit names only the home stores.
+        let mut stores = space.stores();
+        stores.retain(|store| store.state != StoreState::Destroyed);
+        if let Some(store) = self.store_inside(root, &stores)? {
+            let why = format!(
+                "the store {:?} is inside the folder; join again with a new invite, or recover, in a \
+                 folder that does not hold it",
+                store.url
+            );
+            return Err(cranny_engine::Error::Invalid(why).into());
         }
         let folder = Folder::attach(space, root, selection)?;
         self.edit_slot(slot.id, |slot| slot.first_selection = None)?;

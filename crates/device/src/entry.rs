@@ -10,7 +10,7 @@ use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, SpaceId,
     code::{Invite, Kit},
-    epoch::EpochId,
+    epoch::{EpochId, StoreSpec},
 };
 
 use crate::{Device, Error, Result, Session, Slot, SlotId, resolve};
@@ -123,6 +123,28 @@ impl Device {
         self.changed().notify_waiters();
         requested?;
         self.slot(slot.id)
+    }
+
+    /// Changes what a space that is being joined will keep, unless its folder is attached already.
+    pub async fn choose_before_entry(&self, slot: SlotId, selection: Selection) -> Result<()> {
+        let choose = |slot: &mut Slot| {
+            slot.first_selection = slot.first_selection.take().map(|_| selection);
+        };
+        self.in_turn(slot, async { self.edit_slot(slot, choose) }).await
+    }
+
+    /// The first of `stores` that lies in `folder`, which would save its objects without end.
+    pub fn store_inside<'a>(
+        &self,
+        folder: &Path,
+        stores: &'a [StoreSpec],
+    ) -> Result<Option<&'a StoreSpec>> {
+        let folder = resolve(folder)?;
+        Ok(stores.iter().find(|store| {
+            // A store that is out of reach here must not keep a device from the others.
+            let directory = self.options().connector.directory_of(store);
+            directory.and_then(|it| resolve(&it).ok()).is_some_and(|it| it.starts_with(&folder))
+        }))
     }
 
     /// Checks that a folder can hold a new space, as [`Self::create`] will.

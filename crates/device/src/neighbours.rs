@@ -10,6 +10,8 @@ use crate::{Device, Error, Session, Slot, SlotId, notices::revoked_tags, pairing
 
 /// How long a space is given to open and read its news, beyond its stores' staleness.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// On a slow link it is given this many read leases instead, each of which lasts a few round trips.
+const PATIENCE_IN_LEASES: u32 = 5;
 
 /// A device's spaces but one.
 pub(crate) struct Neighbours {
@@ -48,23 +50,33 @@ impl Neighbours {
 
 impl Device {
     /// Opens the spaces in use and reads their news, within a bounded time. Returns those that it has
-    /// read, and whether no other was out of reach.
-    pub async fn read_spaces(&self, except: Option<SlotId>) -> (Vec<Session>, bool) {
+    /// read, and why not the others.
+    pub async fn read_spaces(&self, except: Option<SlotId>) -> (Vec<Session>, Vec<Error>) {
         let mut slots = self.slots().unwrap_or_default();
         slots.retain(|slot| slot.is_in_use() && Some(slot.id) != except);
         let reads = slots.iter().map(|slot| {
             let homes = slot.anchor().into_iter().flat_map(|anchor| &anchor.homes);
             let staleness = homes.map(|home| home.staleness).max().unwrap_or_default();
-            self.options().runtime.timeout(PATIENCE + staleness, async {
+            let lease = slot.anchor().map(|anchor| anchor.ticket.lease).unwrap_or_default();
+            let patience = PATIENCE.max(PATIENCE_IN_LEASES * lease) + staleness;
+            self.options().runtime.timeout(patience, async {
                 let session = self.session(slot.id).await?;
                 session.space.read_news().await?;
                 Ok(session)
             })
         });
-        let mut read = join_all(reads).await;
-        read.retain(|it| !matches!(it, Some(Err(Error::Engine(cranny_engine::Error::Revoked)))));
-        let is_whole = read.iter().all(|it| matches!(it, Some(Ok(_))));
-        (read.into_iter().flatten().flatten().collect(), is_whole)
+        let (mut read, mut unread) = (Vec::new(), Vec::new());
+        for outcome in join_all(reads).await {
+            match outcome {
+                Some(Ok(session)) => read.push(session),
+                Some(Err(Error::Engine(cranny_engine::Error::Revoked))) => {}
+                Some(Err(error)) => unread.push(error),
+                None => {
+                    unread.push(cranny_engine::Error::Waiting("its news is not read yet").into())
+                }
+            }
+        }
+        (read, unread)
     }
 }
 
@@ -80,7 +92,7 @@ impl OtherSpaces for Neighbours {
         let is_clear =
             || Some(device.requests().ok()?.iter().all(|it| !it.slots.contains(&self.slot)));
         is_clear().filter(|is_clear| *is_clear)?;
-        let (read, is_whole) = device.read_spaces(Some(self.slot)).await;
+        let (read, unread) = device.read_spaces(Some(self.slot)).await;
         let mut elsewhere =
             Elsewhere { revoked: self.gather(&device, entries_put_out), ..Elsewhere::default() };
         for Session { space, .. } in &read {
@@ -92,7 +104,8 @@ impl OtherSpaces for Neighbours {
         }
         let carriers = read.into_iter().chain(device.open_session(self.slot));
         let tied = carriers.flat_map(|carrier| peers(&carrier).unwrap_or_default());
-        elsewhere.only_vouches_for = (!is_whole).then(|| tied.collect());
+        elsewhere.only_vouches_for = (!unread.is_empty()).then(|| tied.collect());
+        elsewhere.is_overdue = unread.iter().any(Error::is_transient);
         is_clear()?.then_some(elsewhere)
     }
 }

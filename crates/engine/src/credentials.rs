@@ -3,6 +3,9 @@
 //! Each epoch carries every such credential that may still work, with the revoked devices that
 //! cannot use it. A replaced one is dropped once the store is seen to refuse it. Where each device
 //! has its own, none can be tested, and a user's word is taken instead.
+//!
+//! A credential that could do neither when it was replaced is carried too, as a dormant one, since
+//! its server can widen it later. Each revocation tries those.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +21,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Result, Space, Stage, state::State, tasks::concurrently, upkeep::Next, waits::Wait,
+    Error, Power, Result, Space, Stage,
+    own_logins::RECHECK_PAUSE,
+    state::{
+        State,
+        store_notes::{Note, Word},
+    },
+    tasks::concurrently,
+    upkeep::Next,
+    waits::Wait,
 };
 
 /// The shortest and longest pause between tests of a replaced credential. Some servers punish
@@ -27,13 +38,18 @@ const TEST_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(
 
 const TESTS_AT_ONCE: usize = 16;
 
+/// How long one round of upkeep gives to this device's own logins.
+const LOGINS_PATIENCE: Duration = Duration::from_secs(10);
+
 /// What one run keeps about testing replaced credentials.
 #[derive(Default)]
 pub(crate) struct CredentialTests {
     /// When they may be tested again.
     due: Mutex<Duration>,
-    /// Credentials of removed stores that were seen not to reach another store, and in which epoch.
-    pub harmless: Mutex<BTreeSet<(EpochId, StoreId, String)>>,
+    /// When this device's own logins may be checked again.
+    logins_due: Mutex<Duration>,
+    /// Credentials that are out of use and were seen to lack a power on a store, and in which epoch.
+    pub harmless: Mutex<BTreeSet<(EpochId, StoreId, Power, String)>>,
 }
 
 /// What this device knows to be cancelled, ahead of any epoch that says so.
@@ -43,6 +59,9 @@ pub(crate) struct Cancellations {
     refused: BTreeSet<(StoreId, String)>,
     /// Devices whose own credential for a store the user says is cancelled.
     confirmed: BTreeSet<(StoreId, DeviceId)>,
+    /// Dormant credentials that this admin has found strong, for the rotation away from that epoch.
+    #[serde(skip)]
+    woken: Vec<(EpochId, StrongCredential)>,
 }
 
 /// A credential that a revoked device may still be able to use.
@@ -78,7 +97,13 @@ impl From<&Outstanding> for Credential {
     }
 }
 
-/// The strong credentials of a new epoch, which describes its stores as `after` and keeps out
+/// The id under which a store's dormant credentials are listed, and back. It is no store's, so earlier
+/// releases pass over them.
+fn dormant(store: StoreId) -> StoreId {
+    StoreId(store.0.map(|byte| !byte))
+}
+
+/// The strong and the dormant credentials of a new epoch, which describes its stores as `after` and keeps out
 /// `excluded`. Its parents had the credentials `earlier` and the stores `before`.
 pub(crate) fn carry(
     mut earlier: Vec<StrongCredential>,
@@ -101,9 +126,17 @@ pub(crate) fn carry(
         let (store, secret) = (spec.id, spec.credential.clone());
         present.push(StrongCredential { store, secret, can_undelete: spec.can_undelete, denied });
     }
-    earlier.retain(|old| after.iter().any(|s| s.id == old.store && s.credential != old.secret));
+    for old in before.iter().filter(|old| !old.credential.is_empty()) {
+        let (store, secret) = (dormant(old.id), old.credential.clone());
+        if !earlier.iter().any(|it| [old.id, store].contains(&it.store) && it.secret == secret) {
+            let denied = BTreeSet::new();
+            earlier.push(StrongCredential { store, secret, can_undelete: false, denied });
+        }
+    }
+    let is_of = |store: &StoreSpec, id| store.id == id || store.id == dormant(id);
+    earlier.retain(|old| after.iter().any(|s| is_of(s, old.store) && s.credential != old.secret));
     earlier.extend(present);
-    let is_destroyed = |id| after.iter().any(|s| s.id == id && s.state == StoreState::Destroyed);
+    let is_destroyed = |id| after.iter().any(|s| is_of(s, id) && s.state == StoreState::Destroyed);
     earlier.retain(|credential| !is_destroyed(credential.store));
     earlier
 }
@@ -111,8 +144,14 @@ pub(crate) fn carry(
 impl State {
     /// The strong credentials that may still work, by all that this device knows.
     pub fn strong_credentials(&self) -> Vec<StrongCredential> {
-        let Cancellations { refused, confirmed } = &self.local.cancellations;
+        let Cancellations { refused, confirmed, woken } = &self.local.cancellations;
         let mut all = self.recorded_credentials();
+        for (_, found) in woken.iter().filter(|(epoch, _)| *epoch == self.standing.top.id()) {
+            match all.iter_mut().find(|it| (it.store, &it.secret) == (found.store, &found.secret)) {
+                Some(known) => known.can_undelete |= found.can_undelete,
+                None => all.push(found.clone()),
+            }
+        }
         all.retain(|old| {
             !self.is_replaced(old) || !refused.contains(&(old.store, old.secret.clone()))
         });
@@ -125,7 +164,11 @@ impl State {
 
     /// Whether a rotation would tell the other devices of a cancellation.
     pub fn has_unshared_cancellations(&self) -> bool {
-        self.strong_credentials() != self.recorded_credentials()
+        // A dormant one can go with whichever rotation comes next.
+        let awake = |all: Vec<StrongCredential>| {
+            all.into_iter().filter(|it| self.standing.stores.contains_key(&it.store))
+        };
+        awake(self.strong_credentials()).ne(awake(self.recorded_credentials()))
     }
 
     /// What one of these devices may still use, most pressing first.
@@ -145,10 +188,49 @@ impl State {
                 (is_held && matters && store.state != StoreState::Destroyed)
                     .then_some(Outstanding { store, credential, delays })
             };
-        let mut all: Vec<_> =
-            self.strong_credentials().into_iter().filter_map(outstanding).collect();
+        let mut all = self.strong_credentials();
+        for (device, store) in self.own_logins(devices) {
+            let is_own = |it: &StrongCredential| it.store == store.id && it.secret.is_empty();
+            let is_cancelled = self.local.cancellations.confirmed.contains(&(store.id, device))
+                || all.iter().any(|it| is_own(it) && it.denied.contains(&device));
+            let Some(login) = self.strong_login(device, store).filter(|_| !is_cancelled) else {
+                continue;
+            };
+            match all.iter_mut().find(|it| is_own(it)) {
+                Some(known) => known.can_undelete |= login.can_undelete,
+                None => all.push(login),
+            }
+        }
+        let mut all: Vec<_> = all.into_iter().filter_map(outstanding).collect();
         all.sort_by_key(|outstanding| outstanding.delays);
         all
+    }
+
+    /// The stores for which each of these devices has said that it has a login of its own.
+    fn own_logins(&self, devices: &[DeviceId]) -> Vec<(DeviceId, &StoreSpec)> {
+        let stores = self.standing.stores.values();
+        let pairs = stores.flat_map(|store| devices.iter().map(move |device| (*device, store)));
+        pairs
+            .filter(|(id, store)| self.store_notes.has(*id, Note(store.id, Word::HasLogin)))
+            .collect()
+    }
+
+    /// The dormant credentials that may still work, each with its store.
+    pub fn dormant_credentials(&self) -> Vec<StoreSpec> {
+        let with_store = |old: StrongCredential| {
+            let store = self.standing.stores.get(&dormant(old.store))?;
+            Some(StoreSpec { credential: old.secret, ..store.clone() })
+        };
+        self.strong_credentials().into_iter().filter_map(with_store).collect()
+    }
+
+    /// Whether the newest epoch has revocations wait for a credential because of this power.
+    pub fn is_waited_for(&self, store: StoreId, secret: &str, power: Power) -> bool {
+        let mut listed = self.standing.top.strong_credentials.iter();
+        listed.any(|it| {
+            (it.store, &*it.secret) == (store, secret)
+                && (it.can_undelete || power != Power::Undelete)
+        })
     }
 
     /// The credentials of stores that are no longer used, each with its store. Every device has them.
@@ -181,7 +263,9 @@ impl State {
     }
 
     fn is_replaced(&self, old: &StrongCredential) -> bool {
-        self.standing.stores.get(&old.store).is_some_and(|store| store.credential != old.secret)
+        let mut stores = [old.store, dormant(old.store)].into_iter();
+        let store = stores.find_map(|id| self.standing.stores.get(&id));
+        store.is_some_and(|store| store.credential != old.secret)
     }
 
     /// Refusals of credentials that an epoch has since dropped, or put back in use.
@@ -219,35 +303,84 @@ impl Space {
 
     /// Takes the user's word that a revoked device's own credential for a store is cancelled.
     ///
-    /// It counts here at once, and an admin's next rotation tells the others. It is refused for a
+    /// It counts here at once, and an admin's next pass tells the others. It is refused for a
     /// shared credential, which can be tested instead, and while anyone can list the store.
     pub async fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
         if let Some(store) = self.reach.spec(store) {
             self.require_closed(&store).await?;
         }
-        self.update(|state, update| {
+        let told = self.update(|state, update| {
             let as_admin = state.is_acting_admin() && state.standing.revoked.contains(&device);
             if !as_admin && !state.local.intents.contains_key(&device) {
                 return Err(Error::Forbidden(
                     "revoke the device first; then its revoker or an admin can confirm this",
                 ));
             }
-            if !state.recorded_credentials().iter().any(|c| c.store == store && c.secret.is_empty())
-            {
+            let devices = state.revoked_with(device);
+            let logins = state.own_logins(&devices).into_iter().filter(|(_, it)| it.id == store);
+            let holders = Vec::from_iter(logins.map(|(holder, _)| holder));
+            let is_per_device = |it: &StrongCredential| it.store == store && it.secret.is_empty();
+            if holders.is_empty() && !state.recorded_credentials().iter().any(is_per_device) {
                 return Err(Error::Forbidden(
                     "that store has no per-device credentials that a revocation waits for",
                 ));
             }
-            let devices = state.revoked_with(device);
             state.edit_local(update, |local| {
                 local.cancellations.confirmed.extend(devices.into_iter().map(|id| (store, id)));
             });
-            Ok(())
-        })
+            Ok(if as_admin { holders } else { Vec::new() })
+        })?;
+        told.into_iter().try_for_each(|id| self.note_of_store(Note(store, Word::Cancelled(id))))
     }
 
-    /// Finds out whether the replaced credentials that revocations wait for are cancelled.
+    /// Takes an admin's word that a store can undelete, for good and under any credential. The caller
+    /// describes the store so too. If that change lapses, the next revocation makes it.
+    pub fn declare_undelete(&self, store: StoreId) -> Result<()> {
+        match self.with(State::is_acting_admin) {
+            true => self.note_of_store(Note(store, Word::Undeletes)),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether any admin has called [`Self::declare_undelete`] for a store.
+    pub fn is_declared_to_undelete(&self, store: StoreId) -> Result<bool> {
+        Ok(self.is_unstated(Note(store, Word::Undeletes))?
+            || self.with(|state| state.is_declared_to_undelete(store)))
+    }
+
+    /// Has this admin's next rotation list a dormant credential as strong on a store.
+    pub(crate) fn wake_dormant(&self, store: StoreId, secret: String, power: Power) -> Result<()> {
+        let (can_undelete, denied) = (power == Power::Undelete, BTreeSet::new());
+        let found = (self.top().id(), StrongCredential { store, secret, can_undelete, denied });
+        if self.with(|state| state.local.cancellations.woken.contains(&found)) {
+            return Ok(());
+        }
+        self.edit_local(|local| local.cancellations.woken.push(found))
+    }
+
+    /// Has the next rotation drop a dormant credential that its store was seen to refuse.
+    pub(crate) fn forget_dormant(&self, old: &StoreSpec) -> Result<()> {
+        let refusal = (dormant(old.id), old.credential.clone());
+        self.edit_local(|local| _ = local.cancellations.refused.insert(refusal))
+    }
+
+    /// Checks this device's own logins, and tests the replaced credentials that revocations wait for.
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
+        if !self.owes_login_checks()? {
+            return self.test_replaced().await;
+        }
+        let own = async {
+            if self.now() >= *self.credential_tests.logins_due.lock() {
+                // What fails stays owed, and must hold up no revocation.
+                self.clock().timeout(LOGINS_PATIENCE, Box::pin(self.check_logins())).await;
+                *self.credential_tests.logins_due.lock() = self.now() + RECHECK_PAUSE;
+            }
+        };
+        let (replaced, ()) = tokio::join!(biased; self.test_replaced(), own);
+        replaced.map(|_| Next::After(RECHECK_PAUSE))
+    }
+
+    async fn test_replaced(&self) -> Result<Next> {
         for outdated in self.with(State::outdated_refusals) {
             self.edit_local(|local| local.cancellations.refused.remove(&outdated))?;
         }
@@ -261,8 +394,7 @@ impl Space {
             return Ok(Next::After(wait));
         }
         let tests = suspects.into_iter().map(|Outstanding { store, credential, .. }| async move {
-            let pause = store.staleness.max(TEST_PAUSES[0]);
-            if self.is_cancelled(&store, &credential.secret, pause).await == Ok(true) {
+            if self.is_cancelled(&store, &credential.secret).await == Ok(true) {
                 self.edit_local(|l| l.cancellations.refused.insert((store.id, credential.secret)))?;
             }
             Ok(())
@@ -298,7 +430,19 @@ mod tests {
     fn held(before: &[StoreSpec], after: &[StoreSpec]) -> Vec<(u8, String)> {
         let first = carry(Vec::new(), &[], before, &BTreeSet::new());
         let second = carry(first, before, after, &[LOST].into()).into_iter();
-        second.filter(|c| !c.denied.contains(&LOST)).map(|c| (c.store.0[0], c.secret)).collect()
+        let awake = second.filter(|c| after.iter().any(|store| store.id == c.store));
+        awake.filter(|c| !c.denied.contains(&LOST)).map(|c| (c.store.0[0], c.secret)).collect()
+    }
+
+    #[test]
+    fn a_narrow_credential_is_dormant_from_its_replacement_until_it_is_back_in_use() {
+        let [a, b] = ["a", "b"].map(|it| [store(1, it, false)]);
+        let secrets =
+            |all: &[StrongCredential]| Vec::from_iter(all.iter().map(|c| c.secret.clone()));
+        assert_eq!(carry(Vec::new(), &a, &a, &BTreeSet::new()), []);
+        let replaced = carry(carry(Vec::new(), &a, &b, &BTreeSet::new()), &b, &b, &BTreeSet::new());
+        assert_eq!((secrets(&replaced), replaced[0].store), (vec!["a".into()], dormant(a[0].id)));
+        assert_eq!(secrets(&carry(replaced, &b, &a, &BTreeSet::new())), ["b"]);
     }
 
     #[test]

@@ -148,6 +148,11 @@ pub trait Connector: Send + Sync {
     fn share_logins(&self, _: &StoreSpec, _: &StoreSpec) -> bool {
         false
     }
+
+    /// The directory of this computer that holds a store's objects, if one does.
+    fn directory_of(&self, _: &StoreSpec) -> Option<std::path::PathBuf> {
+        None
+    }
 }
 
 /// A store that offers put, get and delete, and nothing more.

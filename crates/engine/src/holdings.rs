@@ -7,7 +7,10 @@ use cranny_format::{DeviceId, DocId, DocPath, Hash, encode, manifest::Fact};
 
 use crate::{
     Batch, Error, Fetch, Result, Space,
-    state::Update,
+    state::{
+        Update,
+        store_notes::{self, Note},
+    },
     tables::{self, Key, Table},
 };
 
@@ -61,6 +64,35 @@ impl Space {
             return Ok(());
         }
         self.note_holding(undeclared)?;
+        self.save_holdings().await
+    }
+
+    /// Has this device's next manifest carry a note, unless an earlier one has.
+    pub(crate) fn note_of_store(&self, note: Note) -> Result<()> {
+        let path = Some(note.path());
+        if self.has(stated(self.me, &path))? || self.has(unstated(&path))? {
+            return Ok(());
+        }
+        Ok(self.db.write([(unstated(&path).0, Some(encode(&path)))].into(), true)?)
+    }
+
+    /// Whether a note waits for this device's next manifest.
+    pub(crate) fn is_unstated(&self, note: Note) -> Result<bool> {
+        self.has(unstated(&Some(note.path())))
+    }
+
+    pub(crate) fn has_unstated_notes(&self) -> Result<bool> {
+        tables::any(&*self.db, &Table::UnstatedHolding.key(store_notes::PREFIX))
+    }
+
+    /// Returns once this device's notes are saved. That usually takes no request.
+    pub(crate) async fn save_notes(&self) -> Result<()> {
+        let is_unsaved = self.has_unstated_notes()?
+            || tables::any(&*self.db, &Table::UnconfirmedHolding.key(store_notes::PREFIX))?;
+        if is_unsaved { self.save_holdings().await } else { Ok(()) }
+    }
+
+    async fn save_holdings(&self) -> Result<()> {
         while self.has_unstated_holdings()? {
             // Every manifest with a fact takes the noted paths along, so another may have by now.
             let draft = |_: &_| match self.has_unstated_holdings()? {
@@ -100,7 +132,8 @@ impl Space {
 
     /// Every file or folder that a device has said it keeps or once kept. `None` is the whole space.
     pub fn held_by(&self, device: DeviceId) -> Result<Vec<Option<DocPath>>> {
-        tables::values(&self.db, Table::Holding.key(device)).collect()
+        let all = tables::values(&self.db, Table::Holding.key(device));
+        all.filter(|path| !path.as_ref().is_ok_and(|path| Note::at(path).is_some())).collect()
     }
 
     /// Whether a version of a document that has been dropped here lay at or below one of these paths.

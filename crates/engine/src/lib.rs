@@ -16,6 +16,7 @@
 //! | `admin` | deciding the records of the chain with other admins, and publishing them |
 //! | `revocation` | cut off, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
+//! | `own_logins` | checking a device's own logins, and telling the admins of them |
 //! | `links` | read-only links to one document |
 //! | `vault` | old content that only lenders can name: vaulting, loans and their recall |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
@@ -35,6 +36,7 @@ mod holdings;
 mod links;
 mod logs;
 mod news;
+mod own_logins;
 mod permit;
 mod reach;
 mod revocation;

@@ -27,6 +27,7 @@ use crate::{
     links::Keeper,
     logs::{Lookout, Reader, Seat, Writer},
     news::News,
+    own_logins::{self, LoginChecks},
     reach::Reach,
     revocation::Revoker,
     state::{
@@ -78,6 +79,7 @@ pub struct Inner {
     pub(crate) admin: Admin,
     pub(crate) revoker: Revoker,
     pub(crate) credential_tests: CredentialTests,
+    pub(crate) login_checks: LoginChecks,
     pub(crate) keeper: Keeper,
     pub(crate) hung_puts: HungPuts,
     pub(crate) duties: Duties,
@@ -114,6 +116,7 @@ impl Space {
         authority.notes.published = authority.own.chain.len();
         authority.store(&mut tx);
         tx.put(Table::Local.key(()), local);
+        tx.put(own_logins::checked_since_start(), &());
         Ok(db.write(tx.batch, true)?)
     }
 
@@ -129,10 +132,11 @@ impl Space {
         upgrade::convert_database(&db, space)?;
         let state = State::load(&db, space, keys.id())?;
         Seat::take_if_none(&*db, reach.env.whereabouts, state.local.cloned)?;
+        own_logins::adopt(&*db, &reach.env.own_credentials, fresh)?;
         reach.describe(state.reachable_stores());
         reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;
-        Ok(Self(Arc::new(Inner {
+        let space = Self(Arc::new(Inner {
             me: keys.id(),
             reach,
             keys,
@@ -150,12 +154,14 @@ impl Space {
             admin: Admin::default(),
             revoker: Revoker::default(),
             credential_tests: CredentialTests::default(),
+            login_checks: LoginChecks::default(),
             keeper: Keeper::default(),
             hung_puts: HungPuts::default(),
             duties: Duties::default(),
             waits: Waits::default(),
             desk: Desk::default(),
-        })))
+        }));
+        Ok(space)
     }
 
     /// The space's id.

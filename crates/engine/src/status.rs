@@ -136,6 +136,9 @@ impl Space {
         if !self.is_resident() && homes.iter().flatten().any(is_left) {
             warnings.push(Warning::PickupLeftBehind);
         }
+        if self.sponsor.awaits_elsewhere() {
+            warnings.push(Warning::JoinerHeld);
+        }
         if self.writer.stores_went_back() {
             warnings.push(Warning::StoresWentBack);
         }

@@ -161,6 +161,8 @@ pub enum Table {
     /// 0: what the changes that wait for a rotation were based on. 1: how far this device's requests
     /// to revoke have come into its log.
     Wishes = 0x6c,
+    /// 0: nothing. A finding, the hash of one of this device's own logins: nothing, once it is made.
+    Login = 0x6d,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
 }

@@ -48,6 +48,11 @@ pub enum Warning {
         "this device's keys are still on a removed store; keep that running, and sync here again after an admin has"
     )]
     PickupLeftBehind,
+    /// A joiner waits, since another of this device's spaces may have revoked it.
+    #[error(
+        "a device waits to join until this one has read its other spaces, which may have revoked it; sync again when their stores answer, or run `cranny forget` on one that is gone for good"
+    )]
+    JoinerHeld,
     /// Some manifests have long been missing.
     #[error(
         "some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there"

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, hash_map::Entry},
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -141,6 +142,10 @@ impl cranny_engine::Connector for Connector {
     fn share_logins(&self, one: &StoreSpec, other: &StoreSpec) -> bool {
         let server = |spec: &StoreSpec| Some(Address::parse(&spec.url).ok()?.location.server());
         server(one).is_some_and(|it| Some(it) == server(other))
+    }
+
+    fn directory_of(&self, spec: &StoreSpec) -> Option<PathBuf> {
+        crate::directory_of(&spec.url)
     }
 }
 

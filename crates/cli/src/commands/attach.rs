@@ -20,7 +20,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let session = cx.session(args.from.as_ref().unwrap_or(&args.folder)).await?;
-    super::store::check_folder_for(&cx.path(&args.folder), &session.space.stores())?;
+    super::store::check_folder_for(&cx.path(&args.folder), &session.space.stores(), cx)?;
     cx.confirm_adoption(&cx.path(&args.folder), session.space.id()).await?;
     let session = cx.device().reattach(session, &cx.path(&args.folder)).await?;
     check_in_step(&session, &super::sync::pass(cx, &session).await?)?;

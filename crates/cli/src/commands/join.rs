@@ -52,10 +52,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let selection = args.keep.selection().unwrap_or_else(Selection::all);
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     cx.check_proxy()?;
-    super::store::check_folder_for(&folder, &invite.homes)?;
+    super::store::check_folder_for(&folder, &invite.homes, cx)?;
     cx.confirm_adoption(&folder, invite.space).await?;
     let slot =
         cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
+    if let Some(chosen) = args.keep.selection() {
+        device.choose_before_entry(slot.id, chosen).await?;
+    }
     let admitted = cx.within(device.admitted(&slot));
     let waiting =
         || "Waiting for the inviter's device to sync (and an admin's, if it is not one)".to_owned();
@@ -72,6 +75,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             .into());
     }
     cx.catch_up(&session).await?;
+    super::store::check_logins(&session, cx).await?;
     // Files are fetched only once this is saved. If it fails here, the first fetch does it.
     let _ = cx.within(session.space.publish_holdings()).await;
     let role = words::role(session.space.status().role);

@@ -46,7 +46,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let kit = if is_latest { kit } else { last };
     let Some(folder) = args.folder else { return check(&kit, cx).await };
     let folder = cx.path(&folder);
-    super::store::check_folder_for(&folder, &kit.signpost.homes)?;
+    super::store::check_folder_for(&folder, &kit.signpost.homes, cx)?;
     let inside = resolve(&folder)?;
     let is_inside = resolve(&cx.path(&args.kit_file)).is_ok_and(|kit| kit.starts_with(inside));
     if is_inside && args.kit_file.as_os_str() != "-" {
@@ -62,6 +62,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let recovered = cx.retry(|| cx.device().recover_only(kit.clone(), &folder, selection.clone()));
     let session =
         cx.showing(|| "Recovering the space".to_owned(), recovered).await.map_err(if_outdated)?;
+    super::store::check_logins(&session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
     let mut synced = cx.showing(|| super::sync::progress(&session), fetched).await;
     // The kit may be what a revocation was waiting for. Other upkeep can wait for the next sync.
@@ -109,19 +110,21 @@ async fn check(kit: &Kit, cx: &Context) -> Result<()> {
         && !matches!(cx.within(cx.device().try_kit_alone(kit)).await, Some(Ok(it)) if it >= reached);
     let folder = slot.map(|slot| words::path(slot.folder()));
     let space = folder.as_deref().unwrap_or("its space");
-    let text = match needs_login {
-        true => format!(
-            "The kit would restore {space}, but NOT BY ITSELF: it got in with this device's own login.\n  \
-             Keep a login for the stores with it. A new device needs `cranny store login URL` first."
-        ),
-        false => format!("The kit works, and would restore {space}."),
-    };
-    let mut json = json!({"kit_works": true, "folder": folder});
-    if needs_login {
-        json["needs_login"] = true.into();
+    if !needs_login {
+        let text = format!("The kit works, and would restore {space}.");
+        cx.say(json!({"kit_works": true, "folder": folder}), text);
+        return Ok(());
     }
-    cx.say(json, text);
-    Ok(())
+    cx.say(
+        json!({"kit_works": false, "folder": folder, "needs_login": true}),
+        format!("The kit would restore {space}, but NOT BY ITSELF."),
+    );
+    Err(Failure::error("the kit got in only with this device's own login")
+        .hint(
+            "If the shared credential has changed, put the latest `cranny signpost` after the kit. \
+             Otherwise keep a login with it: a new device needs `cranny store login URL` first.",
+        )
+        .into())
 }
 
 fn if_outdated(failure: Failure) -> Failure {

@@ -57,6 +57,8 @@ pub struct Elsewhere {
     pub revoked_by_others: BTreeSet<RevokedEntry>,
     /// If some space could not be read, the paired devices whose ties lie in one that could.
     pub only_vouches_for: Option<BTreeSet<DeviceTag>>,
+    /// Whether a space that may have revoked anyone is out of reach, or too far behind, for now.
+    pub is_overdue: bool,
 }
 
 /// What was known when an invite was made, and whom it has been closed to since.
@@ -136,8 +138,9 @@ impl Gate {
         {
             return Passage::Refused;
         }
-        let is_sure = elsewhere.is_some_and(|it| {
-            !caller.is_expected || it.only_vouches_for.as_ref().is_none_or(|it| it.contains(&tag))
+        let is_sure = elsewhere.is_some_and(|it| match caller.is_expected {
+            true => it.only_vouches_for.as_ref().is_none_or(|it| it.contains(&tag)),
+            false => !it.is_overdue,
         });
         // The admins tell by a joiner's epoch that it came after its device's revocation.
         let (excluded, unwelcome) = (&state.standing.top.stratum.excluded, state.unwelcome());

@@ -56,6 +56,14 @@ pub(crate) struct Sponsor {
     /// When this run last asked the admins to let a device in.
     asked_at: Mutex<Option<Duration>>,
     rest: Mutex<Rest>,
+    /// Whether the latest joiners had to wait for the news of another space.
+    awaits_elsewhere: Mutex<bool>,
+}
+
+impl Sponsor {
+    pub fn awaits_elsewhere(&self) -> bool {
+        *self.awaits_elsewhere.lock()
+    }
 }
 
 /// Spares a device that has made thousands of invites from reading them whenever anything changes.
@@ -300,7 +308,10 @@ impl Space {
         }
         let _alone = self.sponsor.admitting.lock().await;
         let wall = self.wall();
-        let Some(mut open) = self.offered_unless_at_rest(wall)? else { return Ok(Next::Idle) };
+        let Some(mut open) = self.offered_unless_at_rest(wall)? else {
+            *self.sponsor.awaits_elsewhere.lock() = false;
+            return Ok(Next::Idle);
+        };
         self.forget_expired(&open, wall)?;
         open.retain(|offered| offered.is_open(wall));
         let youngest = open.iter().map(|offered| wall.saturating_sub(offered.made_at)).min();
@@ -391,7 +402,10 @@ impl Space {
             Some(others) => others.consult().await,
             None => Some(Elsewhere::default()),
         };
-        self.sort_out(all, elsewhere.as_ref(), Passage::Open).await
+        let (asking, is_overdue) = (all.len(), elsewhere.as_ref().is_some_and(|it| it.is_overdue));
+        let passed = self.sort_out(all, elsewhere.as_ref(), Passage::Open).await?;
+        *self.sponsor.awaits_elsewhere.lock() = is_overdue && passed.len() < asking;
+        Ok(passed)
     }
 
     /// Refuses whom the gate refuses, and returns those of whom it says `wanted`.

@@ -8,9 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use cranny_format::{Name, StoreId, epoch::StoreSpec};
 
-use crate::{Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, state::State};
+use crate::{Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic};
 
 const TRAFFIC: Traffic = Traffic::Control;
+
+/// The least time between the two refusals that show a credential to be cancelled.
+const CANCELLATION_SPREAD: Duration = Duration::from_secs(2);
 
 fn is_refusal<T>(answer: &Result<T, StoreError>) -> bool {
     answer.as_ref().is_err_and(|error| error.kind == StoreErrorKind::Refused)
@@ -23,14 +26,9 @@ fn too_open(store: &StoreSpec, message: String) -> Error {
 }
 
 impl Space {
-    /// Whether a replaced credential is of no more use on its store. It must be refused twice, `pause`
+    /// Whether a replaced credential is of no more use on its store. It must be refused twice, a while
     /// apart, since a cancellation may reach a provider's servers one by one.
-    pub(crate) async fn is_cancelled(
-        &self,
-        store: &StoreSpec,
-        secret: &str,
-        pause: Duration,
-    ) -> Result<bool> {
+    pub(crate) async fn is_cancelled(&self, store: &StoreSpec, secret: &str) -> Result<bool> {
         let old = StoreSpec { credential: secret.to_owned(), ..store.clone() };
         self.require_working(store).await?;
         self.require_closed(store).await?;
@@ -38,8 +36,9 @@ impl Space {
             return Ok(false);
         }
         self.require_working(store).await?;
-        self.clock().sleep(pause).await;
-        let is_cancelled = self.is_turned_away(&old).await? && !self.lists(&old).await?;
+        self.clock().sleep(store.staleness.max(CANCELLATION_SPREAD)).await;
+        let is_cancelled =
+            self.is_turned_away(&old).await? && !self.allows(&old, Power::List).await?;
         self.require_working(store).await?;
         Ok(is_cancelled)
     }
@@ -53,33 +52,90 @@ impl Space {
         Ok(())
     }
 
-    /// Fails while the credential of a removed store can list `store`.
-    pub(super) async fn require_no_leftover_lists(&self, store: StoreId) -> Result<()> {
+    /// Fails while a credential that is out of use, and that no revocation waits for, has one of
+    /// these powers on `store`. Every device has those. An admin has the next epoch wait for a dormant one.
+    pub(super) async fn require_leftovers_harmless(
+        &self,
+        store: StoreId,
+        powers: &[Power],
+    ) -> Result<()> {
         let Some(store) = self.reach.spec(store) else { return Ok(()) };
-        let mut removed = self.with(State::leftover_credentials);
-        removed.retain(|it| it.id != store.id && self.reach.env.connector.share_logins(it, &store));
-        for StoreSpec { url, credential, .. } in removed {
-            let trial = (self.top().id(), store.id, credential.clone());
-            if credential == store.credential
-                || self.credential_tests.harmless.lock().contains(&trial)
-            {
+        let (mut leftovers, dormant) =
+            self.with(|state| (state.leftover_credentials(), state.dormant_credentials()));
+        leftovers.retain(|it| it.id != store.id);
+        let leftovers = leftovers.into_iter().map(|it| (it, false));
+        for (old, is_dormant) in leftovers.chain(dormant.into_iter().map(|it| (it, true))) {
+            let connector = &self.reach.env.connector;
+            let shares_logins = old.id == store.id || connector.share_logins(&old, &store);
+            if !shares_logins || old.credential == store.credential {
                 continue;
             }
-            self.require_working(&store).await?;
-            if self.lists(&StoreSpec { credential, ..store.clone() }).await? {
-                let message = format!(
-                    "the credential of the removed store {url} can list it; cancel that one"
-                );
-                return Err(too_open(&store, message));
+            let Some(power) = self.power_of(&old, &store, powers).await? else { continue };
+            if is_dormant && self.with(|state| state.is_acting_admin()) {
+                self.wake_dormant(store.id, old.credential, power)?;
+                return Err(Error::Waiting(
+                    "a replaced credential allows more than it did, and the other devices must be told",
+                ));
             }
-            self.require_working(&store).await?;
-            self.credential_tests.harmless.lock().insert(trial);
+            let whose = if is_dormant {
+                "a replaced credential of"
+            } else {
+                "the credential of the removed store"
+            };
+            let deed = if power == Power::Undelete { "undelete on" } else { "list" };
+            return Err(too_open(
+                &store,
+                format!("{whose} {} can {deed} it; cancel that one", old.url),
+            ));
         }
         Ok(())
     }
 
+    /// The first of `powers` that `old`'s credential has on `store`.
+    async fn power_of(
+        &self,
+        old: &StoreSpec,
+        store: &StoreSpec,
+        powers: &[Power],
+    ) -> Result<Option<Power>> {
+        let (epoch, harmless) = (self.top().id(), &self.credential_tests.harmless);
+        let trial = |power| (epoch, store.id, power, old.credential.clone());
+        let is_open = |power| {
+            power != Power::ListOpenly
+                && !self.with(|state| state.is_waited_for(store.id, &old.credential, power))
+                && !harmless.lock().contains(&trial(power))
+        };
+        let open = Vec::from_iter(powers.iter().copied().filter(|power| is_open(*power)));
+        if open.is_empty() {
+            return Ok(None);
+        }
+        // Only `done` has the time to make sure, which spares the server every later trial.
+        if old.id == store.id
+            && open.contains(&Power::List)
+            && self.is_cancelled(store, &old.credential).await?
+        {
+            return self.forget_dormant(old).map(|()| None);
+        }
+        let there = StoreSpec { credential: old.credential.clone(), ..store.clone() };
+        for power in open {
+            self.require_working(store).await?;
+            let has_it = match power {
+                // No trial shows a trash, so it is open to whoever is let in.
+                Power::Undelete if self.is_turned_away(&there).await? => false,
+                Power::Undelete if store.can_undelete => true,
+                power => self.allows(&there, power).await?,
+            };
+            if has_it {
+                return Ok(Some(power));
+            }
+            self.require_working(store).await?;
+            harmless.lock().insert(trial(power));
+        }
+        Ok(None)
+    }
+
     /// A proxy or a broken store may refuse everyone, so it must accept the credential that is in use.
-    async fn require_working(&self, store: &StoreSpec) -> Result<()> {
+    pub(crate) async fn require_working(&self, store: &StoreSpec) -> Result<()> {
         let name = Name::random(&mut self.rng());
         self.reach.holds(store.id, name, TRAFFIC).await.map(drop)
     }
@@ -107,13 +163,9 @@ impl Space {
         self.reach.under_lease(trial).await
     }
 
-    async fn lists(&self, spec: &StoreSpec) -> Result<bool> {
+    async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
         let client = self.reach.env.connector.connect_afresh(spec);
-        match self
-            .reach
-            .under_lease(async { Ok(client.grants(Power::List, TRAFFIC).await) })
-            .await?
-        {
+        match self.reach.under_lease(async { Ok(client.grants(power, TRAFFIC).await) }).await? {
             answer if is_refusal(&answer) => Ok(false),
             answer => answer.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause }),
         }

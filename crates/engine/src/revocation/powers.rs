@@ -35,8 +35,7 @@ impl Space {
         let questions = stores.iter().flat_map(|id| powers.iter().map(move |power| (*id, *power)));
         let checks = questions.map(|(store, power)| self.confirm_power(store, power, traffic));
         try_concurrently(STORES_AT_ONCE, checks).await?;
-        let listed = if powers.contains(&Power::List) { stores } else { Vec::new() };
-        let checks = listed.into_iter().map(|store| self.require_no_leftover_lists(store));
+        let checks = stores.iter().map(|store| self.require_leftovers_harmless(*store, powers));
         try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
     }
 
@@ -51,7 +50,11 @@ impl Space {
         let Some((store, planned)) = described().filter(|(it, _)| !is_known(it, power)) else {
             return Ok(());
         };
-        if !is_known(&planned, power) && !self.grants(&store, power, traffic).await? {
+        let is_declared = power == Power::Undelete && self.is_declared_to_undelete(id)?;
+        if !is_declared
+            && !is_known(&planned, power)
+            && !self.grants(&store, power, traffic).await?
+        {
             return Ok(());
         }
         if !self.with(|state| state.is_acting_admin()) {

@@ -109,6 +109,7 @@ impl State {
             Fact::Decided(records) => self.hear_records(update, records)?,
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);
+                self.store_notes.apply(update, author, paths);
                 return Ok(());
             }
             Fact::Volunteer(epoch) => {

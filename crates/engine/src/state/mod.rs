@@ -21,6 +21,7 @@ pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
 mod statements;
+pub(crate) mod store_notes;
 pub(crate) mod store_terms;
 mod strays;
 pub(crate) mod succession;
@@ -41,7 +42,8 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
     epochs::Epochs, jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing,
-    statements::Statements, uploads::Totals, vaults::Vaults, wishes::Bases,
+    statements::Statements, store_notes::StoreNotes, uploads::Totals, vaults::Vaults,
+    wishes::Bases,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -62,6 +64,7 @@ pub(crate) struct State {
     pub archive: Archive,
     pub jobs: Jobs,
     pub doubts: Doubts,
+    pub store_notes: StoreNotes,
     pub links: Links,
     pub totals: Totals,
     pub vaults: Vaults,
@@ -113,6 +116,7 @@ impl State {
             bases: Bases::load(&**db)?,
             statements: Statements::load(&**db)?,
             chains: Chains::load(db)?,
+            store_notes: StoreNotes::load(db, &roster)?,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,

@@ -72,7 +72,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
         let new = try_store(new, Some(old.staleness), Age::InUse, cx).await?;
         super::place::require_same(&session, &new, cx).await?;
         // A trash that was declared on this server is open to the new login too.
-        let has_trash = old.can_undelete && old.url.starts_with("webdav+");
+        let has_trash = session.space.is_declared_to_undelete(old.id)?;
         StoreSpec { can_undelete: new.can_undelete || has_trash, ..new }
     };
     let url = words::safe(&old.url);
@@ -156,32 +156,39 @@ async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
     let is_foreseen = |store: &StoreSpec| {
         store.can_list >= own.can_list && store.can_undelete >= own.can_undelete
     };
-    let is_watched = |store: &StoreSpec| store.credential.is_empty() && is_foreseen(store);
-    if is_shared || !own.can_list && !own.can_undelete {
-        return Ok(());
-    }
-    if shared.is_empty() {
+    let is_strong = !is_shared && (own.can_list || own.can_undelete);
+    if is_strong && shared.is_empty() {
         cx.confirm(
-            "This credential can list or undelete, and no space here says yet whether that is more \
-             than the space's can do. If it is, revoking this device could say `done` while it \
-             still works. Use it all the same?",
+            "This credential can list or undelete, which may be more than the space's can do. Once \
+             this device has joined, revoking it waits until you have cancelled the credential. Use \
+             it all the same?",
         )
         .await?;
-    } else if !shared.iter().all(is_foreseen) {
+    } else if is_strong && !shared.iter().all(is_foreseen) {
         cx.confirm(
-            "This credential can do more than the space's, so revoking this device could say `done` \
-             while it still works. Use it all the same?",
+            "This credential can do more than the space's, so revoking this device will wait until \
+             you have cancelled it. Use it all the same?",
         )
         .await?;
     }
-    if shared.is_empty() || !shared.iter().all(is_watched) {
-        cx.warn(
-            "Revoking this device would not wait for this credential to be cancelled, unless an admin \
-             has run `cranny store credential FOLDER URL --per-device`, and then `cranny store check \
-             FOLDER` with a credential like this one.",
-        );
+    for session in open_spaces(cx).await? {
+        // The admins must be able to know of a strong one before this device keeps it.
+        if is_strong && session.space.stores().iter().any(|store| store.url == own.url) {
+            cx.retry(|| session.space.check_logins()).await?;
+        }
     }
     Ok(())
+}
+
+/// Checks this device's logins against a space that it has just entered. Later syncs do what an
+/// outage leaves undone.
+pub async fn check_logins(session: &Session, cx: &Context) -> Result<()> {
+    match cx.within(session.space.check_logins()).await {
+        Some(Err(error @ cranny_engine::Error::Invalid(_))) => {
+            Err(Failure::error(format!("this device is in the space, but {error}")).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Forgets each credential of this device's own that its spaces share. Keeping it would make the

@@ -54,13 +54,22 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let spec = typed_store_for(session.root(), &args.url, cx)?;
     cx.look_around(&session).await?;
     let staleness_before = session.staleness();
-    match session.space.stores().into_iter().find(|store| store.id == spec.id) {
+    let known = session.space.stores().into_iter().find(|store| store.id == spec.id);
+    if let Some(known) = known.as_ref().filter(|it| it.state == StoreState::Active) {
+        refuse_changed_options(known, &spec)?;
+        if spec.can_undelete {
+            session.space.declare_undelete(spec.id)?;
+        }
+    }
+    match known {
         None => {
             let tried = try_store(spec.clone(), args.staleness, Age::MayBeNew, cx).await?;
             super::place::require_other(&session, &tried, cx).await?;
             restate(&session, tried, cx).await?;
         }
-        Some(known) if known.state == StoreState::Active && !has_options(&known, &spec)? => {
+        Some(known)
+            if known.state == StoreState::Active && spec.can_undelete && !known.can_undelete =>
+        {
             restate(&session, StoreSpec { can_undelete: true, ..known }, cx).await?;
         }
         // An earlier run may have been interrupted.
@@ -89,16 +98,15 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// Whether a store that the space has is already as a typed URL describes it. Of the options, only
-/// `undelete` can be given later.
-fn has_options(known: &StoreSpec, typed: &StoreSpec) -> Result<bool, Failure> {
+/// Of a store's options, only `undelete` can be given later.
+fn refuse_changed_options(known: &StoreSpec, typed: &StoreSpec) -> Result<(), Failure> {
     if let Some(option) = cranny_store::changed_option(&known.url, &typed.url) {
         let url = words::safe(&known.url);
         let why =
             format!("the space has that store as {url}, and its `{option}` cannot be changed");
         return Err(Failure::error(why).hint("Add another path on it, and remove this one."));
     }
-    Ok(known.can_undelete || !typed.can_undelete)
+    Ok(())
 }
 
 pub async fn remove(args: Remove, cx: &Context) -> Result<()> {

@@ -9,14 +9,14 @@ mod place;
 use std::{path::Path, time::Duration};
 
 use anyhow::Result;
-use cranny_device::{Session, resolve};
+use cranny_device::Session;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{self, Report};
 use futures::future::join_all;
 use serde_json::json;
 
 pub use self::{
-    credentials::{instructions, shed_shared},
+    credentials::{check_logins, instructions, shed_shared},
     membership::last_step,
     place::stores_in_use,
 };
@@ -72,27 +72,24 @@ pub fn typed_store(url: &str, cx: &Context) -> Result<StoreSpec, Failure> {
 /// and grow without end.
 pub fn typed_store_for(folder: &Path, url: &str, cx: &Context) -> Result<StoreSpec> {
     let spec = typed_store(url, cx)?;
-    refuse_inside(folder, std::slice::from_ref(&spec), "Choose a directory outside it.")?;
+    refuse_inside(folder, std::slice::from_ref(&spec), "Choose a directory outside it.", cx)?;
     Ok(spec)
 }
 
 /// Refuses a folder that holds one of its space's stores, whose objects it would save without end.
-pub fn check_folder_for(folder: &Path, stores: &[StoreSpec]) -> Result<()> {
-    refuse_inside(folder, stores, "Choose a folder that does not hold it.")
+pub fn check_folder_for(folder: &Path, stores: &[StoreSpec], cx: &Context) -> Result<()> {
+    refuse_inside(folder, stores, "Choose a folder that does not hold it.", cx)
 }
 
-fn refuse_inside(folder: &Path, stores: &[StoreSpec], hint: &'static str) -> Result<()> {
-    let folder = resolve(folder)?;
-    for spec in stores {
-        // A store that is out of reach here must not keep a device from the others.
-        let directory = cranny_store::directory_of(&spec.url).and_then(|it| resolve(&it).ok());
-        if directory.is_some_and(|directory| directory.starts_with(&folder)) {
-            let url = words::safe(&spec.url);
-            let failure = Failure::error(format!("the store {url} is inside the folder"));
-            return Err(failure.hint(hint).into());
-        }
-    }
-    Ok(())
+fn refuse_inside(
+    folder: &Path,
+    stores: &[StoreSpec],
+    hint: &'static str,
+    cx: &Context,
+) -> Result<()> {
+    let Some(store) = cx.device().store_inside(folder, stores)? else { return Ok(()) };
+    let url = words::safe(&store.url);
+    Err(Failure::error(format!("the store {url} is inside the folder")).hint(hint).into())
 }
 
 /// Opens a space, and finds its store at a typed URL.

@@ -1,0 +1,156 @@
+//! A device's own logins, as one space sees them. A login may be older than the space, or than the
+//! store's place in it, so nothing here counts on the command that took it.
+//!
+//! Nothing is put or deleted through a login until it is seen to show the space: some servers give
+//! each user a folder of their own, and that acknowledges everything. And the admins are told of it,
+//! so that this device's revocation waits for one that can list or undelete.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Hash, StoreId, encode,
+    epoch::{StoreSpec, StoreState},
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::{
+    Batch, Db, Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
+    state::store_notes::{Note, Word},
+    tables::{Key, Table},
+};
+
+/// How long the outcome of a failed check stands.
+pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
+
+const ELSEWHERE: &str = "this device's own login shows nothing of the space, as if the server gave it \
+    another folder; run `cranny store login URL` with one for the same folder, or with `--forget`. If \
+    the store was wiped, sync another device first";
+
+/// What has been found of a login.
+#[derive(Clone, Copy)]
+enum Finding {
+    ShowsSpace = 1,
+    PowersTold,
+}
+
+/// For each store, the turn at checking its login, and until when it counts as another place.
+#[derive(Default)]
+pub(crate) struct LoginChecks(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Duration>>>>);
+
+/// The row that every database has whose logins are checked.
+pub(crate) fn checked_since_start() -> Key {
+    Table::Login.key(0u64)
+}
+
+/// Takes over the logins that an earlier release has used. It has filled whatever place they show.
+pub(crate) fn adopt(db: &dyn Db, logins: &BTreeMap<String, String>, fresh: bool) -> Result<()> {
+    if db.get(&checked_since_start().0)?.is_some() {
+        return Ok(());
+    }
+    let used = logins.iter().filter(|_| !fresh);
+    let keys = used.map(|(url, credential)| key(Finding::ShowsSpace, url, credential));
+    let rows = keys.chain([checked_since_start()]).map(|key| (key.0, Some(encode(&()))));
+    Ok(db.write(rows.collect(), true)?)
+}
+
+fn key(finding: Finding, url: &str, credential: &str) -> Key {
+    Table::Login.key((finding as u64, Hash::of(&encode(&(url, credential)))))
+}
+
+impl Space {
+    /// Fails unless this device's own logins show the space, and the admins can know what they can do.
+    /// A store that does not answer is left for later.
+    pub async fn check_logins(&self) -> Result<()> {
+        let stores = self.stores().into_iter().filter(|it| it.state != StoreState::Destroyed);
+        let mut logins = Vec::from_iter(stores.filter_map(|store| self.own_login(store.id)));
+        logins.retain(|own| !matches!(self.has_found(Finding::PowersTold, own), Ok(true)));
+        let mut checked = Ok(());
+        if !logins.is_empty() {
+            // A login that let this device catch up may be the credential that all share by now.
+            self.catch_up_once().await?;
+            checked =
+                join_all(logins.iter().map(|it| self.tell_of(it.id))).await.into_iter().collect();
+        }
+        checked.and(self.save_notes().await)
+    }
+
+    /// Whether [`Self::check_logins`] has something left to do.
+    pub(crate) fn owes_login_checks(&self) -> Result<bool> {
+        let in_use = self.stores().into_iter().filter(|it| it.state == StoreState::Active);
+        for own in in_use.filter_map(|store| self.own_login(store.id)) {
+            if !self.has_found(Finding::PowersTold, &own)? {
+                return Ok(true);
+            }
+        }
+        self.has_unstated_notes()
+    }
+
+    /// Whether a credential has been seen to show the space.
+    pub(crate) fn is_known_place(&self, spec: &StoreSpec) -> Result<bool> {
+        self.has_found(Finding::ShowsSpace, spec)
+    }
+
+    /// A store under this device's own login, unless that is the credential which all share.
+    fn own_login(&self, store: StoreId) -> Option<StoreSpec> {
+        let shared = self.reach.spec(store)?;
+        Some(shared.with_own(&self.reach.env.own_credentials)).filter(|own| *own != shared)
+    }
+
+    async fn require_right_place(&self, store: StoreId) -> Result<()> {
+        let Some(own) = self.own_login(store) else { return Ok(()) };
+        // A store that is emptied has no sign of the space left, and nothing of worth either.
+        let is_live = self.with(|state| {
+            state.live_epochs().any(|id| state.epochs.strata[&id].stores.contains(&store))
+        });
+        if !is_live || self.is_known_place(&own)? {
+            return Ok(());
+        }
+        let turn = self.login_checks.0.lock().entry(store).or_default().clone();
+        let mut refused_until = turn.lock().await;
+        if self.now() >= *refused_until {
+            if self.is_same_place(&own).await? {
+                return Ok(());
+            }
+            *refused_until = self.now() + RECHECK_PAUSE;
+        }
+        let cause = StoreError { kind: StoreErrorKind::Refused, message: ELSEWHERE.into() };
+        Err(Error::Unavailable { url: own.url, cause })
+    }
+
+    /// Notes a login for the log, and then what it can do.
+    async fn tell_of(&self, store: StoreId) -> Result<()> {
+        let Some(own) = self.own_login(store) else { return Ok(()) };
+        self.note_of_store(Note(store, Word::HasLogin))?;
+        if own.state != StoreState::Active || self.require_working(&own).await.is_err() {
+            return Ok(());
+        }
+        self.require_right_place(store).await.map_err(|error| match &error {
+            Error::Unavailable { url, cause } if cause.message == ELSEWHERE => {
+                Error::Invalid(format!("on {url}, {ELSEWHERE}"))
+            }
+            _ => error,
+        })?;
+        let client = self.reach.env.connector.connect(&own);
+        for (power, word) in
+            [(Power::List, Word::LoginLists), (Power::Undelete, Word::LoginUndeletes)]
+        {
+            let trial = async { Ok(client.grants(power, Traffic::Control).await) };
+            // As in the probe, only a plain refusal counts as "cannot".
+            if self.reach.under_lease(trial).await? != Ok(false) {
+                self.require_working(&own).await?;
+                self.note_of_store(Note(store, word))?;
+            }
+        }
+        self.record_finding(Finding::PowersTold, &own)
+    }
+
+    fn has_found(&self, finding: Finding, spec: &StoreSpec) -> Result<bool> {
+        Ok(self.db.get(&key(finding, &spec.url, &spec.credential).0)?.is_some())
+    }
+
+    fn record_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<()> {
+        let row = (key(finding, &spec.url, &spec.credential).0, Some(encode(&())));
+        Ok(self.db.write(Batch::from([row]), true)?)
+    }
+}

@@ -1,0 +1,145 @@
+//! What devices have said in their logs about logins and stores.
+//!
+//! A note travels as a holding whose path no folder has. Earlier releases would stop at a new kind of
+//! fact, while they read and archive these as they do any holding.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{
+    DeviceId, DocPath, StoreId,
+    enrolment::Role,
+    epoch::{StoreSpec, StrongCredential},
+};
+
+use super::{State, Update, roster::Roster};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// How the path of every note begins.
+pub(crate) const PREFIX: &str = "\u{1}cranny store/";
+
+/// One statement about one store. Nothing takes it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Note(pub StoreId, pub Word);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Word {
+    /// The author has a login of its own.
+    HasLogin,
+    /// That login can list.
+    LoginLists,
+    /// That login can undelete.
+    LoginUndeletes,
+    /// An admin's user says that this revoked device's own login is cancelled.
+    Cancelled(DeviceId),
+    /// An admin's user says that the store can undelete, whatever a probe finds.
+    Undeletes,
+}
+
+impl Note {
+    pub fn path(self) -> DocPath {
+        let word = match self.1 {
+            Word::HasLogin => "has login".to_owned(),
+            Word::LoginLists => "login lists".to_owned(),
+            Word::LoginUndeletes => "login undeletes".to_owned(),
+            Word::Cancelled(device) => format!("cancelled {device}"),
+            Word::Undeletes => "undeletes".to_owned(),
+        };
+        DocPath::new(&format!("{PREFIX}{}/{word}", self.0)).expect("its parts are short and plain")
+    }
+
+    pub fn at(path: &Option<DocPath>) -> Option<Self> {
+        let (store, word) = path.as_ref()?.as_str().strip_prefix(PREFIX)?.split_once('/')?;
+        let word = match word {
+            "has login" => Word::HasLogin,
+            "login lists" => Word::LoginLists,
+            "login undeletes" => Word::LoginUndeletes,
+            "undeletes" => Word::Undeletes,
+            _ => Word::Cancelled(word.strip_prefix("cancelled ")?.parse().ok()?),
+        };
+        Some(Self(store.parse().ok()?, word))
+    }
+}
+
+/// Each note with its authors.
+#[derive(Default)]
+pub(crate) struct StoreNotes(BTreeMap<Note, BTreeSet<DeviceId>>);
+
+impl StoreNotes {
+    pub fn load(db: &Arc<dyn Db>, roster: &Roster) -> Result<Self> {
+        let mut notes = Self::default();
+        for device in roster.devices.keys() {
+            for path in tables::values(db, Table::Holding.key((*device, PREFIX))) {
+                notes.add(*device, &path?);
+            }
+        }
+        Ok(notes)
+    }
+
+    /// Takes in the notes among a device's holdings.
+    pub fn apply(&mut self, update: &mut Update, author: DeviceId, paths: &[Option<DocPath>]) {
+        paths.iter().for_each(|path| update.standing_changed |= self.add(author, path));
+    }
+
+    pub fn has(&self, author: DeviceId, note: Note) -> bool {
+        self.0.get(&note).is_some_and(|authors| authors.contains(&author))
+    }
+
+    fn add(&mut self, author: DeviceId, path: &Option<DocPath>) -> bool {
+        Note::at(path).is_some_and(|note| self.0.entry(note).or_default().insert(author))
+    }
+}
+
+impl State {
+    /// Whether an admin has declared that a store can undelete.
+    pub fn is_declared_to_undelete(&self, store: StoreId) -> bool {
+        self.admins_that_noted(Note(store, Word::Undeletes)).next().is_some()
+    }
+
+    /// A device's own login for a store, if it can list or undelete and is not known to be cancelled.
+    /// What the store allows the shared credential, it may have come to allow this one.
+    pub fn strong_login(&self, device: DeviceId, store: &StoreSpec) -> Option<StrongCredential> {
+        let says = |word| self.store_notes.has(device, Note(store.id, word));
+        let can_undelete = store.can_undelete || says(Word::LoginUndeletes);
+        let is_strong = can_undelete || store.can_list || says(Word::LoginLists);
+        // An admin that was lost together with the device does not speak for it.
+        let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
+        let counts = |by: DeviceId| {
+            !self.standing.revoked.contains(&by) || last_epoch(by) > last_epoch(device)
+        };
+        let mut confirmers = self.admins_that_noted(Note(store.id, Word::Cancelled(device)));
+        (says(Word::HasLogin) && is_strong && !confirmers.any(counts)).then(|| StrongCredential {
+            store: store.id,
+            secret: String::new(),
+            can_undelete,
+            denied: BTreeSet::new(),
+        })
+    }
+
+    fn admins_that_noted(&self, note: Note) -> impl Iterator<Item = DeviceId> {
+        let authors = self.store_notes.0.get(&note).into_iter().flatten().copied();
+        authors.filter(|author| self.ever_was(*author, Role::Admin))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_note_is_read_back_and_no_folder_is_taken_for_one() {
+        let cancelled = Word::Cancelled(DeviceId([7; 16]));
+        for word in
+            [Word::HasLogin, Word::LoginLists, Word::LoginUndeletes, Word::Undeletes, cancelled]
+        {
+            let note = Note(StoreId([1; 4]), word);
+            assert_eq!(Note::at(&Some(note.path())), Some(note));
+        }
+        assert_eq!(Note::at(&DocPath::new("cranny store/01010101/undeletes").ok()), None);
+    }
+}
