@@ -42,7 +42,7 @@ each time with a later fork, and an admin forwarded and rewrote without end.
 
 | open hole | why it stays | limit |
 |---|---|---|
-| A stolen admin says that another's move is finished. Two of 5,000 seeds drew it. | Its keys open all that the other's did, and can put it back after any check. Asking for the marker or for a closing would catch only this simulator's thief, who changes one thing at a time. | 1 |
+| A stolen admin that nobody has revoked yet says that another's move is finished. [Its revocation withdraws that `done`](bugs/lost-helpers-word-keeps-done.md). | Its keys open all that the other's did, and can put it back after any check. Asking for the marker or for a closing would catch only this simulator's thief, who changes one thing at a time. | 1 |
 | A revoked admin's keys sign a manifest, and a stolen writer carries it. | It looks like one that was erased, and refusing those loses saved writes. The writer could delete the document and its blobs anyway. | 1 |
 | A demoted writer passes changes off as queued ones. | The same. `undo` takes them back. | 1 |
 | A thief finishes its device's upload with fewer blobs than it holds. No seed has drawn it. | Those blobs are its own device's, in no saved version, and it could put them back after any sweep. | 1 |
@@ -54,7 +54,7 @@ each time with a later fork, and an admin forwarded and rewrote without end.
 has it in its chain, and has emptied that epoch, or has met it as a rival or cut its signer off. A device that
 finds the commit finds the closer's grant in the same look, and saves nothing under it. The object itself is
 a put that was on its way, and holds only keys that open nothing any more. This is reasoning, and no seed has
-shown otherwise.
+shown otherwise. It is [looked for all the same](bugs/late-put-stays-after-done.md).
 
 ## Wrong guesses
 

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, ops::Bound, sync::Arc};
 
 use cranny_format::{
-    DeviceId, DocId, DocPath, Hash, Name, VersionId, decode, document::UploadId, encode,
+    DeviceId, DocId, DocPath, Hash, Name, StoreId, VersionId, decode, document::UploadId, encode,
     epoch::EpochId,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -165,6 +165,12 @@ pub enum Table {
     Login = 0x6d,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
+    /// Hash of a mailbox, head of a chain: one that its letters told of, and that was not listened to.
+    SetAside = 0x78,
+    /// Admin: that device, and the least depth below which it has called epochs empty.
+    Say = 0x79,
+    /// Epoch, store: both, and when this admin is to look there for puts that landed after its move.
+    Latecomers = 0x7a,
 }
 
 /// A database key.
@@ -295,6 +301,7 @@ key_parts! {
     &str: |text| text.as_bytes();
     DeviceId: |id| &id.0;
     DocId: |id| &id.0;
+    StoreId: |id| &id.0;
     VersionId: |id| &id.0;
     Hash: |hash| &hash.0;
     Name: |name| &name.0;

@@ -81,6 +81,8 @@ pub struct Target {
     pub is_cut_owed: bool,
     /// Whether one of its tickets does not open, so that a pickup may remain.
     pub hides_a_pickup: bool,
+    /// Whether an epoch that it held is empty by the word of another lost device, and nobody has looked.
+    pub rests_on_a_lost_word: bool,
     /// Whether it could know a link that has not ended.
     pub knows_a_link: bool,
     /// What it may still be able to fetch of any vault.
@@ -168,6 +170,8 @@ pub enum Blocker {
     Drain,
     /// The emptying of those epochs.
     Move,
+    /// A look at what another lost device has said of that.
+    LostHelper,
     /// The recall of their loans.
     Lender,
     /// The emptying of a vault.
@@ -237,6 +241,7 @@ impl Evidence {
         let is_unstated = self.part == Part::Requester { is_stated: false };
         let lacking = first([
             (self.any(|it| !it.keys.are_useless()), Blocker::Move),
+            (self.any(|it| it.rests_on_a_lost_word), Blocker::LostHelper),
             (self.any(|it| it.vault == Exposure::Whole), Blocker::Vault),
             (self.any(|it| it.vault == Exposure::Loans), Blocker::Lender),
             (self.any(|it| it.knows_a_link), Blocker::Links),
@@ -301,6 +306,7 @@ impl fmt::Display for Blocker {
             Self::Rotation => "an admin's device to change the keys",
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
             Self::Move => "old data to be moved under the new keys",
+            Self::LostHelper => "an admin's device to check that old data was moved, because a device that said so is lost too",
             Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
@@ -339,6 +345,7 @@ mod tests {
             is_cut: true,
             is_cut_owed: false,
             hides_a_pickup: false,
+            rests_on_a_lost_word: false,
             knows_a_link: false,
             vault: Exposure::Nothing,
         };

@@ -27,6 +27,7 @@ impl Space {
     ) -> Result<()> {
         let (place, head) =
             self.with(|state| (state.authority.place(), state.authority.own.head()));
+        self.tell_of_rivals(outboxes).await?;
         let Some(wish) = self.proposal(entrant)? else { return Ok(()) };
         let leads = self.admin.leads_after.lock().take() == Some(head)
             && !self.with(|it| it.authority.is_forked);

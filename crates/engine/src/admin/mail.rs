@@ -64,6 +64,18 @@ pub(super) struct Inbox {
     pub votes: Votes,
 }
 
+/// A chain with its terms, and the papers that came with it.
+type SetAside = (History, Option<Epoch>, Vec<Enrolment>);
+
+/// Which chains a reading of the mailboxes takes in.
+#[derive(Clone, Copy, PartialEq)]
+enum Heed {
+    /// Also those that go on by keys that are cut off.
+    All,
+    /// Not those. They are kept for a reading that heeds all.
+    Trusted,
+}
+
 impl State {
     /// The admins of every side of the chain, on each side's home stores.
     pub(super) fn peers(&self) -> BTreeSet<Peer> {
@@ -289,31 +301,33 @@ impl Space {
 
     /// Reads the peers' mailboxes to their ends, and takes in the chains that they tell of.
     pub(super) async fn read_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
-        self.read_mail_but(peers, need, State::is_a_thiefs).await
+        self.read_mail_heeding(peers, need, Heed::Trusted).await
     }
 
     /// The same, and also takes in the chains that go on by keys that are cut off.
     pub(super) async fn read_all_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
-        self.read_mail_but(peers, need, |_, _| false).await
+        self.read_mail_heeding(peers, need, Heed::All).await
     }
 
-    async fn read_mail_but(
+    async fn read_mail_heeding(
         &self,
         peers: &BTreeSet<Peer>,
         need: Need,
-        is_ignored: fn(&State, &Branch) -> bool,
+        heed: Heed,
     ) -> Result<()> {
         self.meet_every_sides_stores();
+        let is_ignored =
+            |state: &State, branch: &Branch| heed == Heed::Trusted && state.is_a_thiefs(branch);
         let reads = peers.iter().map(|peer| async move {
             let mut inbox = self.inbox(peer)?;
             let letters = self.letters((peer, false), inbox.length, need).await?;
             let name = self.letter(peer, false, 0).name;
             self.update(|state, update| {
-                let mut theirs = inbox.rival.take().and_then(|(history, epoch)| {
-                    let chain =
-                        Proven::new(self.space, history, Some(&state.authority.own.chain)).ok()?;
-                    Some(Branch { chain: chain.into(), epoch: epoch.map(Into::into) })
-                });
+                let aside = self.row(Table::SetAside, peer);
+                if heed == Heed::All {
+                    state.hear_set_aside(update, aside.clone())?;
+                }
+                let mut theirs = inbox.rival.take().and_then(|it| state.proven(it));
                 let mut papers = Vec::new();
                 for found in &letters {
                     // Where a blank and a late letter share a position, neither was relied on.
@@ -327,9 +341,13 @@ impl Space {
                     let Some(next) = next else { continue };
                     // Its sender passes on a rival's chain after its own.
                     let is_other = |it: &Branch| !next.chain.chain().covers(it.chain.chain());
-                    if let Some(other) = theirs.filter(|it| is_other(it) && !is_ignored(state, it))
-                    {
-                        state.hear_with_papers(update, other, &papers)?;
+                    match theirs.filter(is_other) {
+                        Some(other) if is_ignored(state, &other) => {
+                            let key = Key([&aside.0[..], &other.head().0].concat());
+                            update.tx.put(key, &(other.chain.history(), &other.epoch, &papers));
+                        }
+                        Some(other) => state.hear_with_papers(update, other, &papers)?,
+                        None => {}
                     }
                     theirs = Some(next);
                 }
@@ -419,6 +437,24 @@ impl Space {
 }
 
 impl State {
+    fn proven(&self, (history, epoch): (History, Option<Epoch>)) -> Option<Branch> {
+        let chain = Proven::new(self.space, history, Some(&self.authority.own.chain)).ok()?;
+        Some(Branch { chain: chain.into(), epoch: epoch.map(Into::into) })
+    }
+
+    /// Takes in the chains that earlier readings of a mailbox have set aside.
+    fn hear_set_aside(&mut self, update: &mut Update, mailbox: Key) -> Result<()> {
+        for row in tables::rows(&update.tx.db, mailbox) {
+            let (key, row) = row?;
+            let (history, epoch, papers): SetAside = tables::parse(&row)?;
+            if let Some(branch) = self.proven((history, epoch)) {
+                self.hear_with_papers(update, branch, &papers)?;
+            }
+            update.tx.remove(Key(key));
+        }
+        Ok(())
+    }
+
     fn follows_a_side(&self, records: &Records) -> bool {
         self.authority.sides().iter().any(|side| side.head() == records.after)
             && self.branch_with(records, None).is_some()

@@ -49,8 +49,8 @@ pub(crate) struct Admin {
     hearings: Mutex<BTreeMap<DeviceId, Option<Duration>>>,
     /// The admins whose ballots it has waited for, although they are being revoked.
     awaited: Mutex<BTreeSet<DeviceId>>,
-    /// The rival chain that it last told the other admins of.
-    passed_on: Mutex<Option<Hash>>,
+    /// The rival chains that it has told the other admins of.
+    passed_on: Mutex<BTreeSet<Hash>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
 }
@@ -164,7 +164,7 @@ impl Space {
     /// Whether the chain needs something that this admin can do.
     pub(crate) fn owes_decision(&self) -> bool {
         let is_due = |state: &State| {
-            let is_idle = state.admissions_due().is_empty()
+            let is_idle = state.admissions_ready().is_empty()
                 && state.close_due().is_none()
                 && state.unpublished().is_none();
             state.owes_commit()

@@ -7,10 +7,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, Hash, epoch::EpochId};
+use cranny_format::{DeviceId, Hash, epoch::EpochId, keys::Identity};
 use cranny_protocol::letter::Records;
 
-use super::{TAKEOVER_STEP, mail::Peer};
+use super::{
+    TAKEOVER_STEP,
+    mail::{Outboxes, Peer},
+};
 use crate::{
     Result, Space,
     reach::Need,
@@ -51,6 +54,19 @@ impl State {
         } else {
             Bearing::None
         }
+    }
+
+    /// Whether a revoked admin may have won a ballot that this one has yet to hear of.
+    ///
+    /// Until then it appoints no admin. That one would have no letter or grant of such a record, and
+    /// could call the revocation done without it if this one were lost.
+    pub fn awaits_a_hearing(&self) -> bool {
+        let (revoked, authority) = (&self.standing.revoked, &self.authority);
+        let mut admins = self.open_records().flat_map(|epoch| &epoch.admins).map(Identity::id);
+        let is_heard =
+            |id| authority.heard.contains(&id) || authority.notes.last_read.contains(&id);
+        self.is_acting_admin()
+            && admins.any(|id| revoked.contains(&id) && !is_heard(id) && self.can_cut(id))
     }
 
     /// Whether an admin is revoked, and cut off by this one.
@@ -127,24 +143,37 @@ impl Space {
     /// Tells the other admins of a fork. This one may be unable to end it, or be lost first, and an
     /// admin that was appointed since would close without knowing of it.
     pub(super) async fn pass_on_fork(&self) -> Result<()> {
-        let rival = self.with(|state| {
-            let is_due = state.authority.is_forked && state.is_acting_admin();
-            let rival = is_due.then(|| state.authority.sides().into_iter().nth(1))??;
-            Some((rival, state.peers()))
-        });
-        let Some((rival, mut peers)) = rival.filter(|_| self.is_caught_up()) else { return Ok(()) };
-        if *self.admin.passed_on.lock() == Some(rival.head()) {
+        if self.untold_rivals().is_empty() {
             return Ok(());
         }
-        // The rival's own admins have its letters and grants.
-        let is_new = |id: DeviceId| id != self.me && !rival.roster().may_sign(id);
-        peers.retain(|peer| is_new(peer.identity.id()));
-        if !peers.is_empty() {
-            self.settle().await?;
-            self.tell(&mut *self.admin.outboxes.lock().await, peers, (&rival, None)).await?;
+        self.settle().await?;
+        self.tell_of_rivals(&mut *self.admin.outboxes.lock().await).await
+    }
+
+    /// The same, for a caller that has settled. No ballot on a fork begins before it.
+    pub(super) async fn tell_of_rivals(&self, outboxes: &mut Outboxes) -> Result<()> {
+        for (rival, peers) in self.untold_rivals() {
+            self.tell(outboxes, peers, (&rival, None)).await?;
+            self.admin.passed_on.lock().insert(rival.head());
         }
-        *self.admin.passed_on.lock() = Some(rival.head());
         Ok(())
+    }
+
+    /// The other sides of a fork that this run has not passed on, each with those who may not know it.
+    fn untold_rivals(&self) -> Vec<(Branch, BTreeSet<Peer>)> {
+        let (rivals, peers) = self.with(|state| {
+            let is_due = state.authority.is_forked && state.is_acting_admin();
+            if is_due { (state.authority.sides(), state.peers()) } else { Default::default() }
+        });
+        let is_untold = |it: &Branch| !self.admin.passed_on.lock().contains(&it.head());
+        let strangers = |rival: Branch| {
+            // The rival's own admins have its letters and grants.
+            let is_new = |id: DeviceId| id != self.me && !rival.roster().may_sign(id);
+            let peers =
+                BTreeSet::from_iter(peers.iter().filter(|it| is_new(it.identity.id())).cloned());
+            (!peers.is_empty() && self.is_caught_up()).then_some((rival, peers))
+        };
+        rivals.into_iter().skip(1).filter(is_untold).filter_map(strangers).collect()
     }
 
     /// Listens once to each admin that has been cut off, whose last ballot nobody counted. If it won
@@ -173,6 +202,11 @@ impl Space {
                 self.follow_up_votes(peer, self.top().id(), Need::Quorum).await?;
             }
             self.admin.hearings.lock().extend(peers.iter().map(|peer| (peer.identity.id(), None)));
+            self.update(|state, update| {
+                state.authority.heard.extend(peers.iter().map(|peer| peer.identity.id()));
+                update.standing_changed = true;
+                Ok(())
+            })?;
         }
         Ok(soonest.map(|at| at.saturating_sub(self.now())))
     }

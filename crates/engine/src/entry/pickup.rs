@@ -251,8 +251,9 @@ impl Space {
         Ok(false)
     }
 
-    /// Announces a new pickup, waits S, looks for a notice, and only then writes it to disk. The
-    /// revoker puts its notice, waits S and looks for announcements, so one of them sees the other.
+    /// Announces a new pickup on every home, waits S, looks for a notice, and only then writes it
+    /// to disk. The revoker puts its notice, waits S and looks for announcements, so one of them
+    /// sees the other.
     pub(super) async fn move_pickup(
         &self,
         old: Anchor,
@@ -264,6 +265,8 @@ impl Space {
         for home in top.stratum.homes.iter().filter(|home| self.reach.trouble(**home).is_some()) {
             self.reach.holds(*home, Name::random(&mut self.rng()), Traffic::Control).await?;
         }
+        // So can a home's refusal of the last announcement.
+        self.spread_own_log().await?;
         let homes: Vec<_> =
             top.stratum.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
         let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;
@@ -273,7 +276,7 @@ impl Space {
         let ticket =
             SealedTicket::in_epoch(&anchor.ticket, self.me, &top, &owner, &mut self.rng())?;
         self.publish(vec![Fact::Pickup { ticket, lease }]).await?;
-        self.clock().sleep_until(self.now() + self.staleness()).await;
+        self.show_own_log_everywhere().await?;
         self.reach.heed_notice(&old).await?;
         self.reach.hold_lease().await?;
         self.with(State::check_writable)?;

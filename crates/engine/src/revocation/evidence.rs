@@ -50,6 +50,7 @@ impl State {
             is_cut: self.cut_reaches(*id, |cut| cut.quorum),
             is_cut_owed: owed.contains(id),
             hides_a_pickup: self.doubts.uncut.contains(id),
+            rests_on_a_lost_word: self.rests_on_a_lost_word(*id),
             knows_a_link: self.knows_a_link(*id),
             vault: self.exposure_here(*id),
         };

@@ -15,7 +15,7 @@ use crate::{
     Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
-    state::{State, jobs::JobState},
+    state::{State, Update, jobs::JobState},
     tasks::try_concurrently,
     trace,
     upkeep::Next,
@@ -36,6 +36,7 @@ impl JobState {
 impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
     pub(crate) async fn finish_job(&self) -> Result<Next> {
+        self.check_lost_helpers().await?;
         let at_hand = self.job_at_hand().filter(|_| self.with(State::is_acting_admin));
         let Some((job, progress)) = at_hand else { return Ok(Next::Idle) };
         self.settle().await?;
@@ -65,6 +66,7 @@ impl Space {
                 return Ok(Next::Again);
             }
             self.outlast_readers(&job).await;
+            self.check_lost_helpers_of(&job, self.progress_of(&job).vouchers()).await?;
         }
         self.publish_cleared(&job).await.map(|()| Next::Again)
     }
@@ -164,7 +166,11 @@ impl Space {
             let next = state.job_after(job).map(Fact::Clear);
             Ok(Draft::from(Vec::from_iter(vouched.into_iter().chain([cleared]).chain(next))))
         };
-        self.publish_with(draft, |_, _| Ok(())).await
+        let then = |state: &mut State, update: &mut Update| {
+            state.expect_latecomers(update, job);
+            Ok(())
+        };
+        self.publish_with(draft, then).await
     }
 
     /// Every marker, and every bell: a device that had not heard of the closing may have rung one again.

@@ -1,9 +1,11 @@
 //! Looking for oneself. `done` must rest on nothing that only its target vouched for: that a piece
 //! was moved, that an epoch is empty, where a log ends, that a link has ended or that a store is destroyed.
 //!
-//! An admin looks at each piece of an emptied epoch once at most, and only at one that a leaver had a say in.
+//! Nor may it rest on the word of another device that is known to be lost.
+//!
+//! An admin looks only at those pieces of an emptied epoch that a lost device had a say in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Name, StoreId,
@@ -14,7 +16,11 @@ use cranny_format::{
 
 use crate::{
     Result, Space, Traffic,
-    state::{doubts::all_pieces, facts::raise},
+    state::{
+        State,
+        doubts::{Evidence, all_pieces},
+        facts::raise,
+    },
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
@@ -25,7 +31,86 @@ const EPOCHS_AT_ONCE: usize = 4;
 /// Logs are archived long before they are this long, and a thief must not keep an admin walking.
 const UNLISTED_ENTRIES_MAX: u64 = 10_000;
 
+impl State {
+    /// Whether an epoch that `device` held is empty only by the word of a device that is lost too.
+    ///
+    /// An admin looks at a lost helper's pieces at once. A lost admin could have said anything, and its
+    /// own revocation looks for that.
+    pub(super) fn rests_on_a_lost_word(&self, device: DeviceId) -> bool {
+        let excludes = |id: &EpochId| {
+            self.epochs.strata.get(id).is_some_and(|it| it.excluded.contains(&device))
+        };
+        let last = self.jobs.cleared(true).find(excludes).map_or(u32::MAX, |below| below.depth);
+        self.jobs.says.iter().any(|(admin, depth)| *depth <= last && self.is_at_large(*admin))
+            || self.pieces_in_doubt().iter().any(|(epoch, ..)| !excludes(epoch))
+    }
+
+    /// Whether a device is revoked, and still holds the key of an epoch that is not empty.
+    fn is_at_large(&self, device: DeviceId) -> bool {
+        self.standing.revoked.contains(&device)
+            && self.live_epochs().any(|id| !self.epochs.strata[&id].excluded.contains(&device))
+    }
+
+    /// Each lost helper's pieces of each emptied epoch, as far as this admin has not looked at them.
+    fn pieces_in_doubt(&self) -> Vec<(EpochId, DeviceId, BTreeSet<u16>)> {
+        let mut doubted = Vec::new();
+        for (epoch, evidence) in self.doubts.evidence.iter().filter(|_| self.is_acting_admin()) {
+            let Evidence::Reports(vouchers) = evidence else { continue };
+            for (helper, pieces) in vouchers.iter().filter(|(_, pieces)| !pieces.is_empty()) {
+                if self.is_at_large(*helper)
+                    && self.standing.emptied.contains(epoch)
+                    && !self.jobs.checked.contains(&(*epoch, *helper))
+                {
+                    doubted.push((*epoch, *helper, pieces.clone()));
+                }
+            }
+        }
+        doubted
+    }
+}
+
 impl Space {
+    /// Looks at the pieces of earlier jobs whose helpers are lost. Their own revocations look again,
+    /// once they are cut off.
+    pub(super) async fn check_lost_helpers(&self) -> Result<()> {
+        let doubted = self.with(State::pieces_in_doubt).into_iter();
+        let looks = doubted.map(|(epoch, helper, pieces)| async move {
+            self.sweep_pieces(epoch, &pieces, &[]).await?;
+            self.update(|state, update| {
+                update.standing_changed = state.jobs.checked.insert((epoch, helper));
+                Ok(())
+            })
+        });
+        try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+    }
+
+    /// The same for a job that is about to end, since other devices have only this admin's word.
+    pub(super) async fn check_lost_helpers_of(
+        &self,
+        job: &Job,
+        mut vouchers: BTreeMap<DeviceId, BTreeSet<u16>>,
+    ) -> Result<()> {
+        self.with(|state| vouchers.retain(|helper, _| state.is_at_large(*helper)));
+        let pieces = BTreeSet::from_iter(vouchers.values().flatten().copied());
+        let epochs = job.from.iter().filter(|_| !pieces.is_empty());
+        let looks = epochs.map(|epoch| self.sweep_pieces(*epoch, &pieces, &job.from));
+        try_concurrently(EPOCHS_AT_ONCE, Vec::from_iter(looks)).await?;
+        let checked = job.from.iter().flat_map(|epoch| vouchers.keys().map(|id| (*epoch, *id)));
+        self.state.lock().jobs.checked.extend(checked);
+        Ok(())
+    }
+
+    async fn sweep_pieces(
+        &self,
+        epoch: EpochId,
+        pieces: &BTreeSet<u16>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let stratum = self.stratum(epoch);
+        let stores = stratum.stores.iter().copied().collect();
+        self.sweep_leftovers(&stratum, (&stores, pieces), leaving).await
+    }
+
     /// Moves and deletes whatever a job's leavers have falsely said to be gone.
     pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
         if self.with(|state| state.follows_an_admin(job)) {
@@ -88,9 +173,7 @@ impl Space {
         pieces: BTreeSet<u16>,
         leaving: &[EpochId],
     ) -> Result<()> {
-        let stratum = self.stratum(epoch);
-        let stores = stratum.stores.iter().copied().collect();
-        self.sweep_leftovers(&stratum, (&stores, &pieces), leaving).await?;
+        self.sweep_pieces(epoch, &pieces, leaving).await?;
         self.update(|state, update| {
             state.doubts.edit(update, |doubts| doubts.note_seen(epoch, &pieces));
             Ok(())
@@ -119,7 +202,7 @@ impl Space {
     }
 
     /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
-    async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
+    pub(super) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
         let key = Table::ClosedLogs.key(stratum.id);
         let known: &Vector = &tables::get(&*self.db, &key)?.unwrap_or_default();
         let devices = self.with(|state| Vec::from_iter(state.roster.devices.keys().copied()));
@@ -158,7 +241,7 @@ impl Space {
 
     /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
     /// are the epochs that an unfinished job is emptying.
-    async fn sweep_leftovers(
+    pub(super) async fn sweep_leftovers(
         &self,
         stratum: &Stratum,
         (stores, pieces): (&BTreeSet<StoreId>, &BTreeSet<u16>),

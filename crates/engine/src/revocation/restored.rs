@@ -25,7 +25,7 @@ const SAMPLE_MAX: usize = 1024;
 /// How hard to look for deleted objects that a store has brought back.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Search {
-    /// Only at markers.
+    /// Only at markers and commits.
     Markers,
     /// At a sample of every emptied epoch's names.
     Thorough,
@@ -106,17 +106,21 @@ impl Space {
         if has_swept { self.call_for_words() } else { Ok(()) }
     }
 
-    async fn has_come_back(
+    pub(super) async fn has_come_back(
         &self,
         stratum: &Stratum,
         store: StoreId,
         search: Search,
     ) -> Result<bool> {
         let is_begun = self.with(|state| state.local.resurfaced.contains(&(stratum.id, store)));
-        if is_begun || !stratum.stores.contains(&store) {
+        // With no closing, it is empty only by an admin's word, and its logs may hold unread writes.
+        let is_closed = self.with(|state| state.standing.closed.contains(&stratum.id));
+        if is_begun || !is_closed || !stratum.stores.contains(&store) {
             return Ok(is_begun);
         }
         let mut signs = vec![stratum.key.marker().name];
+        // A move cannot wait for the commit of a rotation whose signer fell silent.
+        signs.extend(stratum.homes.contains(&store).then(|| stratum.key.commit().name));
         if search == Search::Thorough {
             let names = self.names_on(stratum, store)?;
             signs.extend(names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1)));
@@ -165,8 +169,16 @@ impl Space {
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
-        self.rescue_unmoved(stratum, store, leaving).await?;
+        // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
+        loop {
+            self.rescue_unmoved(stratum, store, leaving).await?;
+            let rescued = BTreeSet::from_iter(names);
+            names = self.names_on(stratum, store)?;
+            if names.iter().all(|name| rescued.contains(name)) {
+                break;
+            }
+        }
         names.push(stratum.key.marker().name);
         for batch in names.chunks(16 * REQUESTS_AT_ONCE) {
             try_concurrently(

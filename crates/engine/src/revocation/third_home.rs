@@ -2,15 +2,50 @@
 //!
 //! An entry that missed one home store and was lost by another is on the third alone, and hides the
 //! rest of its log from a quorum. A cut-off cannot wait for every store. But it has a lease to wait out,
-//! and asks them all meanwhile.
+//! and asks them all meanwhile. The third may be out, so a device also moves to no pickup before every
+//! home has its announcement.
 
 use std::time::Duration;
 
 use cranny_format::{DeviceId, keys::Identity};
 
-use crate::{Result, Space, reach::Need, tasks::concurrently};
+use crate::{
+    Error, Result, Space,
+    reach::Need,
+    tasks::{concurrently, try_concurrently},
+};
+
+const ENTRIES_AT_ONCE: usize = 16;
 
 impl Space {
+    /// Returns once every home store shows all that this device has saved in the newest epoch.
+    pub(crate) async fn show_own_log_everywhere(&self) -> Result<()> {
+        self.clock().sleep_until(self.now() + self.staleness()).await;
+        if self.spread_own_log().await? {
+            self.clock().sleep_until(self.now() + self.staleness()).await;
+        }
+        Ok(())
+    }
+
+    /// Copies this device's entries of the newest epoch to the homes that lack them, and returns
+    /// whether any did.
+    pub(crate) async fn spread_own_log(&self) -> Result<bool> {
+        let top = &self.top();
+        let length =
+            self.with(|state| state.saved_log_lengths().get(&top.id())?.get(&self.me).copied());
+        let checks = (0..length.unwrap_or(0))
+            .map(|position| self.check_control(top.clone(), Some((self.me, position)), true));
+        let checks = try_concurrently(ENTRIES_AT_ONCE, checks).await?;
+        // What every store has lost is put back by whoever reads the log's end.
+        if checks
+            .iter()
+            .any(|(it, is_lost)| it.unchecked > 0 || it.repaired < it.bad_copies && !is_lost)
+        {
+            return Err(Error::Waiting("a home store has yet to take this device's records"));
+        }
+        Ok(checks.iter().any(|(check, _)| check.repaired > 0))
+    }
+
     /// Reads on in a device's logs if every home store answers by `deadline`, and one has more. Until then
     /// it also reads the admins', whose closings may have replaced those.
     pub(super) async fn ask_every_home_about(

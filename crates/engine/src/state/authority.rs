@@ -43,6 +43,8 @@ pub(crate) struct Authority {
     pub notes: Notes,
     /// The devices whose sponsors' word this run has looked for.
     pub sought: BTreeSet<DeviceId>,
+    /// The admins that this run has listened to after cutting them off.
+    pub heard: BTreeSet<DeviceId>,
     /// Set in a space of format 1, for as long as [`Self::own`] has no record.
     pub former: Option<Former>,
 }
@@ -88,8 +90,8 @@ impl Branch {
 
 impl Authority {
     pub fn new(own: Branch, notes: Notes) -> Self {
-        let (granted, told, sought) = Default::default();
-        Self { own, granted, told, is_forked: false, notes, sought, former: None }
+        let (granted, told, sought, heard) = Default::default();
+        Self { own, granted, told, is_forked: false, notes, sought, heard, former: None }
     }
 
     pub fn load(db: &dyn Db, space: SpaceId) -> Result<Self> {
@@ -329,6 +331,10 @@ impl State {
             self.note_papers(update, root, None, update.wall)?;
         }
         if self.epochs.adopt(&mut update.tx, (*epoch).clone()) {
+            let flagged = epoch.ancestors.iter().filter(|it| it.emptied).map(|it| it.id);
+            if let Some(first) = flagged.filter(|id| !self.standing.emptied.contains(id)).min() {
+                self.jobs.note_say(update, epoch.issuer, first.depth.saturating_add(1));
+            }
             self.epochs.restate_exclusions(&mut update.tx, self.authority.roster());
             self.reconsider(update);
             self.take_early_records(update)?;

@@ -132,6 +132,9 @@ impl State {
             }
             Fact::Vouched(epochs, vouchers) => self.note_vouchers(update, epochs, vouchers),
             Fact::Cleared { below, moves } => {
+                if *moves {
+                    self.jobs.note_say(update, author, below.depth);
+                }
                 self.jobs.edit(update, (*below, *moves), |job| job.cleared = true);
             }
         }

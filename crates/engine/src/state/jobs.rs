@@ -32,6 +32,10 @@ pub(crate) struct Jobs {
     /// Who has offered to help below each epoch, as heard in this run.
     pub volunteers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
     pub signs: Signs,
+    /// For each admin that has called a move finished, the depth of the earliest.
+    pub says: BTreeMap<DeviceId, u32>,
+    /// The emptied epochs in which this run has looked at the pieces of a helper that is lost.
+    pub checked: BTreeSet<(EpochId, DeviceId)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -59,7 +63,16 @@ pub(crate) struct JobState {
 impl Jobs {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let all = tables::values(db, Table::Job.key(())).collect::<Result<_>>()?;
-        Ok(Self { all, ..Self::default() })
+        let says = tables::values(db, Table::Say.key(())).collect::<Result<_>>()?;
+        Ok(Self { all, says, ..Self::default() })
+    }
+
+    /// Notes that an admin has called epochs below this depth empty.
+    pub fn note_say(&mut self, update: &mut Update, speaker: DeviceId, depth: u32) {
+        if self.says.get(&speaker).is_none_or(|earliest| depth < *earliest) {
+            self.says.insert(speaker, depth);
+            update.tx.put(Table::Say.key(speaker), &(speaker, depth));
+        }
     }
 
     pub fn note_swept(&mut self, below: EpochId, helper: DeviceId, pieces: &[u16]) {

@@ -29,9 +29,23 @@ impl State {
     pub fn wants_rotation(&self) -> bool {
         let local = &self.local;
         !local.store_changes.is_empty()
-            || !local.role_changes.is_empty()
+            || !self.role_changes_ready().is_empty()
             || local.rotate_from == Some(self.standing.top.id())
             || self.vaults.custody.wants_more_than(&self.standing.top)
+    }
+
+    /// The admissions that are due, less those of admins while none may be appointed.
+    pub fn admissions_ready(&self) -> Vec<Admission> {
+        let mut due = self.admissions_due();
+        due.retain(|admission| admission.role < Role::Admin || !self.awaits_a_hearing());
+        due
+    }
+
+    /// The changes of role to make now. They wait together, since a demotion may count on a promotion.
+    fn role_changes_ready(&self) -> BTreeMap<DeviceId, Role> {
+        let changes = &self.local.role_changes;
+        let waits = changes.values().any(|role| *role == Role::Admin) && self.awaits_a_hearing();
+        if waits { BTreeMap::new() } else { changes.clone() }
     }
 
     /// Whether an admin should rotate.
@@ -44,7 +58,7 @@ impl State {
             || self.wants_rotation()
             || self.has_unshared_cancellations()
             || !self.unwelcome().is_empty()
-            || self.admissions_due().iter().any(|admission| admission.role == Role::Admin)
+            || self.admissions_ready().iter().any(|admission| admission.role == Role::Admin)
     }
 
     /// Whether this admin ends a fork. Where each side revokes a signer of the other, it waits for its
@@ -88,7 +102,7 @@ impl State {
         (rotates, entrant): (bool, Option<&Enrolment>),
         rng: &mut impl CryptoRng,
     ) -> Result<Option<Motion>> {
-        let mut admit = self.admissions_due();
+        let mut admit = self.admissions_ready();
         admit.extend(self.unwelcome().into_values().filter(|_| rotates));
         let mut papers = Vec::new();
         for admission in &admit {
@@ -148,7 +162,7 @@ impl State {
         let parents = Vec::from_iter(BTreeSet::from_iter(earlier.iter().map(|it| it.id())));
         let mut wish =
             Rotation { epoch: EpochId::new(&key, &parents), admit, ..Rotation::default() };
-        (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.local.role_changes.clone());
+        (wish.revoke, wish.roles) = (self.revocations_to_issue(), self.role_changes_ready());
         self.vet_admissions(&mut wish);
         let extend = |change| {
             sides[0].chain.chain().with(self.me, change).map_err(|why| {

@@ -11,7 +11,7 @@ use crate::{Space, Traffic, logs::EpochLease, tasks::concurrently};
 /// A name is deleted again this long after its put failed, and then each time that age has doubled.
 const FIRST_AGE: Duration = Duration::from_secs(30);
 /// Linux gives a connection up after about 15 minutes of retransmission.
-const LAST_AGE: Duration = Duration::from_secs(16 * 60);
+pub(crate) const LAST_AGE: Duration = Duration::from_secs(16 * 60);
 const DELETIONS_AT_ONCE: usize = 32;
 
 /// The puts of this run that may still land. Their litter stays on record, so the next run deletes them once more.

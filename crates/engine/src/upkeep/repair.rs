@@ -43,6 +43,7 @@ impl Space {
                 return Ok(());
             }
             self.sweep_reachable(&[store], Search::Markers).await?;
+            self.look_for_latecomers(store).await.or_else(Error::unless_transient)?;
             self.look_for_losses(store).await.or_else(Error::unless_transient)
         });
         try_concurrently(STORES_AT_ONCE, sweeps).await.map(drop)
@@ -128,6 +129,9 @@ impl Space {
                 .returned
                 .lock()
                 .extend(failed.into_iter().flatten().filter(|store| in_use.contains(store)));
+            // A look that fails stays due.
+            let looks = self.stores_with_looks_due()?.into_iter();
+            concurrently(STORES_AT_ONCE, looks.map(|store| self.look_for_latecomers(store))).await;
         }
     }
 
@@ -143,7 +147,7 @@ impl Space {
     }
 
     /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.
-    pub(super) async fn check_control(
+    pub(crate) async fn check_control(
         &self,
         epoch: Arc<Epoch>,
         entry: Option<(DeviceId, u64)>,

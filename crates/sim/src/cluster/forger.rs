@@ -1,7 +1,7 @@
 //! A thief who signs, and what the checkers must then believe.
 
 use cranny_engine::{Connector, Traffic};
-use cranny_format::keys::DeviceKeys;
+use cranny_format::{DeviceId, keys::DeviceKeys};
 use futures::future::join_all;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -26,7 +26,7 @@ impl Node {
         let (sources, keys) =
             (self.history().sources(), Vec::from_iter(loot.epoch_keys().cloned()));
         let forger =
-            world.with_ledger(|it| Forger::new(it, &sources, (stolen, signer), &keys, rng));
+            world.with_ledger(|it| Forger::new(it, &sources, (stolen, signer.clone()), &keys, rng));
         let forgery = forger?.forge(trick)?;
         let by = if puppet.is_some() { " by a puppet" } else { "" };
         let detail = format!("{trick:?}{by} {}", forgery.detail);
@@ -34,7 +34,7 @@ impl Node {
         self.history().count(trick.told());
         self.history().has_forged_epochs |= trick == Trick::Rotate;
         world.remark(format!("forged: {detail}"));
-        self.history().note_forgery(world, self, &forgery);
+        self.history().note_forgery(world, (self, signer.id()), &forgery);
         let thief = self.begin_strike();
         let stores = Vec::from_iter(world.stores().iter().map(|it| thief.connect(&it.spec())));
         for (name, bytes) in forgery.objects {
@@ -49,13 +49,18 @@ impl Node {
 
 impl History {
     /// A thief's edits count like anyone's, if its role allows them and their ids are new.
-    fn note_forgery(&mut self, world: &World, stolen: &Node, forgery: &Forgery) {
+    fn note_forgery(
+        &mut self,
+        world: &World,
+        (stolen, signer): (&Node, DeviceId),
+        forgery: &Forgery,
+    ) {
         let author = self.devices[&stolen.machine().id()];
         self.impersonated.insert(author);
         self.cases.entry(author).or_default().puppets.extend(forgery.puppet.clone());
         for claim in &forgery.rightful {
             if let Claim::Moved(below) = claim {
-                self.false_moves.push((author, *below));
+                self.false_moves.push((author, signer, *below));
             }
             let Claim::Version { version, parents, .. } = claim else {
                 self.signed.push(claim.clone());

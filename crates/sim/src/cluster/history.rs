@@ -80,8 +80,9 @@ pub(crate) struct History {
     pub forged: BTreeSet<VersionRef>,
     /// What else a thief has signed that its role allowed.
     pub signed: Vec<Claim>,
-    /// The devices whose thieves have said, in role, that the epochs below one are moved.
-    pub false_moves: Vec<(DeviceId, EpochId)>,
+    /// The devices whose thieves have said, in role, that the epochs below one are moved, each
+    /// with the device in whose name that was.
+    pub false_moves: Vec<(DeviceId, DeviceId, EpochId)>,
     /// What thieves and twins had spoiled when the ledger had this many writes.
     pub harm: Mutex<(usize, Arc<Harm>)>,
     /// How often live keys were tried after `done`, and how often only an excuse covered their gains.

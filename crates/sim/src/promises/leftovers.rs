@@ -59,7 +59,7 @@ pub(super) fn excuse_for(
     } else {
         (copy.is_unrecorded(node, &history))
             .or_else(|| copy.is_by_a_device_let_back_in(&history))
-            .or_else(|| copy.is_called_moved(&history))
+            .or_else(|| copy.is_called_moved(node, &history))
             .or_else(|| copy.is_by_the_revoked(&history))
     }
 }
@@ -170,15 +170,16 @@ impl Leftover<'_> {
         may_have_pickup_back(self.world, history, device)
     }
 
-    /// Another stolen device has said that its epoch is moved, and is not done itself. Its keys open
-    /// the same, and its own revocation must look.
-    fn is_called_moved(&self, history: &History) -> Option<Excuse> {
-        let harm = history.harm(self.world);
-        let mut lies = history
-            .false_moves
-            .iter()
-            .filter(|(liar, _)| *liar != self.target && history.cases[liar].done_at.is_none());
-        lies.any(|(_, below)| harm.lies_below(self.served.name, *below)).then_some(SignedInRole)
+    /// Another stolen device has said that its epoch is moved, and `node` has not heard that it is
+    /// lost. Its keys open the same, and its own revocation must look.
+    fn is_called_moved(&self, node: &Node, history: &History) -> Option<Excuse> {
+        let (harm, listed) = (history.harm(self.world), node.try_space()?.devices());
+        let mut lies = history.false_moves.iter().filter(|(liar, signer, _)| {
+            *liar != self.target
+                && history.cases[liar].done_at.is_none()
+                && !listed.iter().any(|it| it.id == *signer && it.revoked)
+        });
+        lies.any(|(.., below)| harm.lies_below(self.served.name, *below)).then_some(SignedInRole)
     }
 
     fn is_by_the_revoked(&self, history: &History) -> Option<Excuse> {

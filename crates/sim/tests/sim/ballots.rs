@@ -241,12 +241,8 @@ fn a_restart_does_not_forget_a_fork_that_the_last_look_found() {
 fn an_admin_that_cannot_end_a_fork_tells_its_new_deputy() {
     play(setup(), async |cluster| {
         let (ana, [ben, deputy]) = team(cluster, [Admin, Writer]).await;
-        deputy.crash();
-        let grant = unwritten(cluster, grants(&ben, &deputy));
-        let appoint = || ana.space().set_role(deputy.id(), Admin).unwrap();
         let demote = || ben.space().set_role(ana.id(), ReadOnly).unwrap();
-        rotate_while_revoked(cluster, [&ana, &ben], demote, appoint).await;
-        lose(cluster, &grant).await;
+        appoint_beside_unseen(cluster, [&ana, &ben, &deputy], demote).await;
         until(cluster, "a fork", || took(cluster, "the chain of admins forked")).await;
         deputy.start();
         deputy.opened().await.unwrap();
@@ -261,7 +257,7 @@ fn the_kit_is_asked_for_once_the_only_admin_that_both_sides_trust_is_being_revok
         let (ana, [ben, cleo]) = team(cluster, [Admin, Admin]).await;
         cleo.go_away();
         let demote = || ben.space().set_role(ana.id(), ReadOnly).unwrap();
-        rotate_while_revoked(cluster, [&ana, &ben], demote, || ()).await;
+        rotate_while_revoked(cluster, [&ana, &ben], demote).await;
         let warns_of = |it| ana.space().status().warnings.contains(&Warning::Obstacle(it));
         until(cluster, "a fork", || warns_of(Obstacle::Forked)).await;
         assert!(!warns_of(Obstacle::NoAdmin));
@@ -349,28 +345,109 @@ fn the_kit_reaches_a_device_whose_papers_it_read_only_after_its_grants() {
     });
 }
 
-/// Ben makes a `change` unseen, and goes. Ana revokes him, with `more`, and then gets his letters.
-async fn rotate_while_revoked(
+/// Ben makes a `change` unseen, and goes. Ana revokes him, and then gets his letters.
+async fn rotate_while_revoked(cluster: &Cluster, [ana, ben]: [&Node; 2], change: impl FnOnce()) {
+    let (first, hidden) = (epoch(ana), revoke_after_unseen(cluster, [ana, ben], change).await.0);
+    until(cluster, "Ana rotates", || epoch(ana) != first).await;
+    put_back(cluster, hidden);
+}
+
+/// The same, but Ana gets the letters only for her last look, when she has appointed a deputy that
+/// has no grant of Ben's. Returns the name of his commit.
+async fn appoint_beside_unseen(
+    cluster: &Cluster,
+    [ana, ben, deputy]: [&Node; 3],
+    change: impl FnOnce(),
+) -> Name {
+    deputy.crash();
+    let grant = unwritten(cluster, grants(ben, deputy));
+    let (hidden, commit) = revoke_after_unseen(cluster, [ana, ben], change).await;
+    cluster.store(2).stop();
+    ana.space().set_role(deputy.id(), Admin).unwrap();
+    lose(cluster, &grant).await;
+    until(cluster, "the appointment", || is_admin(ana, deputy)).await;
+    put_back(cluster, hidden);
+    cluster.world().sleep(STALENESS).await;
+    cluster.store(2).start();
+    commit
+}
+
+fn is_admin(by: &Node, device: &Node) -> bool {
+    by.space().devices().iter().any(|it| it.id == device.id() && it.role == Admin)
+}
+
+/// Ben makes a `change` unseen and goes, and Ana asks to revoke him. Returns his letters, which are
+/// hidden, and the name of his commit.
+async fn revoke_after_unseen(
     cluster: &Cluster,
     [ana, ben]: [&Node; 2],
     change: impl FnOnce(),
-    more: impl FnOnce(),
-) {
+) -> (Vec<(Name, Bytes)>, Name) {
     let (first, letters) = (epoch(ana), unsent(cluster, ben, ana));
     let grant = unwritten(cluster, grants(ben, ana));
     ana.crash();
     change();
     until(cluster, "Ben rotates", || epoch(ben) != first).await;
     cluster.world().sleep(secs(1)).await;
+    let commit = epoch_key(ben).commit().name;
     ben.go_away();
     lose(cluster, &grant).await;
     let hidden = hide(cluster, &letters).await;
     ana.start();
     ana.opened().await.unwrap();
     ana.revoke(ben).await.unwrap();
-    more();
-    until(cluster, "Ana rotates", || epoch(ana) != first).await;
-    put_back(cluster, hidden);
+    (hidden, commit)
+}
+
+#[test]
+fn done_covers_a_revoked_admins_last_rotation_though_its_revoker_is_lost_on_appointing_a_deputy() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, deputy, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        [&deputy, &reader].into_iter().for_each(Node::crash);
+        let (first, grant) = (epoch(&ana), unwritten(cluster, grants(&ben, &deputy)));
+        let demote = || ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        let (hidden, commit) = revoke_after_unseen(cluster, [&ana, &ben], demote).await;
+        ana.space().set_role(deputy.id(), Admin).unwrap();
+        until(cluster, "Ana rotates", || epoch(&ana) != first).await;
+        put_back(cluster, hidden);
+        until(cluster, "the appointment", || is_admin(&ana, &deputy)).await;
+        ana.go_away();
+        // As for a device that has joined since.
+        lose(cluster, &grant).await;
+        deputy.start();
+        deputy.opened().await.unwrap();
+        deputy.sync().await.unwrap();
+        revoke(&deputy, &ana).await;
+        deputy.reach(&ben, Stage::Done).await;
+        assert!(!is_stored(cluster, commit));
+    });
+}
+
+#[test]
+fn a_deputy_keeps_a_rival_that_was_passed_on_before_a_later_letter() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, deputy, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        reader.crash();
+        let demote = || ben.space().set_role(reader.id(), ReadOnly).unwrap();
+        let commit = appoint_beside_unseen(cluster, [&ana, &ben, &deputy], demote).await;
+        let ballot =
+            on(cluster, Action::Watch, (&ana, Verb::Put), named(unsent(cluster, &ana, &ana)));
+        caught(cluster, &ballot, 1).await;
+        cluster.world().sleep(secs(1)).await;
+        assert!(took(cluster, "the chain of admins forked"));
+        let letters = mailbox(cluster, &keys(&ana), &keys(&deputy));
+        ana.go_away();
+        // It has cut Ben off by the time that it reads them.
+        let unread = on(cluster, Action::Fail(Unreachable), (&deputy, Verb::Get), named(letters));
+        deputy.start();
+        deputy.opened().await.unwrap();
+        deputy.sync().await.unwrap_or_default();
+        cluster.world().sleep(secs(20)).await;
+        unread.release();
+        revoke(&deputy, &ana).await;
+        deputy.reach(&ben, Stage::Done).await;
+        assert!(!is_stored(cluster, commit));
+    });
 }
 
 #[test]
@@ -385,7 +462,7 @@ fn a_fork_is_reset_though_only_a_letter_names_the_other_sides_home_store() {
         };
         let report = keys(&ben).pair(&keys(&ana).identity()).report(ben.id(), ana.id());
         on(cluster, Action::Fail(Unreachable), (&ben, Verb::Put), named([report.name]));
-        rotate_while_revoked(cluster, [&ana, &ben], change, || ()).await;
+        rotate_while_revoked(cluster, [&ana, &ben], change).await;
         until(cluster, "done", || ana.stage(&ben) == Some(Stage::Done)).await;
         assert!(took(cluster, "the chain of admins forked"));
     });
@@ -395,15 +472,11 @@ fn a_fork_is_reset_though_only_a_letter_names_the_other_sides_home_store() {
 fn a_new_deputy_hears_of_a_fork_whose_finder_is_lost_before_its_reset() {
     play(setup(), async |cluster| {
         let (ana, [ben, deputy]) = team(cluster, [Admin, Writer]).await;
-        deputy.crash();
-        let grant = unwritten(cluster, grants(&ben, &deputy));
         let added = cluster.world().add_store(cluster.setup().profile);
         let change = || ben.space().set_store(added.spec()).unwrap();
-        let appoint = || ana.space().set_role(deputy.id(), Admin).unwrap();
-        rotate_while_revoked(cluster, [&ana, &ben], change, appoint).await;
+        appoint_beside_unseen(cluster, [&ana, &ben, &deputy], change).await;
         let letters = named(unsent(cluster, &ana, &ana));
         let ballot = on(cluster, Action::Hold, (&ana, Verb::Put), letters);
-        lose(cluster, &grant).await;
         until(cluster, "a fork", || took(cluster, "the chain of admins forked")).await;
         cluster.world().sleep(2 * STALENESS).await;
         ana.go_away();

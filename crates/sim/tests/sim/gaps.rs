@@ -158,3 +158,40 @@ fn a_cut_off_finds_a_pickup_whose_announcement_only_one_home_has() {
         });
     }
 }
+
+#[test]
+fn a_cut_off_finds_a_moved_pickup_with_one_home_out_and_another_rolled_back() {
+    for is_announcement in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            admin.crash();
+            let (log, seed) = (log_of(&laptop), anchor(&laptop).ticket.seed);
+            let (end, backup) = (log_end(cluster, &laptop), cluster.store(1).backup());
+            // The third home misses the announcement, or an entry before it.
+            let (name, mut is_first) = (log[end], true);
+            on(cluster, Action::Fail(Unreachable), (&laptop, Verb::Put), move |it| {
+                (it.name, it.store) == (name, 2) && std::mem::take(&mut is_first)
+            });
+            if !is_announcement {
+                laptop.write("plan", "").await.unwrap();
+                // It does not live to make the last copy.
+                laptop.start();
+                laptop.opened().await.unwrap();
+            }
+            cluster.store(0).poke(shares(&laptop)[0], None);
+            until(cluster, "a new pickup", || anchor(&laptop).ticket.seed != seed).await;
+            laptop.steal_keys();
+            laptop.go_away();
+            // Its backup is from just before that entry, and has the new share.
+            log[end..].iter().for_each(|it| cluster.store(1).poke(*it, backup.get(it).cloned()));
+            cluster.store(0).stop();
+            cluster.world().sleep(STALENESS).await;
+            admin.start();
+            admin.opened().await.unwrap();
+            admin.revoke(&laptop).await.unwrap();
+            admin.reach(&laptop, Stage::CutOff).await;
+            let left = shares(&laptop).into_iter().filter(|share| is_stored(cluster, *share));
+            assert!(left.count() < 2);
+        });
+    }
+}

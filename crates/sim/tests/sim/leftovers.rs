@@ -401,3 +401,34 @@ fn a_move_deletes_what_relays_put_after_the_space_has_become_small() {
         assert!(!is_stored(&cluster, board));
     });
 }
+
+#[test]
+fn a_put_that_lands_after_done_is_deleted_though_its_writer_never_runs_again() {
+    for (is_blob, is_running) in [(true, true), (false, true), (true, false)] {
+        play(setup(), async |cluster| {
+            let (admin, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
+            writer.write("first", "").await.unwrap();
+            cluster.settle().await;
+            let is_entry = named(log_of(&writer));
+            let is_late = move |it: &Request| if is_blob { is_content(it) } else { is_entry(it) };
+            let late = on(cluster, Action::Late, (&writer, Verb::Put), is_late);
+            writer.write("second", "a source").await.unwrap_err();
+            writer.go_away();
+            revoke(&admin, &laptop).await;
+            if !is_running {
+                admin.start_idle();
+                admin.opened().await.unwrap();
+            }
+            cluster.world().sleep(secs(15 * 60)).await;
+            late.release();
+            let name = late.caught()[0].name;
+            until(cluster, "it lands", || is_stored(cluster, name)).await;
+            cluster.world().sleep(secs(2 * 60)).await;
+            if !is_running {
+                admin.call(async |space| space.look_for_restores().await).await.unwrap();
+            }
+            assert!(!is_stored(cluster, name));
+            assert_eq!(admin.stage(&laptop), Some(Stage::Done));
+        });
+    }
+}

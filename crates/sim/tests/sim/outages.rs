@@ -160,11 +160,8 @@ fn a_cut_off_waits_for_the_store_that_may_fill_a_gap_in_its_targets_log() {
         let (admin, [laptop, other]) = team(cluster, [Writer, Writer]).await;
         let (first, log) = (anchor(&laptop).ticket, log_of(&laptop));
         admin.crash();
-        // The announcement of a new pickup misses one store, and another then loses it.
-        let is_entry = named(log.clone());
-        let missed = cluster.world().rule(Action::Fail(Unreachable), move |it| {
-            (it.store, it.verb) == (0, Verb::Put) && is_entry(it)
-        });
+        // Two stores lose the announcement of a new pickup.
+        let end = log_end(cluster, &laptop);
         cluster.store(2).poke(shares(&laptop)[2], None);
         laptop.write("plan", "").await.unwrap();
         until(cluster, "the pickup moves", || anchor(&laptop).ticket != first).await;
@@ -174,7 +171,7 @@ fn a_cut_off_waits_for_the_store_that_may_fill_a_gap_in_its_targets_log() {
         let mut disk = cluster.store(2).backup();
         disk.retain(|name, _| !log.contains(name));
         cluster.store(2).restore(disk);
-        missed.release();
+        log[end..].iter().for_each(|name| cluster.store(0).poke(*name, None));
         // The laptop would put its entries back as it starts, and leave no gap.
         let unmended = on(cluster, Action::Fail(Unreachable), (&laptop, Verb::Put), named(log));
         cluster.store(1).fail_with(Unreachable);

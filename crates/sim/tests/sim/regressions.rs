@@ -140,12 +140,32 @@ fn the_late_commit_of_an_abandoned_rotation_is_gone_at_done() {
 }
 
 #[test]
-fn limit_a_commit_that_lands_after_done_stays_until_its_issuer_is_back() {
+fn a_commit_that_lands_after_done_withdraws_it_until_the_revoker_has_deleted_it() {
+    for delay in [0, 100, 2 * 3600] {
+        play(setup(), async |cluster| {
+            let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+            let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
+            ben.go_away();
+            revoke(&ana, &laptop).await;
+            cluster.world().sleep(secs(delay)).await;
+            commit.release();
+            until(cluster, "the commit lands", || is_stored(cluster, name)).await;
+            let is_withdrawn = || ana.stage(&laptop) < Some(Stage::Done);
+            assert!(cluster.world().until(secs(delay + 30), is_withdrawn).await);
+            until(cluster, "it is deleted", || !is_stored(cluster, name)).await;
+            ana.reach(&laptop, Stage::Done).await;
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_lands_after_done_is_deleted_by_its_issuer_while_the_revoker_is_off() {
     for restarts in [false, true] {
         play(setup(), async |cluster| {
             let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
             let (commit, name) = delay_commit(cluster, &ben, &ana, &laptop).await;
             revoke(&ana, &laptop).await;
+            ana.crash();
             commit.release();
             until(cluster, "the commit lands", || is_stored(cluster, name)).await;
             if restarts {

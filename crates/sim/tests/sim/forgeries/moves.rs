@@ -9,7 +9,9 @@ use cranny_format::{
 use cranny_sim::{Action, Cluster, Node, Verb};
 
 use super::{Forger, Plot, last_upload, readable, revoke_stolen, spare_keys, theft};
-use crate::script::{epoch, is_content, is_stored, on, revoke, team, until};
+use crate::script::{
+    STALENESS, caught, epoch, is_content, is_stored, named, on, revoke, secs, team, until,
+};
 
 /// An admin with a document, and the thief of another admin.
 async fn scene(cluster: &Cluster) -> (Node, Node, Forger<'_>) {
@@ -171,4 +173,47 @@ fn the_marker_of_an_epoch_that_is_called_empty_goes_from_a_store_that_holds_noth
         revoke_and_check(&admin, &stolen, &forger).await;
         assert!(!is_stored(cluster, marker));
     });
+}
+
+#[test]
+fn done_is_withdrawn_once_a_device_that_called_the_move_finished_is_revoked_too() {
+    for role in [Role::Writer, Role::Admin] {
+        theft(async |cluster| {
+            let (admin, [stolen, first]) = team(cluster, [role, Role::Writer]).await;
+            let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+            admin.write("plan", "a source").await.unwrap();
+            let (blob, before) = (puts.caught()[0].name, epoch(&admin));
+            puts.release();
+            // A helper lies before the job begins, and an admin once it has.
+            let held = match role {
+                Role::Admin => on(cluster, Action::Hold, (&admin, Verb::Delete), named([blob])),
+                _ => on(cluster, Action::Hold, (&admin, Verb::Put), is_content),
+            };
+            on(cluster, Action::Hold, (&stolen, Verb::Delete), named([blob]));
+            admin.space().revoke(&[first.id()], Some(0)).unwrap();
+            until(cluster, "a rotation", || epoch(&stolen) != before).await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            caught(cluster, &held, 1).await;
+            let (below, pieces) = (forger.chain.epoch.id(), (0..JOB_PIECES).collect());
+            let lie = match role {
+                Role::Admin => Fact::Cleared { below, moves: true },
+                _ => Fact::Progress { below, moves: true, pieces },
+            };
+            forger.append(vec![lie], Vec::new()).await;
+            admin.sync().await.unwrap();
+            // In a large space it would not be among the few names that the admin asks for.
+            let copy = cluster.store(0).peek(blob);
+            cluster.world().stores().iter().for_each(|store| store.poke(blob, None));
+            held.release();
+            admin.reach(&first, Stage::Done).await;
+            cluster.world().sleep(secs(1)).await;
+            cluster.store(0).poke(blob, Some(copy.unwrap()));
+            cluster.world().sleep(STALENESS).await;
+
+            admin.revoke_all(std::slice::from_ref(&stolen), Some(0)).await.unwrap();
+            admin.reach(&stolen, Stage::CutOff).await;
+            admin.reach(&first, Stage::Done).await;
+            assert!(!is_stored(cluster, blob));
+        });
+    }
 }
