@@ -63,6 +63,7 @@ impl Space {
         self.catch_up_once().await?;
         let mut transfer = Transfer::to_save(self);
         let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
+        self.look_behind(epoch).await?;
 
         // Until the manifest is in the chain, no view may release the chunks that it reuses.
         let _reuse = self.claims.begin_reuse();
@@ -131,7 +132,7 @@ impl Space {
         let wants_spare = uploaded && self.is_resident() && !self.claims.has_spare();
         let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
         facts.extend(reservation);
-        self.hold_cleared_epoch(&transfer.clearance).await?;
+        self.look_behind(self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id()).await?;
         let commit = |_: &mut _, update: &mut Update| {
             update.tx.batch.append(&mut remember(&outcomes));
             Ok(())

@@ -20,6 +20,8 @@ pub(crate) struct Writer {
     pub(super) putting: tokio::sync::Mutex<()>,
     /// When a look was last sent that found no other copy's entry at the end of the log.
     pub(super) looked: Mutex<Option<(EpochId, Duration)>>,
+    /// The epoch that a save last found to follow no writes of a copy.
+    pub(super) looked_behind: Mutex<Option<EpochId>>,
     /// When the manifest that claims the log for this disk was saved, until it has been read back.
     pub(super) claimed_at: tokio::sync::Mutex<Option<Duration>>,
     /// Held while this device stops for its twin.
@@ -42,6 +44,7 @@ impl Writer {
             first_sequence,
             putting,
             looked,
+            looked_behind: None.into(),
             claimed_at,
             yielding,
             whole_at,

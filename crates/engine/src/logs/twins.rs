@@ -23,6 +23,8 @@ use crate::{
 
 /// How long a look at the next position covers this device's puts.
 const LOOK_LASTS: Duration = Duration::from_secs(2);
+/// A device whose news is older than S and this has been away. A running one's rarely is.
+const AWAY_AFTER: Duration = Duration::from_secs(10);
 /// The time allowed for a put to land.
 const PUT_SLACK: Duration = Duration::from_secs(1);
 /// How often a copy that is stopping publishes the fork, if the other keeps overwriting that.
@@ -100,6 +102,22 @@ impl Space {
         beyond.retain(|_, seen| *seen > 0);
         beyond.insert(DeviceId::random(&mut self.rng()), 0);
         Ok(Draft::from(vec![Fact::View { base, beyond }]))
+    }
+
+    /// Fails if a copy wrote under earlier keys while this device was away. Its next position, in a
+    /// new epoch, says nothing of those.
+    pub(crate) async fn look_behind(&self, epoch: EpochId) -> Result<()> {
+        let heard_by = |covered| self.now() < covered + self.staleness() + AWAY_AFTER;
+        if *self.writer.looked_behind.lock() != Some(epoch)
+            && !self.reader.covered().is_some_and(heard_by)
+            && self.keeps(Safeguard::LookForTwin)
+        {
+            // A log is deleted only after its closing, so one of the two shows what it held.
+            self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
+            self.look_for_closings().await?;
+        }
+        *self.writer.looked_behind.lock() = Some(epoch);
+        if self.has_twin() { Err(Error::Cloned) } else { Ok(()) }
     }
 
     /// Looks at this device's next position while a save has other things to wait for.

@@ -61,10 +61,14 @@ impl Cluster {
         let roster = admin.space().devices();
         let is_in = |it: &Space| roster.iter().any(|d| d.id == it.device() && !d.revoked);
         let open = self.nodes().into_iter().filter_map(|node| node.try_space());
-        if !vault.needs_kit && open.filter(is_in).all(|it| it.status().vault.sweepers.is_none()) {
+        let open = Vec::from_iter(open.filter(is_in));
+        let unswept = Vec::from_iter(open.iter().filter_map(|it| it.status().vault.sweepers));
+        // A former lender that is running must sweep, and the kit may not do it in its place.
+        let are_gone = |ids: &Vec<DeviceId>| open.iter().all(|it| !ids.contains(&it.device()));
+        if !vault.needs_kit && !unswept.iter().any(are_gone) {
             self.history().lenderless_since = None;
-            return match vault.is_emptying {
-                true => Err(format!("a vault is not emptied: {vault:?}")),
+            return match vault.is_emptying || !unswept.is_empty() {
+                true => Err(format!("a vault is not emptied or swept by {unswept:?}: {vault:?}")),
                 false => Ok(()),
             };
         }
