@@ -8,9 +8,16 @@ login` with her own user and then `join`, as docs/stores.md says for a new devic
 name, and she joins through the other two stores. Her revocation deletes from her home, and is `done`. The laptop's
 login and keys still fetch from the real folder a document that it never had.
 
-**Cause.** cli/store/credentials.rs `login`: require_same runs only on spaces that open; join/recover never check; in
-`vet` the new login vouches for itself (engine/revocation/place.rs with_own).
+**Cause.** Only `store login` compared places, and only for the spaces that opened then. `join`, `recover`, a paired
+device's gift and another admin's `store add` all put a login to use unchecked. After the change, the login also vouched for itself.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** The engine puts and deletes nothing through a device's own login until it has seen that show the space: by an
+epoch's marker, or by an object put through the shared credential or a login that has passed. Until then the store counts as
+out, with a message that names the cause. The check comes before the first write because a refill would put the markers there.
+`join` and `recover` run it at once, and fail with that message.
 
-**Tests.** In `tests/cases`: `login-before-join-sees-another-folder`, which is expected to fail.
+**Cost.** One check for each login and space. With a credential for each device, a new login cannot refill a wiped store: another
+device has to, or the store is replaced. A joiner makes its first pickup before it can check, so one share may lie in the other
+folder until the login is mended and the pickup moves. Logins that an earlier release has used are taken as they are.
+
+**Tests.** In `tests/cases`: `login-before-join-sees-another-folder` and `recover-after-login-sees-another-folder`.

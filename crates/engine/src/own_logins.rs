@@ -86,9 +86,25 @@ impl Space {
         self.has_unstated_notes()
     }
 
+    /// Has every put and delete wait for [`Self::require_right_place`].
+    pub(crate) fn guard_logins(&self) {
+        if self.reach.env.own_credentials.is_empty() {
+            return;
+        }
+        let space = self.downgrade();
+        self.reach.guard_writes(Box::new(move |store| {
+            let space = space().ok_or(Error::Closed);
+            Box::pin(async move { space?.require_right_place(store).await })
+        }));
+    }
+
     /// Whether a credential has been seen to show the space.
     pub(crate) fn is_known_place(&self, spec: &StoreSpec) -> Result<bool> {
         self.has_found(Finding::ShowsSpace, spec)
+    }
+
+    pub(crate) fn note_known_place(&self, spec: &StoreSpec) -> Result<()> {
+        self.record_finding(Finding::ShowsSpace, spec)
     }
 
     /// A store under this device's own login, unless that is the credential which all share.

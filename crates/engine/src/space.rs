@@ -161,7 +161,14 @@ impl Space {
             waits: Waits::default(),
             desk: Desk::default(),
         }));
+        space.guard_logins();
         Ok(space)
+    }
+
+    /// A way back to this space that does not keep it alive.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let inner = Arc::downgrade(&self.0);
+        move || inner.upgrade().map(Self)
     }
 
     /// The space's id.

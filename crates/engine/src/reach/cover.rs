@@ -42,7 +42,23 @@ impl Cover {
     }
 }
 
+/// Says whether this device may put and delete on a store.
+pub(crate) type WriteGuard = Box<dyn Fn(StoreId) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 impl Reach {
+    /// Has every later put and delete pass `guard` first.
+    pub fn guard_writes(&self, guard: WriteGuard) {
+        let _ = self.write_guard.set(guard);
+    }
+
+    pub(super) async fn may_write(&self, store: StoreId) -> Result<()> {
+        let Some(guard) = self.write_guard.get() else { return Ok(()) };
+        match guard(store).await {
+            Err(Error::Unavailable { cause, .. }) => self.record(store, Err(cause)),
+            outcome => outcome,
+        }
+    }
+
     /// Puts to one store. Nothing is sent while the read lease or `cover` has run out, and the put
     /// is given up if either cannot be renewed.
     pub async fn put(
@@ -53,6 +69,7 @@ impl Reach {
         bytes: Bytes,
         traffic: Traffic,
     ) -> Result<()> {
+        self.may_write(store).await?;
         let once = || self.put_once(cover, store, name, bytes.clone(), traffic);
         if cover.is_repeatable { self.promptly(store, once).await } else { once().await }
     }

@@ -60,6 +60,7 @@ pub(crate) struct Shared {
     /// Whom the log names, once the space is open.
     pub device: OnceLock<DeviceId>,
     stores: Mutex<BTreeMap<StoreId, Known>>,
+    write_guard: OnceLock<cover::WriteGuard>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
     lease: Mutex<lease::Lease>,
@@ -108,6 +109,7 @@ impl Reach {
             env,
             device: OnceLock::new(),
             stores: Mutex::default(),
+            write_guard: OnceLock::new(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
             latency: Mutex::default(),
@@ -307,6 +309,7 @@ impl Reach {
     /// Deletes from one store.
     pub async fn delete(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
+        self.may_write(store).await?;
         self.hold_lease().await?;
         self.record(store, self.client(store)?.delete(name, traffic).await)
     }
@@ -314,6 +317,7 @@ impl Reach {
     /// Deletes a name that nothing honest will be put under again.
     pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
+        self.may_write(store).await?;
         self.promptly(store, || async {
             self.hold_lease().await?;
             self.record(store, self.client(store)?.delete(name, traffic).await)

@@ -14,13 +14,25 @@ const TRIES: usize = 3;
 impl Space {
     /// Whether another credential for one of the space's stores shows the same place.
     pub async fn is_same_place(&self, spec: &StoreSpec) -> Result<bool> {
+        if self.is_known_place(spec)? {
+            return Ok(true);
+        }
+        let is_same = self.shows_space(spec).await?;
+        if is_same {
+            self.note_known_place(spec)?;
+        }
+        Ok(is_same)
+    }
+
+    async fn shows_space(&self, spec: &StoreSpec) -> Result<bool> {
         if self.is_found_at(spec).await? {
             return Ok(true);
         }
-        // The store may have been wiped, or only just added. Then the login in use has to vouch.
+        // The store may have been wiped, or only just added. Then a login that is known to be right has to vouch.
         let Some(known) = self.reach.spec(spec.id) else { return Ok(false) };
         let connector = &self.reach.env.connector;
-        let old = connector.connect(&known.with_own(&self.reach.env.own_credentials));
+        let own = known.with_own(&self.reach.env.own_credentials);
+        let old = connector.connect(if self.is_known_place(&own)? { &own } else { &known });
         let (name, traffic) = (Name::random(&mut self.rng()), Traffic::Control);
         let trial = async {
             old.put(name, TRIAL, traffic).await?;
