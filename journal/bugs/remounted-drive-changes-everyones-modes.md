@@ -7,8 +7,11 @@ drive keeps no permissions, and shows those of its mount options. Ben's is mount
 `umask=0`, as by hand and by the desktop. Cranny takes that for a `chmod` of each file, so Ana's private file becomes
 readable by all, and able to run.
 
-**Cause.** `plan_unedited` takes the mount's new permissions for the user's change.
+**Cause.** Any difference from the recorded permissions counted as the user's `chmod`, also in an edit or a move.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** When they differ, Cranny tries a `chmod` on a file in `.cranny`. If the disk does not keep it, the version's
+permissions stay.
 
-**Tests.** In `tests/cases`: `remounted-drive-changes-everyones-modes`, which is expected to fail.
+**Cost.** FAT's read-only flag does not sync. A file that is new on such a drive still gets the mount's permissions.
+
+**Tests.** In `tests/cases`: `remounted-drive-changes-everyones-modes`.

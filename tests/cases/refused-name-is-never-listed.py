@@ -13,6 +13,7 @@ from drives import join_on, mounted
 from rig import CONTROL
 
 NAME = "who paid.txt" if CONTROL else "who paid?.txt"
+BELOW = "desk/9 30/notes.txt" if CONTROL else "desk/9:30/notes.txt"
 
 
 @rig.bar
@@ -21,11 +22,12 @@ def check() -> str:
         ana = world.found("ana")
         ben = join_on(drive, ana, "ben")
         ana.write(NAME, b"a story\n")
+        ana.write(BELOW, b"a meeting\n")
         ana.do("sync")
         status, said = ben.attempt("sync", "--timeout", "20s")
         told = json.dumps(said) + ben.stderr
         _, lines = ben.attempt("status")
-        is_listed = NAME in json.dumps([lines[0]["skipped"], lines[0]["waiting"]])
+        is_listed = all(name in json.dumps([lines[0]["skipped"], lines[0]["waiting"]]) for name in (NAME, BELOW))
         figure = f"`sync` exits {status}, naming it: {NAME in told}; `status` says {lines[0]['state']}, listing it: {is_listed}"
-        rig.expect(NAME in ben.tree() or is_listed and status != 0, f"the file is missing; {figure}")
+        rig.expect(ben.tree() == ana.tree() or is_listed and status != 0, f"the file is missing; {figure}")
         return figure

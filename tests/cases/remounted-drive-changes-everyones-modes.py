@@ -19,13 +19,16 @@ def check() -> str:
         ana = world.found("ana")
         ben = join_on(drive, ana, "ben")
         ana.write("sources.txt", b"for ana's account only\n")
-        file = ana.folder / "sources.txt"
-        file.chmod(0o600)
+        ana.write("edited.txt", b"private too\n")
+        for name in ana.tree():
+            (ana.folder / name).chmod(0o600)
         world.settle(ana, ben)
         rig.expect(ben.tree() == ana.tree(), "setting up: the file did not arrive")
         drive.unmount()
         drive.mount("umask=022" if CONTROL else "umask=0")
+        ben.write("edited.txt", b"still private\n")
         world.settle(ben, ana)
-        figure = f"ana's file had mode 600, and now has {file.stat().st_mode & 0o777:o}"
-        rig.expect(file.stat().st_mode & 0o777 == 0o600, figure)
+        modes = [f"{(ana.folder / name).stat().st_mode & 0o777:o}" for name in ana.tree()]
+        figure = f"ana's files had mode 600, and now have {modes}"
+        rig.expect(modes == ["600", "600"] and ben.tree() == ana.tree(), figure)
         return figure

@@ -106,6 +106,7 @@ impl Examiner<'_> {
             hash: None,
             outdated: false,
             remnant: false,
+            has_new_mode: false,
             record,
             local,
             entry,
@@ -121,6 +122,20 @@ impl Examiner<'_> {
             facts.ignored |= self.is_ignored(&main)?;
         }
         let is_in_use = database.as_ref().is_some_and(|database| database.is_in_use);
+        if let Some((copy, stamp)) = facts.copy().copied().zip(facts.stamp()) {
+            facts.has_new_mode = copy.stamp.mode != stamp.mode && self.tree.keeps_modes();
+            let is_affordable = self.acting || stamp.size <= SMALL_FILE_BYTES_MAX;
+            if facts.is_as_stamped()
+                && !facts.ignored
+                && is_affordable
+                && !self.tree.keeps_change_times()
+            {
+                match self.hash(path, stamp) {
+                    Ok(hash) => facts.hash = Some(hash),
+                    Err(finding) => return Ok(finding),
+                }
+            }
+        }
         let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;
         let likenesses = self.likenesses_at(path, &facts);
         let likenesses = if likenesses.is_empty() { late } else { likenesses };
@@ -130,9 +145,8 @@ impl Examiner<'_> {
             trusted = stamp.wait_until_telling();
             if facts.needs_hash() || !likenesses.is_empty() {
                 match self.hash(path, stamp) {
-                    Ok(Some(hash)) => facts.hash = Some(hash),
-                    Ok(None) => return Ok(Finding::Unhashed(path.clone(), stamp)),
-                    Err(trouble) => return Ok(Finding::Trouble(path.clone(), trouble)),
+                    Ok(hash) => facts.hash = Some(hash),
+                    Err(finding) => return Ok(finding),
                 }
                 deserved = deserved
                     .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted));
@@ -227,7 +241,7 @@ impl Examiner<'_> {
         match trial.filter(|_| self.acting)? {
             Trial::HoldStill => Some(Finding::Trouble(path.clone(), Trouble::Changed)),
             Trial::Read => {
-                (self.hash(path, stamp) == Ok(None)).then(|| Finding::Unhashed(path.clone(), stamp))
+                self.hash(path, stamp).err().filter(|it| matches!(it, Finding::Unhashed(..)))
             }
         }
     }
@@ -289,12 +303,14 @@ impl Examiner<'_> {
         Ok(!live.is_empty() && !live.contains(&path) && record.conflict_of.is_none())
     }
 
-    fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Option<Hash>, Trouble> {
+    fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Hash, Finding> {
         if stamp.size > SMALL_FILE_BYTES_MAX && self.acting {
             let known = self.shared.state.lock().hashes.get(path).copied();
-            return Ok(known.filter(|(of, _)| *of == stamp).map(|(_, hash)| hash));
+            let known = known.filter(|(of, _)| *of == stamp).map(|(_, hash)| hash);
+            return known.ok_or_else(|| Finding::Unhashed(path.clone(), stamp));
         }
-        self.source(path, stamp).hash(&self.shared.space.content_key()).map(Some)
+        let hash = self.source(path, stamp).hash(&self.shared.space.content_key());
+        hash.map_err(|trouble| Finding::Trouble(path.clone(), trouble))
     }
 
     fn source(&self, path: &DocPath, stamp: Stamp) -> FileSource {

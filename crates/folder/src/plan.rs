@@ -29,12 +29,14 @@ pub struct Facts {
     pub local: Local,
     /// What the space shows.
     pub entry: Option<Entry>,
-    /// The local file's hash, if [`Self::needs_hash`].
+    /// The local file's hash, if [`Self::needs_hash`] or if it belies the stamp.
     pub hash: Option<Hash>,
     /// Whether the recorded version is superseded, or an unrecorded folder is a copy of one.
     pub outdated: bool,
     /// Whether the local file is what a power cut left of one that was synced.
     pub remnant: bool,
+    /// Whether the local file has been given other permissions than were recorded.
+    pub has_new_mode: bool,
     /// Whether the device wants what the space shows, even if it has nothing there yet.
     pub followed: bool,
     pub ignored: bool,
@@ -107,7 +109,11 @@ impl Facts {
 
     /// Whether the stamp alone shows that the local file is the recorded one.
     pub fn is_as_stamped(&self) -> bool {
-        self.copy().is_some_and(|copy| copy.trusted && Some(copy.stamp) == self.stamp())
+        self.copy().is_some_and(|copy| {
+            copy.trusted
+                && Some(copy.stamp) == self.stamp()
+                && self.hash.is_none_or(|hash| hash == copy.info.hash)
+        })
     }
 
     /// Whether the space shows a version that the record does not have.
@@ -189,7 +195,7 @@ fn plan_unedited(facts: &Facts, record: &Record, copy: &LocalCopy, stamp: &Stamp
     // A new time on another inode is a copy from a backup, not something that the user did.
     let touched = stamp.is_same_file(&copy.stamp) && stamp.modified_ns != copy.stamp.modified_ns;
     let needs_version = (touched || facts.wish == Some(Wish::Upload)) && record.is_shown_by(entry);
-    if facts.writable && (stamp.mode != copy.stamp.mode || needs_version) {
+    if facts.writable && (facts.has_new_mode || needs_version) {
         Step::Save
     } else if facts.wish == Some(Wish::Evict) {
         Step::Evict
@@ -262,11 +268,11 @@ mod tests {
             ],
             entry in prop::option::of(entry()),
             content in 0..3u8,
-            [outdated, followed, ignored, writable] in any::<[bool; 4]>(),
+            [has_new_mode, outdated, followed, ignored, writable] in any::<[bool; 5]>(),
             wish in prop::sample::select(&[None, Some(Wish::Get), Some(Wish::Evict), Some(Wish::Upload)][..]),
         ) -> Facts {
             let record = recorded.map(|(old, stamp, trusted)| Record::of(&old, old.author, stamp, trusted));
-            let mut facts = Facts { record, local, entry, hash: None, remnant: false, outdated, followed, ignored, writable, wish };
+            let mut facts = Facts { record, local, entry, hash: None, remnant: false, has_new_mode, outdated, followed, ignored, writable, wish };
             facts.hash = facts.needs_hash().then_some(Hash([content; 20]));
             facts
         }

@@ -148,9 +148,13 @@ pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
         let moved_from = own.or_else(|| take(by_hash.get_mut(&file?.hash)));
         let old = moved_from.as_deref().and_then(local);
         let is_reused = file.zip(old.as_ref()).is_some_and(|(file, (hash, (from, stamp, _)))| {
-            // It keeps its permissions for a moment, so those must allow no more than the new ones.
-            let allowed = vetting::attributes(&case.path, file.attributes).mode | 0o600;
-            file.hash == *hash && stamp.mode & !allowed == 0 && vetting::may_move(from, &case.path)
+            // It arrives with its own permissions. A kill could leave it so, and no version has those.
+            let mode = vetting::attributes(&case.path, file.attributes).mode;
+            let copy = moved_from.as_ref().and_then(|it| it.facts.copy());
+            copy.is_some_and(|it| vetting::attributes(from, it.info.attributes).mode == mode)
+                && file.hash == *hash
+                && stamp.mode & !(mode | 0o600) == 0
+                && vetting::may_move(from, &case.path)
         });
         let same = file.and_then(|file| replaced.get(&file.hash)).cloned();
         let similar = same.or_else(|| old.or_else(|| local(&case)).map(|(_, old)| old));

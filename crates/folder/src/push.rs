@@ -60,7 +60,7 @@ impl Outgoing {
         std::iter::once(&*self.case).chain(self.moved_from.as_deref())
     }
 
-    fn change(&self, source: Option<Arc<FileSource>>) -> Change {
+    fn change(&self, tree: &Tree, source: Option<Arc<FileSource>>) -> Change {
         // Unless it is a newcomer, a file that is moved over another continues that one's document.
         let base =
             self.cases().skip(self.is_newcomer.into()).filter_map(|Case { facts, .. }| {
@@ -75,7 +75,9 @@ impl Outgoing {
                 let mut attributes = stamp.attributes();
                 attributes.modified_ns = self.bond.unwrap_or(attributes.modified_ns);
                 // A disk that keeps no permissions must not wipe them for everyone.
-                if let Some(copy) = before.copy().filter(|copy| copy.stamp.mode == stamp.mode) {
+                let is_as_before =
+                    |copy: &&LocalCopy| copy.stamp.mode == stamp.mode || !tree.keeps_modes();
+                if let Some(copy) = before.copy().filter(is_as_before) {
                     attributes.mode = copy.info.attributes.mode;
                 }
                 Target::File { path, attributes, source }
@@ -133,8 +135,10 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
         Some(Arc::new(FileSource::new(tree.clone(), path, stamp, shared.meter.clone())))
     };
     let sources: Vec<_> = all.iter().map(source).collect();
-    let changes =
-        all.iter().zip(&sources).map(|(one, it)| shared.tell_apart(one, one.change(it.clone())));
+    let changes = all
+        .iter()
+        .zip(&sources)
+        .map(|(one, it)| shared.tell_apart(one, one.change(&tree, it.clone())));
     let changes = changes.collect::<Result<_>>()?;
 
     let mut remembered: Option<(Vec<Outcome>, Vec<Edit>)> = None;

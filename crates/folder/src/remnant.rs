@@ -27,7 +27,14 @@ pub fn judge(facts: &Facts, now: &Stamp, started_ns: u128) -> Verdict {
     // The power may have failed before the download was recorded.
     let has_shown_time =
         shown.is_some_and(|file| file.size > 0 && file.attributes.modified_ns == now.modified_ns);
+    // A download has its version's time, or that of its own writing.
+    let is_before_download = |synced: &Stamp| {
+        facts.record.as_ref().is_some_and(|record| !record.mine)
+            && now.modified_ns < synced.modified_ns
+            && synced.modified_ns <= synced.changed_ns
+    };
     match facts.copy() {
+        Some(copy) if is_before_download(&copy.stamp) => Verdict::Edited,
         Some(copy) if copy.trusted && copy.stamp.size > 0 => match since(&copy.stamp, now) {
             Verdict::Edited if now.size == 0 && has_shown_time => Verdict::Remnant,
             verdict => verdict,

@@ -172,7 +172,8 @@ mod tests {
         let top = tempfile::tempdir().unwrap();
         let git = |args: &[&str]| {
             let mut git = Command::new("git");
-            let output = git.args(args).current_dir(top.path()).output().unwrap();
+            let output =
+                cranny_platform::quirks::run(git.args(args).current_dir(top.path())).unwrap();
             assert!(output.status.success(), "{output:?}");
             String::from_utf8(output.stdout).unwrap()
         };

@@ -18,6 +18,7 @@ use crate::{
     disk::{FileId, Local, Tree},
     ignores::Ignores,
     index::{Index, Record},
+    limits::{REREAD_BYTES, REREAD_FILE_BYTES_MIN},
     shuffles::Sighting,
 };
 
@@ -39,7 +40,7 @@ pub struct Differences {
     pub changed: Vec<(DocPath, bool)>,
     /// Unrecorded paths on the disk.
     pub new: Vec<DocPath>,
-    /// Other recorded paths at which the space may differ.
+    /// Other recorded paths at which the space may differ, or whose files are to be read again.
     pub stale: Vec<DocPath>,
     /// Followed paths that the index lacks.
     pub lacking: Vec<DocPath>,
@@ -77,9 +78,10 @@ impl Survey<'_> {
     /// Compares, showing each record to `note` on the way.
     pub fn run(&self, mut note: impl FnMut(&DocPath, &Record)) -> Result<Differences> {
         let hasher = RandomState::new();
-        let mut known = HashMap::new();
+        let (mut known, mut bytes) = (HashMap::new(), 0);
         self.index.each(self.scope, |path, record| {
             note(&path, &record);
+            bytes += record.file.map_or(0, |copy| copy.stamp.size.max(REREAD_FILE_BYTES_MIN));
             let trusted = record.file.is_none_or(|copy| copy.trusted);
             let brief = Known {
                 local: hasher.hash_one((trusted, record.file.map(|copy| copy.stamp))),
@@ -141,12 +143,19 @@ impl Survey<'_> {
         }
 
         let agreement = |k: &Known| (k.local_agrees.load(Relaxed), k.remote_agrees.load(Relaxed));
-        if known.values().any(|known| agreement(known) != (true, true)) {
+        // A look at the disk alone comes every few seconds, and reads nothing.
+        let is_look = self.scope.is_none() && self.remote.is_none();
+        let rereads = bytes > 0 && !is_look && !self.tree.keeps_change_times();
+        // Each survey draws afresh, so every file has its turn.
+        let is_drawn = |path: &DocPath| {
+            rereads && (self.scope == Some(path) || hasher.hash_one(path) % bytes < REREAD_BYTES)
+        };
+        if rereads || known.values().any(|known| agreement(known) != (true, true)) {
             self.index.each(self.scope, |path, record| match find(&path).map(agreement) {
                 Some((false, _)) => {
                     differences.note_changed(differing.get(&path).copied(), path, &record)
                 }
-                Some((true, false)) => differences.stale.push(path),
+                Some((true, agrees)) if !agrees || is_drawn(&path) => differences.stale.push(path),
                 _ => {}
             })?;
         }

@@ -2,13 +2,22 @@
 
 use std::{
     env,
-    fs::{self, DirBuilder, File, OpenOptions},
-    io,
+    fs::{self, DirBuilder, File, FileTimes, OpenOptions},
+    io::{
+        self,
+        ErrorKind::{PermissionDenied, Unsupported},
+    },
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
-use crate::quirks::{Act, before, check_room, note_flush};
+use parking_lot::Mutex;
+
+use crate::{
+    directory::Node,
+    quirks::{Act, before, check_room, note_flush},
+};
 
 /// Where a device keeps its state unless told otherwise: `$XDG_STATE_HOME/cranny`.
 ///
@@ -93,6 +102,33 @@ pub fn start_flush(_file: &File, _offset: u64, _length: usize) {
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(_file);
         libc::sync_file_range(descriptor, _offset as _, _length as _, libc::SYNC_FILE_RANGE_WRITE);
     }
+}
+
+/// Whether a file's disk keeps permissions. It changes the file's for a moment.
+pub fn keeps_modes(probe: &File) -> io::Result<bool> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let (_turn, old) = (TURN.lock(), probe.metadata()?.permissions());
+    match probe.set_permissions(PermissionsExt::from_mode((old.mode() ^ 0o100) & 0o777)) {
+        Err(error) if matches!(error.kind(), PermissionDenied | Unsupported) => return Ok(false),
+        set => set?,
+    }
+    let is_kept = probe.metadata()?.permissions() != old;
+    probe.set_permissions(old).map(|()| is_kept)
+}
+
+/// Whether a file's disk keeps a time of change besides that of modification. It backdates the file.
+pub fn keeps_change_times(probe: &File) -> io::Result<bool> {
+    const LONG_AGO: Duration = Duration::from_secs(1_000_000_000);
+    let is_old = |time_ns: i64| i128::from(time_ns) < (LONG_AGO * 11 / 10).as_nanos() as i128;
+    if !is_old(Node::of(probe)?.modified_ns) {
+        set_modified(probe, SystemTime::UNIX_EPOCH + LONG_AGO)?;
+    }
+    Node::of(probe).map(|node| node.changed_ns != node.modified_ns)
+}
+
+/// Sets a file's time of modification. Some FUSE drivers pass over that unless it comes with the other.
+pub fn set_modified(file: &File, time: SystemTime) -> io::Result<()> {
+    file.set_times(FileTimes::new().set_accessed(SystemTime::now()).set_modified(time))
 }
 
 /// Sets a file's nine permission bits.

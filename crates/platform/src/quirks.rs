@@ -43,6 +43,11 @@ mod plain {
     /// Counts a file that was flushed by itself.
     pub(crate) fn note_flush() {}
 
+    /// Does something while no other test's child holds copies of this process's open files.
+    pub(crate) fn without_children<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
     /// Fails if the process is not to get this far.
     pub(crate) fn before(_act: Act, _subject: impl AsFd) -> io::Result<()> {
         Ok(())
@@ -57,6 +62,7 @@ mod simulated {
         fs, io,
         os::fd::{AsFd, AsRawFd},
         path::{Path, PathBuf},
+        process::{Command, Output},
         sync::{Arc, RwLock, Weak},
     };
 
@@ -88,6 +94,20 @@ mod simulated {
             }
         }
         Ok(())
+    }
+
+    static CHILD: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
+
+    /// Runs a program. Until it starts, a child has every file open that any test was writing, and
+    /// would pass for a program that goes on writing it.
+    pub fn run(command: &mut Command) -> io::Result<Output> {
+        let _alone = CHILD.write();
+        command.output()
+    }
+
+    pub(crate) fn without_children<T>(work: impl FnOnce() -> T) -> T {
+        let _none = CHILD.read();
+        work()
     }
 
     thread_local! {

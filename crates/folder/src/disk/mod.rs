@@ -6,6 +6,7 @@
 mod dating;
 mod direct;
 mod inventory;
+mod keeping;
 mod lending;
 mod marker;
 mod partial;

@@ -160,6 +160,9 @@ impl Staged {
                     Err(_) => Err(SkipReason::NameClash.into()),
                 }
             }
+            Err(error) if tree.staging.stat(&name).is_ok() => {
+                Err(tree.refusal(&parent, path.parent().as_ref(), error))
+            }
             named => Ok(named?),
         };
         replaces.map(|old| expect(parent.stat(theirs.1), old)).transpose()?;

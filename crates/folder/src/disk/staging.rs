@@ -228,8 +228,11 @@ pub(super) fn set_attributes(file: &File, attributes: Attributes) {
     // A file that its owner cannot read could not sync any further.
     let _ = files::set_mode(file, attributes.mode | 0o400);
     let distance = Duration::from_nanos(attributes.modified_ns.unsigned_abs());
-    let _ = file.set_modified(match attributes.modified_ns {
-        0.. => SystemTime::UNIX_EPOCH + distance,
-        _ => SystemTime::UNIX_EPOCH - distance,
-    });
+    let _ = files::set_modified(
+        file,
+        match attributes.modified_ns {
+            0.. => SystemTime::UNIX_EPOCH + distance,
+            _ => SystemTime::UNIX_EPOCH - distance,
+        },
+    );
 }

@@ -14,11 +14,14 @@ use cranny_platform::{
     files,
 };
 
-use super::{Local, Stamp, Trouble, marker, spelling::Spelling};
+use super::{Local, Stamp, Trouble, keeping::Keeping, marker, spelling::Spelling};
 use crate::{Error, SkipReason, examine::ancestors, limits::SINGLE_FLUSHES_MAX, workers::map_all};
 
 /// The directory, inside the client's, for files on their way in or out.
 const STAGING_DIRECTORY: &str = "staging";
+
+const NAME_REFUSED: &str =
+    "this disk does not allow its name, or that of a folder above it; rename it on another device";
 
 /// An open folder. If its drive goes away, calls fail: they never reach the bare mount point.
 pub struct Tree {
@@ -31,6 +34,7 @@ pub struct Tree {
     /// Starts the names of staged files, which tells them from those that a crash left.
     pub(super) run: u128,
     pub(super) spelling: Spelling,
+    pub(super) keeping: Keeping,
 }
 
 /// A directory's device, inode and time of birth.
@@ -74,6 +78,7 @@ impl Tree {
                 staging,
                 run,
                 spelling,
+                keeping: Keeping::default(),
             })
         };
         open().map_err(|error| Error::Paused(format!("the folder cannot be used: {error}")))
@@ -234,9 +239,14 @@ impl Tree {
         make: bool,
     ) -> Result<Parent<'_>, Trouble> {
         let mut directory = Parent::Root(&self.root);
-        for name in path.into_iter().flat_map(|path| path.as_str().split('/')) {
+        let names =
+            path.into_iter().flat_map(|path| path.as_str().split('/').map(move |it| (path, it)));
+        for (depth, (path, name)) in names.enumerate() {
             directory = Parent::Below(match self.enter(&directory, name) {
-                Err(Trouble::Changed) if make => self.make(&directory, name)?,
+                Err(Trouble::Changed) if make => {
+                    let above = ancestors(path).find(|it| it.as_str().split('/').count() == depth);
+                    self.make(&directory, above.as_ref(), name)?
+                }
                 entered => entered?,
             });
         }
@@ -249,9 +259,35 @@ impl Tree {
         if self.spelling.is_exact(directory, name)? { Ok(node) } else { Err(Trouble::Changed) }
     }
 
-    fn make(&self, directory: &Directory, name: &str) -> Result<Directory, Trouble> {
+    /// Why no name could be made in the directory that was opened `at` a path. For one that it does
+    /// not allow, exFAT gives the same answer as when the directory is gone.
+    pub(super) fn refusal(
+        &self,
+        directory: &Directory,
+        at: Option<&DocPath>,
+        error: io::Error,
+    ) -> Trouble {
+        let inode = |directory: &Directory| directory.node().ok().map(|node| node.inode);
+        let is_there = || self.descend(at, false).is_ok_and(|now| inode(&now) == inode(directory));
+        match error.kind() {
+            ErrorKind::NotFound if !is_there() => Trouble::Changed,
+            ErrorKind::NotFound | ErrorKind::InvalidInput | ErrorKind::InvalidFilename => {
+                SkipReason::Failed(NAME_REFUSED.into()).into()
+            }
+            _ => error.into(),
+        }
+    }
+
+    fn make(
+        &self,
+        directory: &Directory,
+        at: Option<&DocPath>,
+        name: &str,
+    ) -> Result<Directory, Trouble> {
         match directory.make_directory(name) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                return Err(self.refusal(directory, at, error));
+            }
             _ => {}
         }
         self.enter(directory, name).map_err(|trouble| match trouble {

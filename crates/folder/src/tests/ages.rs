@@ -43,7 +43,7 @@ fn a_backup_that_lost_its_times_is_recognised_by_its_bytes() {
         let backup = back_up_and_move_on(a, b).await;
         let mut touch = Command::new("touch");
         touch.args(["-d", "tomorrow", "edited", "deleted", "moved"]).current_dir(&backup);
-        assert!(touch.status().unwrap().success());
+        assert!(run(&mut touch).unwrap().status.success());
         let versions = a.versions();
         put_in_place(b, &backup);
         b.restart().await;

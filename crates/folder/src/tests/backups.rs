@@ -10,7 +10,7 @@ use super::*;
 struct Backup(DiskImage, TempDir);
 
 pub fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    assert!(run(Command::new("cp").arg("-a").args([from, to])).unwrap().status.success());
 }
 
 impl Desk {

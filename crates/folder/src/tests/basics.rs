@@ -164,8 +164,8 @@ fn joining_adopts_the_files_that_are_there() {
         a.write("differs", "a's");
         a.write("stale", "old");
         a.sync().await;
-        let copied = Command::new("cp").arg("-p").args([a.at("stale"), b.at("stale")]).status();
-        assert!(copied.unwrap().success());
+        let copied = run(Command::new("cp").arg("-p").args([a.at("stale"), b.at("stale")]));
+        assert!(copied.unwrap().status.success());
         a.write("stale", "new");
         a.sync().await;
 
@@ -269,11 +269,11 @@ fn a_git_repository_survives_commits_and_packing() {
         let mut git = Command::new("git");
         git.current_dir(desk.at("")).env_clear().env("PATH", std::env::var_os("PATH").unwrap());
         let identity = "-c user.name=t -c user.email=t@example.org";
-        let output = git.args(identity.split(' ')).args(arguments.split(' ')).output().unwrap();
+        let output = run(git.args(identity.split(' ')).args(arguments.split(' '))).unwrap();
         assert!(output.status.success(), "git {arguments}: {output:?}");
         output.stdout
     };
-    if Command::new("git").arg("--version").output().is_err() {
+    if run(Command::new("git").arg("--version")).is_err() {
         return eprintln!("skipped: git is not installed");
     }
     with_two(async |a, b| {

@@ -37,6 +37,7 @@ use cranny_format::{
     DeviceTag, DocId, DocPath,
     enrolment::{Profile, Role},
 };
+use cranny_platform::quirks::run;
 use cranny_sim::{Action, Machine, Process, Rule, StoreProfile, World, simulate};
 use tempfile::TempDir;
 

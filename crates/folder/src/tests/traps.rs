@@ -12,7 +12,7 @@ use super::*;
 use crate::{ConflictKind, Error, Event, watch};
 
 fn copy_tree(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+    assert!(run(Command::new("cp").arg("-r").args([from, to])).unwrap().status.success());
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::{collections::HashSet, fs::File};
 use parking_lot::Mutex;
 
 use super::Node;
+use crate::quirks::without_children;
 
 /// Answers for the programs of this computer. It sees none on a system other than Linux.
 #[derive(Default)]
@@ -20,9 +21,10 @@ impl Writers {
     /// refuse one for other reasons too. Otherwise the answer comes from a list of what processes
     /// have open, which is kept until [`Self::forget`].
     pub fn have(&self, file: &File, is_on_local_disk: bool) -> bool {
-        is_on_local_disk.then(|| is_lease_refused(file)).flatten().unwrap_or_else(|| {
+        let ask = || without_children(|| is_lease_refused(file));
+        is_on_local_disk.then(ask).flatten().unwrap_or_else(|| {
             let mut listed = self.listed.lock();
-            let listed = listed.get_or_insert_with(list);
+            let listed = listed.get_or_insert_with(|| without_children(list));
             Node::of(file).is_ok_and(|node| listed.contains(&(node.device, node.inode)))
         })
     }

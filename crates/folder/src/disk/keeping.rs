@@ -1,0 +1,30 @@
+//! What a disk keeps of a file besides its bytes, found out by trying it on the probe file.
+//!
+//! A disk that will not answer is taken for an ordinary one.
+
+use std::sync::OnceLock;
+
+use cranny_platform::files;
+
+use super::{Tree, spelling::PROBE_FILE};
+
+/// The answers so far. They hold for one mount, as the tree does.
+#[derive(Default)]
+pub struct Keeping {
+    modes: OnceLock<bool>,
+    change_times: OnceLock<bool>,
+}
+
+impl Tree {
+    /// Whether a file's permissions are its own. On FAT and NTFS they are the mount's options.
+    pub fn keeps_modes(&self) -> bool {
+        let ask = || files::keeps_modes(&self.client.open_file(PROBE_FILE)?);
+        *self.keeping.modes.get_or_init(|| ask().unwrap_or(true))
+    }
+
+    /// Whether a stamp shows a write after which the modification time was put back.
+    pub fn keeps_change_times(&self) -> bool {
+        let ask = || files::keeps_change_times(&self.client.open_file(PROBE_FILE)?);
+        *self.keeping.change_times.get_or_init(|| ask().unwrap_or(true))
+    }
+}
