@@ -144,7 +144,7 @@ impl Space {
         }
         if let [(first, _), others @ ..] = &self.lost_files().unwrap_or_default()[..] {
             warnings.push(Warning::LostFiles { first: first.clone(), others: others.len() });
-        } else if self.has_shortfalls() {
+        } else if self.has_shortfalls() || state.has_depleted_vault() {
             warnings.push(Warning::Shortfall);
         }
         if self.has_lost_history(state) {

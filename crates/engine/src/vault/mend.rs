@@ -18,6 +18,15 @@ use crate::{
 
 const INSPECTION_PAUSE: Duration = Duration::from_secs(300);
 
+impl State {
+    /// Whether a store in use has lost some of a vault that this lender has yet to put back.
+    pub(crate) fn has_depleted_vault(&self) -> bool {
+        let in_use = &self.standing.top.stratum.stores;
+        let held = self.live_kept_vaults().into_iter().map(|it| &self.vaults.custody.held[&it.id]);
+        held.flat_map(|held| &held.depleted).any(|store| in_use.contains(store))
+    }
+}
+
 impl Space {
     /// Looks at the markers every few minutes, and refills the stores that have lost something.
     pub(super) async fn watch_vaults(&self, passes: &mut Passes) -> Result<()> {

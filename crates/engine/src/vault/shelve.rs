@@ -51,6 +51,8 @@ pub(super) struct Passes {
     unswept_since: Option<Duration>,
     /// When the stores' markers are next looked at.
     pub inspect_at: Duration,
+    /// The soonest that a store which has lost some of a vault is refilled.
+    refill_at: Duration,
 }
 
 /// What one pass has found.
@@ -78,11 +80,15 @@ impl Space {
         if std::mem::replace(&mut passes.after, after) != after {
             passes.next_at = Duration::ZERO;
         }
-        let due = passes.next_at.min(passes.inspect_at);
+        let refill_at = self.with(State::has_depleted_vault).then_some(passes.refill_at);
+        let due = passes.next_at.min(passes.inspect_at).min(refill_at.unwrap_or(Duration::MAX));
         if let Some(wait) = due.checked_sub(self.now()).filter(|it| !it.is_zero()) {
             return Ok(Next::After(wait));
         }
+        let began = self.now();
         self.watch_vaults(&mut passes).await?;
+        // A refill that cannot finish yet takes at most a tenth of the time.
+        passes.refill_at = self.now() + (9 * (self.now() - began)).clamp(PAUSES[0], PAUSES[1]);
         let defers = self.with(|state| {
             let is_heard =
                 |id| state.chains.heard.get(&id).is_some_and(|at| self.now() < *at + DEFERENCE);
