@@ -120,7 +120,8 @@ impl Space {
         let Some(late) = asked.checked_sub(stream.due) else { return Vec::new() };
         // After a stall the relay may be dead, so only the one that follows is asked for as well.
         let most = if stream.stalls < 2 { BULLETINS_AT_ONCE } else { 2 };
-        let end = stream.next + (late.div_duration_f64(stream.period) as u32).min(most - 1) + 1;
+        let overdue = late.div_duration_f64(stream.period) as u32;
+        let end = stream.next + overdue.min(most - 1) + 1;
         let series = stream.series;
         let lowest = if stream.has_holes() { EpochId::default() } else { stream.epoch };
         effort.tries = if stream.stalls < 2 { effort.tries } else { SPARING };
@@ -144,13 +145,18 @@ impl Space {
             return deliveries;
         };
         stream.period = last.bulletin.next_in.unwrap_or_default().clamp(DIGEST_PAUSE, BOARD_PAUSE);
+        // Bulletins that have piled up say nothing of how late the stores show them. A reader that took
+        // them so would stay as far behind, and think its news fresh.
+        let came = stream.next - first;
+        let is_catching_up = overdue >= most && came >= (most / 2).max(2);
+        let was_early = (stream.stalls > 0 || stream.next < end) && !is_catching_up;
         let arrival = Arrival {
             put_at: last.bulletin.time,
             next_in: stream.period,
             asked_at: wall.saturating_sub(now - last.asked_at),
-            tries: last.tries,
+            tries: if is_catching_up { 1 } else { last.tries },
             // Under new keys the delay was in finding those.
-            was_early: (stream.stalls > 0 || stream.next < end) && last.epoch == stream.epoch,
+            was_early: was_early && last.epoch == stream.epoch,
         };
         let (devices, latency) = (self.with(State::headcount), self.reach.mean_latency());
         let margin = pace::bulletin_margin(devices, latency, stream.place);
