@@ -8,6 +8,7 @@ mod get;
 mod local;
 mod losses;
 mod put;
+mod receipts;
 mod resume;
 mod throttle;
 mod transfer;

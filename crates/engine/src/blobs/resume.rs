@@ -199,8 +199,13 @@ impl LargeFile {
             return Ok(seen.iter().map(|blob| blob.index).collect());
         }
         // Before anything is put again, which would hide the loss from the next attempt.
+        self.doubt(space).map(|()| BTreeSet::new())
+    }
+
+    /// Has the next attempt ask for every blob that was put so far.
+    pub fn doubt(&self, space: &Space) -> Result<()> {
         self.progress.lock().iter_mut().for_each(|progress| progress.seen.clear());
-        self.record(space).map(|()| BTreeSet::new())
+        self.record(space)
     }
 
     pub fn note_put(&self, space: &Space, blob: BlobId, put: Put) -> Result<()> {

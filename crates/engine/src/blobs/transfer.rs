@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::{
     Clearance,
+    receipts::Receipts,
     resume::{LargeFile, Put},
     uplink::Lane,
 };
@@ -46,7 +47,7 @@ pub(crate) struct Transfer {
     /// Of a save's own uploads that no manifest may complete yet, how many blobs it has begun to put.
     /// One that it took up is not its own: a copy of this disk may be completing that.
     loose: Option<Mutex<BTreeMap<UploadId, u32>>>,
-    blobs_put: Arc<Mutex<usize>>,
+    receipts: Arc<Receipts>,
     /// The files that have uploads to themselves, by their positions among the items.
     large: BTreeMap<usize, Arc<LargeFile>>,
     lane: Lane,
@@ -74,7 +75,7 @@ impl Transfer {
     }
 
     pub fn of_archive(space: &Space, uploads: &[Upload]) -> Self {
-        let (reserved, blobs_put, large, lane, latest_row) = Default::default();
+        let (reserved, receipts, large, lane, latest_row) = Default::default();
         let (space, described) = (space.clone(), uploads.to_vec());
         Self {
             clearance: space.clearance(),
@@ -82,7 +83,7 @@ impl Transfer {
             described,
             reserved,
             loose: None,
-            blobs_put,
+            receipts,
             large,
             lane,
             latest_row,
@@ -262,20 +263,24 @@ impl Blobs for Transfer {
                 .and_modify(|blobs| *blobs = (*blobs).max(blob.index + 1));
         }
         let began = self.space.now();
-        let (space, blobs_put) = (self.space.clone(), self.blobs_put.clone());
+        let (space, receipts) = (self.space.clone(), self.receipts.clone());
         let clearance = self.clearance.clone();
         let work = async move {
             let (up, deadline) = (plain.len() as u64, space.now() + OUTAGE_WAIT);
             let keep_trying =
-                || *blobs_put.lock() >= BLOBS_WORTH_RESUMING && space.now() < deadline;
+                || receipts.note_outage() >= BLOBS_WORTH_RESUMING && space.now() < deadline;
             let epoch =
                 space.put_blob(blob, plain, (Traffic::Content, &clearance), keep_trying).await?;
-            *blobs_put.lock() += 1;
+            receipts.add(blob, epoch, space.now());
             space.reach.emit(Event::Transferred { up, down: 0, moved: 0 });
             Ok(epoch)
         };
         let epoch = self.space.reach.apart(work).await?;
         pass.arrived(self.space.now() - began);
+        if !self.receipts.still_hold(&self.space).await {
+            self.large.values().try_for_each(|file| file.doubt(&self.space))?;
+            return Err(Error::Waiting("a store has lost part of an upload, which is put again"));
+        }
         file.map(|file| file.note_put(&self.space, blob, Put { hash, size, epoch })).transpose()?;
         Ok(epoch)
     }

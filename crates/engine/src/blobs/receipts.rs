@@ -1,0 +1,82 @@
+//! Whether the stores still have what they acknowledged before an outage that an upload sat out.
+//!
+//! A store may be back with a backup, and then lacks the blobs that it got last.
+
+use std::{collections::VecDeque, time::Duration};
+
+use cranny_format::{document::BlobId, epoch::EpochId, layout::Layout};
+use parking_lot::Mutex;
+
+use crate::{Space, Traffic, tasks::concurrently};
+
+/// Puts overlap, so the last to be acknowledged need not be the last that a store got.
+const WITNESSES: usize = 4;
+
+/// A blob that enough stores had acknowledged by a moment.
+type Receipt = (BlobId, EpochId, Duration);
+
+/// What one transfer has put.
+#[derive(Default)]
+pub(super) struct Receipts(Mutex<Tally>);
+
+#[derive(Default)]
+struct Tally {
+    count: usize,
+    latest: VecDeque<Receipt>,
+    /// Those that were the latest when an outage began, until the stores have answered for them.
+    doubted: Vec<Receipt>,
+}
+
+impl Receipts {
+    pub fn add(&self, blob: BlobId, epoch: EpochId, now: Duration) {
+        let Tally { count, latest, .. } = &mut *self.0.lock();
+        *count += 1;
+        latest.truncate(WITNESSES - 1);
+        latest.push_front((blob, epoch, now));
+    }
+
+    /// Notes that a put has failed, and returns how many have not.
+    pub fn note_outage(&self) -> usize {
+        let Tally { count, latest, doubted } = &mut *self.0.lock();
+        doubted.extend(latest.drain(..));
+        *count
+    }
+
+    /// Asks for the blobs that an outage has put in doubt, and says whether none is lost.
+    pub async fn still_hold(&self, space: &Space) -> bool {
+        let doubted = self.0.lock().doubted.clone();
+        let looks =
+            doubted.into_iter().map(|it| async move { (it, space.keeps_receipt(it).await) });
+        for (receipt, is_kept) in concurrently(WITNESSES, looks).await {
+            match is_kept {
+                Some(true) => self.0.lock().doubted.retain(|it| *it != receipt),
+                Some(false) => return false,
+                None => {}
+            }
+        }
+        true
+    }
+}
+
+impl Space {
+    /// Whether as many stores hold a blob as a save needs, unless that rests on one that is out.
+    async fn keeps_receipt(&self, (blob, epoch, at): Receipt) -> Option<bool> {
+        self.clock().sleep_until(at + self.staleness()).await;
+        let (mut held, mut unknown) = (0, 0);
+        let layout = Layout::new(&self.stratum(epoch), blob);
+        let stores = self.reach.existing(&layout.stores);
+        let quorum = layout.scheme.quorum.min(stores.len()).max(layout.scheme.needed);
+        for store in stores {
+            let look = self.reach.holds(store, layout.name(), Traffic::Content);
+            match self.clock().timeout(self.reach.lease_length(), look).await {
+                Some(Ok(is_there)) => held += usize::from(is_there),
+                _ => unknown += 1,
+            }
+            if held >= quorum {
+                return Some(true);
+            }
+        }
+        // A move deletes the blobs of an older epoch on purpose.
+        (held + unknown < quorum).then(|| self.top().id() != epoch)
+    }
+}
