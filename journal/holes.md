@@ -224,7 +224,7 @@ first. That fails where a store is over its quota by more than the ballast, and 
 for good, since adding a store takes a put too. So garbage still goes first, from as few stores as will do. If the admin's
 disk is then lost too, about once in 30,000 drawn runs, the missing content is the only record of the drop. Having
 admins probe for it would cost a pass over the catalogue at each start. So whoever meets it unlists the version. The
-price is that a true loss of a version past the history period is not reported either.
+price is that `check`, which counts such versions, cannot tell a true loss from this.
 
 **A wrong guess.** A joiner that never caught up looked like one that always asked the same two
 stores by bad luck, and rotating its choice changed nothing. The stores' log showed that it had

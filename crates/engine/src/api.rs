@@ -428,6 +428,9 @@ pub struct Check {
     /// Log entries, keys and parts of the archive of which no store has a good copy.
     #[serde(default)]
     pub records_lost: u64,
+    /// Versions past the history period whose content is gone, though no compaction has dropped them.
+    #[serde(default)]
+    pub lapsed: u64,
     /// Versions that need a blob of which no store has a good copy.
     pub damaged: Vec<(DocPath, VersionRef)>,
 }

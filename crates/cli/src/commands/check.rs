@@ -36,6 +36,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "unchecked": found.unchecked,
             "in_vault": found.in_vault,
             "records_lost": found.records_lost,
+            "lapsed": found.lapsed,
             "damaged": damaged,
         }),
         format!(
@@ -48,6 +49,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if found.in_vault > 0 {
         let objects = words::count(found.in_vault, "object");
         cx.explain(format!("Not checked: {objects} in the vault. Run this on a lender for those."));
+    }
+    if found.lapsed > 0 {
+        cx.warn(format!(
+            "No store has the content of {}, past the history period and no longer listed. Unless a \
+             compaction of full stores was interrupted, the stores have lost it.",
+            words::count(found.lapsed, "old version")
+        ));
     }
     let roster = session.space.devices();
     for admin in session.space.other_issuers() {

@@ -66,6 +66,7 @@ impl Space {
         check.add(vaulted);
         check.damaged.extend(self.note_damage(&lost)?);
         check.damaged.extend(self.wrongly_freed()?);
+        check.lapsed = self.count_lapsed()?;
         if repair && check.unchecked == 0 && self.with(State::is_admin_at_rest) {
             let parities = self.mend_homes().await?;
             check.add(Check { bad_copies: parities, repaired: parities, ..Check::default() });
@@ -351,6 +352,19 @@ impl Space {
             }
         }
         Ok(damaged)
+    }
+
+    /// How many versions are no longer listed for want of their content, and have not been dropped.
+    fn count_lapsed(&self) -> Result<u64> {
+        let mut count = 0;
+        if tables::any(&*self.db, &Table::Lapsed.key(()))? {
+            for row in self.version_rows(Table::Version.key(())) {
+                let (version, row) = row?;
+                let has_lapsed = self.db.get(&Table::Lapsed.key(version).0)?.is_some();
+                count += u64::from(has_lapsed && row.content().is_some());
+            }
+        }
+        Ok(count)
     }
 
     /// Remembers that blobs are lost, and returns the versions that need them.
