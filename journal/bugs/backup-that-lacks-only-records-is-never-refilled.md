@@ -7,11 +7,11 @@ Those are log entries with no blob, and an admin's look asks only for the marker
 `SAFE` with no warning. Once each store has had such a mishap, however far apart, the saved changes are on none, and the
 kit brings back the deleted file.
 
-**Cause.** An admin's look at a store asks for the marker and for blobs, and for no log entry.
+**Cause.** An admin's look at a store asked for the marker and for blobs, and for no log entry.
 
-**Fix.** It is open. A fix was tried at 7beb0dd: each look also asked a home store for eight log entries, eight grants
-and the admin's own share. The case passed, but `an_admin_makes_the_copies_of_a_writer_that_is_gone_by_then` and
-`a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins` then failed. Neither was traced, and the fix was
-taken back.
+**Fix.** It asks for the ends of the logs as it last saw them, and for every later entry: see
+[revocation-hides-a-wiped-store](revocation-hides-a-wiped-store.md).
 
-**Tests.** In `tests/cases`: `backup-that-lacks-only-records-is-never-refilled`, which is expected to fail.
+**Cost.** As there.
+
+**Tests.** In `tests/cases`: `backup-that-lacks-only-records-is-never-refilled`.

@@ -27,7 +27,7 @@ Sixteen blobs of 4 MiB then made `stopped-upload-never-finishes` fail: its store
 `sync`'s four seconds. A look now stops drawing at 3 MiB. In a space of large files that is one blob, which shows a wipe at
 once, but a backup that lacks a hundredth of them only after some seventy looks.
 
-**Still open.** A look asks for no records. Three later cases show what that misses; the README lists them.
+A look asked for no records then: see [revocation-hides-a-wiped-store](revocation-hides-a-wiped-store.md).
 
 **Tests.** In `tests/cases`: `restored-store-is-never-refilled`, `new-keys-hide-a-wiped-store`,
 `new-keys-hide-emptied-store`, `refill-forgets-a-failed-put`, `sync-never-refills-wiped-store`,

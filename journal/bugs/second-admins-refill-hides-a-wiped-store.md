@@ -8,12 +8,10 @@ store whole, and she never puts back the grants that she issued. Ben is told to 
 but that names a grant of Ana's too. Once each store has had a new disk, the kit finds nothing, though both admins
 synced after each and neither has a warning left.
 
-**Cause.** refill.rs `refill` puts the marker though another admin's grants are missing; the issuer then sees a whole
-store. The signpost does not help.
+**Cause.** A look asked only for what any admin's refill puts back. Only its issuer can name a grant to the kit.
 
-**Fix.** It is open. A fix was tried at 7beb0dd: each look also asked a home store for eight log entries, eight grants
-and the admin's own share. The case passed, but `an_admin_makes_the_copies_of_a_writer_that_is_gone_by_then` and
-`a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins` then failed. Neither was traced, and the fix was
-taken back.
+**Fix.** Each admin also asks for its own grants to the kit: see [revocation-hides-a-wiped-store](revocation-hides-a-wiped-store.md).
 
-**Tests.** In `tests/cases`: `second-admins-refill-hides-a-wiped-store`, which is expected to fail.
+**Cost.** As there. Each admin that has issued grants now goes through a wiped store once.
+
+**Tests.** In `tests/cases`: `second-admins-refill-hides-a-wiped-store`.

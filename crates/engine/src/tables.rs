@@ -137,6 +137,7 @@ pub enum Table {
     /// No key: what format 1 said of authority, until the chain is found.
     Former,
     /// No key: this device's sequence when its disk was backed up, until its folder has made up for that.
+    /// `true`: the latest epoch that it had forgotten, and that a device has reported.
     Forgotten,
     /// Document, version: nothing, for one past the history period whose content was found gone.
     Lapsed,
@@ -163,6 +164,8 @@ pub enum Table {
     Wishes = 0x6c,
     /// 0: nothing. A finding, the hash of one of this device's own logins: nothing, once it is made.
     Login = 0x6d,
+    /// Store: how far this admin has seen that it holds the logs, grants and uploads.
+    SeenOn = 0x6f,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
     /// Hash of a mailbox, head of a chain: one that its letters told of, and that was not listened to.

@@ -26,6 +26,14 @@ const UNKNOWN_KEYS: Error = Error::Waiting(
 
 const ROTATING_AGAIN: Error = Error::Waiting("the keys are being changed again");
 
+/// Which reports an admin takes up.
+#[derive(Clone, Copy, PartialEq)]
+enum Heed {
+    All,
+    /// Those of an epoch whose marker the stores lack. Grants lead to any other.
+    Forgotten,
+}
+
 impl State {
     /// The admins of the open epochs, less those that were removed and have been read for the last time.
     pub(super) fn open_peers(&self) -> BTreeSet<Peer> {
@@ -61,9 +69,11 @@ impl Space {
         let is_kit = self.with(State::is_kit);
         let need = if is_kit { Need::Wary } else { Need::All };
         let reports = async {
-            match is_kit || self.with(State::has_lost_an_admin) {
-                true => self.read_reports(need).await,
-                false => Ok(()),
+            let is_due = is_kit || self.with(State::has_lost_an_admin);
+            if is_due && !self.read_reports(need, Heed::All).await? {
+                Err(UNKNOWN_KEYS)
+            } else {
+                Ok(())
             }
         };
         let last_words = self.read_last_words(epoch, need);
@@ -98,7 +108,13 @@ impl Space {
         })
     }
 
-    async fn read_reports(&self, need: Need) -> Result<()> {
+    /// Hears of the epochs that devices save in and that the stores have forgotten.
+    pub(crate) async fn read_reports_of_forgotten_epochs(&self) -> Result<()> {
+        self.read_reports(Need::Quorum, Heed::Forgotten).await.map(drop)
+    }
+
+    /// Hears of the chains that devices have reported. Says whether each of those could be read.
+    async fn read_reports(&self, need: Need, heed: Heed) -> Result<bool> {
         let (devices, homes) = self.with(|state| {
             let devices =
                 state.roster.devices.keys().filter(|id| **id != self.me && !state.is_gone(**id));
@@ -108,12 +124,18 @@ impl Space {
         });
         let places =
             devices.iter().flat_map(|device| homes.iter().map(move |homes| (*device, homes)));
-        let reads = places.map(|(device, homes)| self.read_report(device, homes, need));
-        try_concurrently(REPORTS_AT_ONCE, reads).await.map(drop)
+        let reads = places.map(|(device, homes)| self.read_report(device, homes, need, heed));
+        Ok(!try_concurrently(REPORTS_AT_ONCE, reads).await?.contains(&false))
     }
 
-    async fn read_report(&self, device: DeviceId, homes: &[StoreId], need: Need) -> Result<()> {
-        let Some(identity) = self.with(|state| state.identity(device)) else { return Ok(()) };
+    async fn read_report(
+        &self,
+        device: DeviceId,
+        homes: &[StoreId],
+        need: Need,
+        heed: Heed,
+    ) -> Result<bool> {
+        let Some(identity) = self.with(|state| state.identity(device)) else { return Ok(true) };
         let place = self.keys.pair(&identity).report(device, self.me);
         let open = |bytes| place.open::<Report>(bytes).ok();
         let is_known = |epoch: EpochId| {
@@ -128,6 +150,12 @@ impl Space {
             }
             let offer =
                 report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
+            if heed == Heed::Forgotten
+                && let Some(offer) = &offer
+                && self.shows(homes, offer.key.marker().name, need).await?
+            {
+                continue;
+            }
             let known = self.with(|state| state.authority.own.chain.clone());
             let commit = match offer {
                 Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), &offer).await?,
@@ -136,12 +164,15 @@ impl Space {
             match commit {
                 Some((branch, _)) => {
                     self.reach.rare("a report showed an epoch that had been hidden");
-                    self.update(|state, update| state.hear_of(update, branch))?;
+                    self.update(|state, update| match heed {
+                        Heed::All => state.hear_of(update, branch),
+                        Heed::Forgotten => state.recall_epoch(update, branch),
+                    })?;
                 }
                 None if self.with(|state| state.standing.revoked.contains(&device)) => {}
-                None => return Err(UNKNOWN_KEYS),
+                None => return Ok(false),
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -154,7 +154,9 @@ impl Space {
         let Some(epoch) = own.epoch.as_deref().cloned() else { return Ok(()) };
         let (id, stratum) = (epoch.id(), epoch.stratum.clone());
         let stands = move |state: &State| {
-            state.authority.roster().epoch() == id && state.authority.notes.contested.is_empty()
+            // The rivals of a forgotten epoch cannot be emptying it.
+            state.authority.roster().epoch() == id
+                && (state.authority.notes.contested.is_empty() || state.is_in_forgotten_epoch())
         };
         let cover = self.cover_while(stands).await?;
         let needed =
@@ -299,7 +301,7 @@ impl Space {
     }
 
     /// Covers a put for as long as each look for grants leaves a condition true.
-    async fn cover_while(
+    pub(crate) async fn cover_while(
         &self,
         holds: impl Fn(&State) -> bool + Copy + Send + Sync + 'static,
     ) -> Result<Cover> {

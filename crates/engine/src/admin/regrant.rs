@@ -3,7 +3,7 @@
 //! Only its issuer and its recipient can name a grant, and only the recipient can open it. So an issuer
 //! knows its own by their hashes, and learns the fate of other admins' from those that it was given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -130,6 +130,20 @@ impl Space {
         Ok(sites)
     }
 
+    /// The grants on `store` that this admin has issued to the kit or was given, by issuer and number.
+    /// The fate of each tells that of its rotation's others.
+    pub(crate) fn guiding_grants(&self, store: StoreId) -> BTreeMap<(DeviceId, u32), Name> {
+        let (mut sites, kit) = (self.with(State::grant_sites), self.top().settings.kit.0.id());
+        sites.retain(|it| it.homes.contains(&store) && [kit, self.me].contains(&it.to.id()));
+        sites.retain(|it| it.issuer.id() != it.to.id());
+        sites.iter().map(|it| ((it.issuer.id(), it.number), self.grant_name(it))).collect()
+    }
+
+    fn grant_name(&self, site: &GrantSite) -> Name {
+        let peer = if site.issuer.id() == self.me { &site.to } else { &site.issuer };
+        self.reach.pair(&self.keys, peer).grant(site.issuer.id(), site.to.id(), site.number)
+    }
+
     /// Checks a grant on its home stores, and says whether it is lost. With `repair`, one of this
     /// admin's own that no store has is made anew.
     pub(crate) async fn check_grant(
@@ -138,8 +152,7 @@ impl Space {
         repair: bool,
     ) -> Result<(Check, bool)> {
         let (is_mine, to) = (site.issuer.id() == self.me, site.to.id());
-        let peer = if is_mine { &site.to } else { &site.issuer };
-        let name = self.reach.pair(&self.keys, peer).grant(site.issuer.id(), to, site.number);
+        let name = self.grant_name(site);
         let put = self.hashes_put(name)?;
         let is_good = |bytes: &Bytes| match to == self.me {
             true => unwrap::<Signed<Grant>>(&self.keys, name, bytes)
@@ -184,7 +197,18 @@ impl Space {
         Ok(self.db.write(Batch::from([row]), false)?)
     }
 
+    /// Has a restored disk give up its notes, since it may have put those grants anew and forgotten that.
+    pub(crate) fn forget_grants_put(&self) -> Result<()> {
+        let rows = tables::rows(&self.db, Table::GrantPut.key(()));
+        let rows = rows.map(|row| row.map(|(key, _)| (key, None))).collect::<Result<Batch>>()?;
+        if rows.is_empty() { Ok(()) } else { Ok(self.db.write(rows, false)?) }
+    }
+
     fn hashes_put(&self, name: Name) -> Result<BTreeSet<Hash>> {
+        // They are given up before it next writes.
+        if self.with(|state| state.doubts.is_restored) {
+            return Ok(BTreeSet::new());
+        }
         Ok(tables::get(&*self.db, &Table::GrantPut.key(name))?.unwrap_or_default())
     }
 

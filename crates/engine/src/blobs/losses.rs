@@ -86,7 +86,7 @@ impl Space {
         Ok(files)
     }
 
-    fn is_lost(&self, blob: BlobId) -> Result<bool> {
+    pub(crate) fn is_lost(&self, blob: BlobId) -> Result<bool> {
         Ok(self.db.get(&Table::Loss.key(blob).0)?.is_some())
     }
 

@@ -116,7 +116,7 @@ impl Space {
         Ok(try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true))
     }
 
-    async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
+    pub(crate) async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
         let found = self.reach.find(homes, name, need, Traffic::Control, |_| Some(())).await?;
         Ok(!found.values.is_empty())
     }

@@ -13,7 +13,7 @@ use cranny_format::{
     DeviceId, Signed, SpaceId, StoreId,
     chain::Commit,
     envelope::unwrap,
-    epoch::{Epoch, Grant},
+    epoch::{Epoch, Grant, Offer},
     keys::{DeviceKeys, Identity, Secret},
     pickup::{WardenKey, read_quorum},
 };
@@ -156,19 +156,28 @@ async fn follow(
     known: Known<'_>,
     lead: Lead,
 ) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
-    let name = reach.pair(keys, &lead.issuer).grant(lead.issuer.id(), keys.id(), lead.number);
-    let open = |bytes: bytes::Bytes| {
-        let grant =
-            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(known.0, &lead.issuer).ok()?;
-        (grant.to == keys.id() && grant.number == lead.number).then_some(grant.offer)
-    };
-    let need = reach.for_absence(Need::Quorum);
     let mut followed = Vec::new();
-    for offer in reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values {
+    for offer in read_offers(reach, keys, known.0, &lead).await? {
         let commit = read_commit(reach, known, &offer).await?;
         followed.push((Some(offer), (commit, reach.now())));
     }
     Ok(followed)
+}
+
+pub(super) async fn read_offers(
+    reach: &Reach,
+    keys: &DeviceKeys,
+    space: SpaceId,
+    lead: &Lead,
+) -> Result<Vec<Offer>> {
+    let name = reach.pair(keys, &lead.issuer).grant(lead.issuer.id(), keys.id(), lead.number);
+    let open = |bytes: bytes::Bytes| {
+        let grant =
+            unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
+        (grant.to == keys.id() && grant.number == lead.number).then_some(grant.offer)
+    };
+    let need = reach.for_absence(Need::Quorum);
+    Ok(reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values)
 }
 
 impl State {
@@ -358,6 +367,12 @@ impl Space {
         }
         let warden = warden.or(former.warden);
         commits.extend(former.commits);
+        let follows = |it: &Branch| it.roster().epochs().any(|id| id == top.id());
+        if (!has_sign || self.with(State::is_in_forgotten_epoch)) && !commits.iter().any(follows) {
+            let leads = Box::pin(self.retrace(&top)).await?;
+            commits.extend(Box::pin(self.walk_from(leads)).await?.commits);
+            commits.sort_by_key(|branch| branch.roster().epoch());
+        }
         self.update(|state, update| {
             state.hear_commits(update, commits)?;
             if state.local.warden.is_none() && warden.is_some() {

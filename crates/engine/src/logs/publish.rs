@@ -146,6 +146,7 @@ impl Space {
         // another has the only copy, which the next entry would replace.
         if self.with(|state| state.doubts.is_restored) {
             self.scan_all(|state| state.logs_of([self.me]), Need::All).await?;
+            self.forget_grants_put()?;
             self.update(|state, update| {
                 state.doubts.edit(update, |doubts| doubts.is_restored = false);
                 Ok(())

@@ -13,7 +13,7 @@ use cranny_format::{
 };
 
 use super::EpochLease;
-use crate::{Result, Safeguard, Space, state::State, tasks::try_concurrently};
+use crate::{Result, Safeguard, Space, reach::Cover, state::State, tasks::try_concurrently};
 
 const REPORTS_AT_ONCE: usize = 32;
 
@@ -56,36 +56,12 @@ impl Space {
         let due = self.with(|state| {
             let notes = &state.authority.notes;
             let is_due = notes.reported != Some(epoch.id());
-            is_due.then(|| (notes.heard_out.clone(), state.offer(epoch)))
+            is_due.then(|| notes.heard_out.clone())
         });
-        let Some((removed, offer)) = due else { return Ok(true) };
+        let Some(removed) = due else { return Ok(true) };
         let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]).chain(&removed);
-        let admins = admins.filter(|it| ![self.me, epoch.issuer].contains(&it.id()));
-        let homes =
-            self.with(|state| state.former_homes(epoch)).into_iter().chain([&epoch.stratum.homes]);
-        let homes = &BTreeSet::from_iter(homes.filter(|it| !self.reach.existing(it).is_empty()));
-        let offer = &offer;
-        let report = |admin: Identity| async move {
-            let (place, mut rng) =
-                (self.reach.pair(&self.keys, &admin).report(self.me, admin.id()), self.rng());
-            // One that is revoked there learns only that, in case it is the victim and not the thief.
-            let is_in = !epoch.stratum.excluded.contains(&admin.id());
-            let key = self.wrap_key_of(admin.id())?.filter(|_| is_in);
-            let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
-            let sealed = place.seal(
-                &Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer },
-                &mut rng,
-            );
-            for homes in homes {
-                // One that was sent after the next epoch's would replace it.
-                self.reach
-                    .put_quorum(&self.cover(lease), homes, place.name, sealed.clone())
-                    .await?;
-            }
-            Ok(())
-        };
-        let reports = admins.copied().filter(|_| self.keeps(Safeguard::Report)).map(report);
-        try_concurrently(REPORTS_AT_ONCE, reports).await?;
+        let admins = admins.filter(|it| it.id() != epoch.issuer);
+        self.put_reports(&self.cover(lease), epoch, admins.copied().collect()).await?;
         if self.landed_in_time(lease).await? {
             self.update(|state, update| {
                 if !state.authority.is_forked {
@@ -100,5 +76,39 @@ impl Space {
             })?;
         }
         Ok(false)
+    }
+
+    pub(super) async fn put_reports(
+        &self,
+        cover: &Cover,
+        epoch: &Epoch,
+        admins: Vec<Identity>,
+    ) -> Result<()> {
+        let homes =
+            self.with(|state| state.former_homes(epoch)).into_iter().chain([&epoch.stratum.homes]);
+        let homes = &BTreeSet::from_iter(homes.filter(|it| !self.reach.existing(it).is_empty()));
+        let offer = &self.with(|state| state.offer(epoch));
+        let report = |admin: Identity| async move {
+            let (place, mut rng) =
+                (self.reach.pair(&self.keys, &admin).report(self.me, admin.id()), self.rng());
+            // One that is revoked there learns only that, in case it is the victim and not the thief.
+            let is_in = !epoch.stratum.excluded.contains(&admin.id());
+            let key = self.wrap_key_of(admin.id())?.filter(|_| is_in);
+            let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
+            let sealed = place.seal(
+                &Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer },
+                &mut rng,
+            );
+            for homes in homes {
+                // One that was sent after the next epoch's would replace it.
+                self.reach.put_quorum(cover, homes, place.name, sealed.clone()).await?;
+            }
+            Ok(())
+        };
+        let reports = admins
+            .into_iter()
+            .filter(|it| it.id() != self.me && self.keeps(Safeguard::Report))
+            .map(report);
+        try_concurrently(REPORTS_AT_ONCE, reports).await.map(drop)
     }
 }

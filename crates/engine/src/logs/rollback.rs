@@ -285,7 +285,7 @@ impl Space {
     }
 
     /// The entries of a device's log in an epoch, by position, as far as this one has their parts.
-    pub(super) fn entries_of(
+    pub(crate) fn entries_of(
         &self,
         epoch: EpochId,
         device: DeviceId,

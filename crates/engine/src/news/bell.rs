@@ -156,7 +156,9 @@ impl Space {
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         // A device that a rotation missed keeps looking, since no later one rings this bell again.
         if superseded || changed && listener.watch_until.is_none() {
-            self.recheck_epoch().await?;
+            if self.recheck_epoch().await?.epoch.id() == epoch && superseded && changed {
+                self.call_hearing();
+            }
         } else if bells.values().any(Option::is_none) {
             self.hold_epoch().await?;
         }

@@ -269,7 +269,7 @@ impl State {
     ) {
         if head.sequence > self.chains.get(device).head.sequence {
             if device == self.me {
-                self.note_foreign_self(update, head.sequence);
+                self.note_foreign_self(update, head.sequence, None);
             }
             self.chains.raise(update, device, head, seen_at);
         }

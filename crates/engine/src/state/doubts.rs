@@ -1,6 +1,9 @@
 //! What this device has on another's word only. That word counts for nothing once its giver is revoked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     DeviceId, StoreId,
@@ -46,6 +49,15 @@ pub(crate) struct Doubts {
     /// The epoch to write in, if the stores have nothing left of it.
     #[serde(skip)]
     pub abandoned: Option<EpochId>,
+    /// The same, if they lack the grant that led to it.
+    #[serde(skip)]
+    pub forgotten: Option<EpochId>,
+    /// The one that this run has told the admins of, and whether it had a rival then.
+    #[serde(skip)]
+    pub told_of: Option<(EpochId, bool)>,
+    /// When this admin is next to listen for such epochs.
+    #[serde(skip)]
+    pub hearing_due: Duration,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod repack;
 mod repair;
 pub(crate) mod replenish;
 mod views;
+mod witness;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -41,6 +42,7 @@ pub(crate) enum Duty {
     FinishJob,
     Forward,
     Report,
+    Forgotten,
     Audit,
     Trail,
     Litter,
@@ -96,7 +98,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 31] = [
+    const ALL: [Self; 32] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -111,6 +113,7 @@ impl Duty {
         Self::FinishJob,
         Self::Forward,
         Self::Report,
+        Self::Forgotten,
         Self::Audit,
         Self::Trail,
         Self::Litter,
@@ -147,6 +150,7 @@ impl Duty {
             | Self::FinishJob
             | Self::Recall => Urgency::Move,
             Self::Audit
+            | Self::Forgotten
             | Self::Trail
             | Self::Litter
             | Self::LinkAudit
@@ -193,6 +197,7 @@ impl Duty {
             Self::Report => {
                 Box::pin(async { space.part_from_removed_admins().await.map(|()| Next::Idle) })
             }
+            Self::Forgotten => Box::pin(space.mend_forgotten_epochs()),
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Trail => Box::pin(space.guard_revocation_trail()),
             Self::Litter => Box::pin(space.sweep_litter()),
@@ -226,6 +231,8 @@ impl Space {
     /// and rotations as far as this device can.
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
+        Box::pin(self.tell_of_forgotten_epoch()).await.or_else(Error::unless_transient)?;
+        Box::pin(self.hear_of_forgotten_epochs()).await?;
         // Joiners wait for new keys, so an admin sees to those first.
         let lacks_keys = |state: &State| state.awaits_upgrade() || !state.standing.is_clean();
         self.work_while(|| Ok(self.with(lacks_keys) && self.owes_decision())).await?;
@@ -274,6 +281,7 @@ impl Space {
                 let mut troubles = self.duties.troubles();
                 troubles.remove(&Duty::Pickup);
                 troubles.remove(&Duty::Report);
+                troubles.remove(&Duty::Forgotten);
                 troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));
                 troubles.retain(|duty, error| *duty != Duty::Links || !lacks_content(error));
                 troubles.into_values().chain(cut_offs).find(is_failure)

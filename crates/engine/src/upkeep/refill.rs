@@ -1,7 +1,8 @@
 //! Noticing a store that has lost its disk, or gone back to a backup, and filling it again.
 //!
 //! A store that lacks the newest marker has lost something. One that has it may have too, since a backup
-//! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew.
+//! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew, and for
+//! the [objects](super::witness) that would show a loss.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use super::{check::Scope, replenish::Shortfall};
 use crate::{
     Result, Space, Traffic,
     state::{State, uploads},
+    tables::{self, Table, UploadRow},
 };
 
 /// How many blobs one look asks a store for.
@@ -30,11 +32,23 @@ impl Space {
             return Ok(());
         }
         let marker = self.top().stratum.key.marker().name;
+        let (mut records, latest, seen) = self.witnesses_on(store)?;
         let mut blobs = self.draw_blobs()?;
+        for blob in latest {
+            let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+            // Nothing is owed of what has been freed or vaulted since.
+            if row.is_some_and(|row| row.is_wanted(blob.index)) && !blobs.contains(&blob) {
+                blobs.push(blob);
+            }
+        }
         for is_last_look in [false, true] {
             blobs = self.short_on(store, blobs.into_iter().map(Ok), Traffic::Control).await?;
-            if blobs.is_empty() && self.reach.holds(store, marker, Traffic::Move).await? {
-                return Ok(());
+            records = self.lacking_on(store, records).await?;
+            if blobs.is_empty()
+                && self.reach.holds(store, marker, Traffic::Move).await?
+                && (records.is_empty() || is_last_look && self.doubt_new_entries(&records)?)
+            {
+                return self.note_seen(store, &seen);
             }
             if !is_last_look {
                 // The answer may be stale, a copy on its way, or the blob freed.
@@ -126,7 +140,7 @@ impl Space {
             // A move makes every copy anew.
             let is_in_hand = self.with(State::owes_move)
                 || self.has_shortfall(Shortfall::Blob(blob))?
-                || self.is_damaged(blob.upload)?;
+                || self.is_lost(blob)?;
             Ok((!is_in_hand && self.lacks_copy_on(store, blob, traffic).await?).then_some(blob))
         };
         let looks = stream::iter(blobs).map(look).buffered(BLOBS_AT_ONCE);

@@ -61,10 +61,10 @@ impl Space {
     /// Remembers that objects may lack copies. A power cut can only cost that reminder.
     pub(crate) fn note_shortfalls(&self, all: impl IntoIterator<Item = Shortfall>) -> Result<()> {
         let rows = Batch::from_iter(all.into_iter().map(|it| (it.key().0, Some(encode(&it)))));
-        if !rows.is_empty() {
-            let is_first = !self.has_shortfalls();
+        // The duty may have settled all the others by now, or be waiting long for lost content.
+        if rows.keys().any(|key| !matches!(self.db.get(key), Ok(Some(_)))) {
             self.db.write(rows, false)?;
-            is_first.then(|| self.reach.announce_change());
+            self.reach.announce_change();
         }
         Ok(())
     }
@@ -104,11 +104,14 @@ impl Space {
         if out != 1 || !self.with(State::is_acting_admin) {
             return Ok(());
         }
-        entries.iter().try_for_each(|Verified { manifest, .. }| {
-            let Manifest { author, epoch, position, .. } = *manifest;
-            self.note_shortfalls([Shortfall::EntryOf(author, epoch, position)])?;
-            self.doubt_uploads(manifest)
-        })
+        entries.iter().try_for_each(|it| self.answer_for(&it.manifest))
+    }
+
+    /// Has the copies of a manifest and of its content checked, whoever wrote it.
+    pub(super) fn answer_for(&self, manifest: &Manifest) -> Result<()> {
+        let Manifest { author, epoch, position, .. } = *manifest;
+        self.doubt_uploads(manifest)?;
+        self.note_shortfalls([Shortfall::EntryOf(author, epoch, position)])
     }
 
     /// Whether some of what this device has saved may have fewer copies than it should.

@@ -185,7 +185,7 @@ impl State {
             self.chains.note_fork(update, author, chain.head.sequence);
         }
         if author == self.me && trust != Trust::Mine && sequence > chain.archived {
-            self.note_foreign_self(update, sequence);
+            self.note_foreign_self(update, sequence, Some(manifest.epoch));
         }
         if author != self.me && !row.late {
             self.calendar.witness(manifest.time);
@@ -217,8 +217,16 @@ impl State {
     }
 
     /// Deals with a manifest that this device's keys signed, and this disk does not remember.
-    pub(in crate::state) fn note_foreign_self(&mut self, update: &mut Update, sequence: u64) {
-        if update.settled && update.first_sequence != Some(sequence) {
+    pub(in crate::state) fn note_foreign_self(
+        &mut self,
+        update: &mut Update,
+        sequence: u64,
+        written: Option<EpochId>,
+    ) {
+        if update.settled
+            && update.first_sequence != Some(sequence)
+            && !self.may_be_recalled(update, written)
+        {
             return self.edit_local(update, |local| local.cloned = true);
         }
         if !self.local.cloned {

@@ -1,0 +1,197 @@
+//! An epoch that the stores have forgotten, since they went back to a backup from before it.
+//!
+//! Its issuer may have gone back with them, and then gives its number to another epoch. So a device
+//! that misses its grant reads its earlier ones again, and tells every admin where it is. An admin takes
+//! up what it is told: it publishes that epoch again, or ends the fork.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    chain::Change,
+    epoch::{Epoch, EpochId, Offer},
+};
+
+use super::{Lead, grants::read_offers};
+use crate::{
+    Result, Space,
+    reach::Need,
+    state::{State, Update, authority::Branch},
+    tables::Table,
+    tasks::try_concurrently,
+    upkeep::Next,
+};
+
+/// How many rotations back a device looks for a grant that has changed, and for the admins' bell.
+const ROTATIONS_MAX: usize = 32;
+/// How often a running admin reads the reports unasked, and how soon again if that fails.
+const HEARING_PAUSES: [Duration; 2] = [Duration::from_secs(3600), Duration::from_secs(60)];
+
+impl State {
+    /// Whether the stores were last seen to lack the grant that led to the epoch to write in.
+    pub fn is_in_forgotten_epoch(&self) -> bool {
+        self.doubts.forgotten == Some(self.standing.top.id()) && self.is_committed()
+    }
+
+    /// Takes up an epoch that a device has reported, and that this admin's disk has forgotten.
+    pub fn recall_epoch(&mut self, update: &mut Update, branch: Branch) -> Result<()> {
+        if self.authority.own.chain.chain().covers(branch.chain.chain()) {
+            return Ok(());
+        }
+        let epoch = branch.roster().epoch();
+        update.tx.put(Table::Forgotten.key(true), &epoch);
+        // Its log there may go on with entries that it has forgotten too, so it writes in a new one.
+        self.edit_local(update, |local| (local.rotate_from, local.trim) = (Some(epoch), true));
+        self.hear_of(update, branch.clone())?;
+        // No grant leads there, and only an admin could publish it again.
+        if self.is_acting_admin() { Ok(()) } else { self.adopt(update, branch) }
+    }
+
+    /// Whether a manifest of this device's may be from the time that such an epoch recalls, and so
+    /// shows no running copy. An archive does not say in which epoch one was `written`.
+    pub fn may_be_recalled(&self, update: &Update, written: Option<EpochId>) -> bool {
+        let Ok(Some(recalled)) = update.tx.get(&Table::Forgotten.key(true)) else { return false };
+        let is_known = self.epochs.strata.contains_key(&recalled);
+        match written {
+            Some(epoch) => epoch == recalled || is_known && self.epochs.follows(recalled, epoch),
+            None => self.standing.open.contains(&recalled),
+        }
+    }
+
+    /// Where the latest grants to this device were, newest first.
+    fn past_leads(&self) -> Vec<Lead> {
+        let (chain, homes) = (&self.authority.own.chain, &self.standing.top.stratum.homes);
+        let (mut counts, mut leads) = (chain.roster().rotations().clone(), Vec::new());
+        for record in chain.chain().records().rev() {
+            let admitted = match &record.change {
+                Change::Admit(admitted) => &admitted[..],
+                change => change.rotation().map_or(&[][..], |it| &it.admit),
+            };
+            if admitted.iter().any(|it| it.device == self.me) {
+                break;
+            }
+            if record.change.rotation().is_some() {
+                let count = counts.entry(record.signer).or_default();
+                let number = std::mem::replace(count, count.saturating_sub(1));
+                let issuer = chain.history().signers.iter().find(|it| it.id() == record.signer);
+                leads.extend(issuer.map(|it| Lead { issuer: *it, number, homes: homes.clone() }));
+            }
+            // The numbers before a reset may have been used on either side of the fork.
+            if leads.len() == ROTATIONS_MAX || matches!(record.change, Change::Reset(..)) {
+                break;
+            }
+        }
+        leads
+    }
+
+    /// During a revocation a thief could use reports to hold up the ballots. The closing reads them.
+    fn may_hear_reports(&self) -> bool {
+        self.is_acting_admin()
+            && self.is_committed()
+            && self.standing.is_clean()
+            && !(self.owes_move() || self.authority.is_forked || self.awaits_upgrade())
+    }
+}
+
+impl Space {
+    /// Settles whether an epoch whose marker does not show is forgotten. If so, it returns the places
+    /// where this device was granted one epoch, and is now granted another.
+    pub(super) async fn retrace(&self, top: &Epoch) -> Result<BTreeSet<Lead>> {
+        // An issuer that remembers the epoch puts its grants back.
+        let is_due = |state: &State| {
+            state.is_committed() && !(top.issuer == self.me && state.is_acting_admin())
+        };
+        let leads = self.with(|state| if is_due(state) { state.past_leads() } else { Vec::new() });
+        let read = async |lead: &Lead| read_offers(&self.reach, &self.keys, self.space, lead).await;
+        let is_known = |offer: &Offer| top.strata().any(|it| it.key == offer.key);
+        let is_forgotten = match leads.first() {
+            Some(latest) => !read(latest).await?.iter().any(is_known),
+            None => false,
+        };
+        let forgotten = is_forgotten.then(|| top.id());
+        let before = std::mem::replace(&mut self.state.lock().doubts.forgotten, forgotten);
+        if before != forgotten {
+            self.state.lock().doubts.told_of = None;
+            self.reach.announce_change();
+        }
+        let (read, is_known) = (&read, &is_known);
+        let looks = leads.into_iter().filter(|_| is_forgotten).map(|lead| async move {
+            Ok((!read(&lead).await?.iter().all(is_known)).then_some(lead))
+        });
+        Ok(try_concurrently(ROTATIONS_MAX, looks).await?.into_iter().flatten().collect())
+    }
+
+    /// Tells of a forgotten epoch, and has a running admin listen for those who do.
+    pub(crate) async fn mend_forgotten_epochs(&self) -> Result<Next> {
+        self.tell_of_forgotten_epoch().await?;
+        if !self.is_resident() {
+            return Ok(Next::Idle);
+        }
+        self.hear_of_forgotten_epochs().await?;
+        let due = self.with(|state| state.doubts.hearing_due).saturating_sub(self.now());
+        Ok(if due.is_zero() { Next::Idle } else { Next::After(due) })
+    }
+
+    /// Puts back the commit, reports it to every admin, and rings wherever they may be listening.
+    pub(crate) async fn tell_of_forgotten_epoch(&self) -> Result<()> {
+        // An epoch of which nothing is left may have been emptied, unless a rival has taken its place.
+        let is_due = || {
+            self.with(|state| {
+                let is_contested = state.is_contested();
+                (state.is_in_forgotten_epoch() && (is_contested || !state.is_abandoned()))
+                    .then(|| (state.standing.top.id(), is_contested))
+                    .filter(|news| state.doubts.told_of != Some(*news))
+            })
+        };
+        if is_due().is_none() {
+            return Ok(());
+        }
+        // The grant may only have been slow to show.
+        self.clock().sleep(self.staleness()).await;
+        let epoch = self.recheck_epoch().await?.epoch;
+        let Some(news) = is_due().filter(|(id, _)| *id == epoch.id()) else { return Ok(()) };
+        self.reach.rare("the admins were told of a forgotten epoch");
+        self.put_commit(&self.with(|state| state.authority.own.clone()), false).await?;
+        let cover = self.cover_while(move |state| state.standing.top.id() == news.0).await?;
+        let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]);
+        self.put_reports(&cover, &epoch, admins.copied().collect()).await?;
+        // Whoever hears the ring must find the reports.
+        self.clock().sleep(self.staleness()).await;
+        let mut strata = Vec::from_iter(epoch.ancestors.iter().rev().take(ROTATIONS_MAX).cloned());
+        let rivals = self.with(|state| state.authority.notes.contested.clone());
+        strata.extend(rivals.into_iter().map(|id| (*self.stratum(id)).clone()));
+        for stratum in strata {
+            let (marker, bell) = (stratum.key.marker().name, stratum.key.bell().name);
+            if self.shows(&stratum.homes, marker, Need::Quorum).await == Ok(true) {
+                // An admin sweeps an emptied epoch whose marker is back, and must hear the ring first.
+                if !self.with(|state| state.standing.emptied.contains(&stratum.id)) {
+                    self.sweep_once_emptied(&stratum, bell)?;
+                }
+                self.put_ring(&stratum).await?;
+            }
+        }
+        self.state.lock().doubts.told_of = Some(news);
+        Ok(())
+    }
+
+    /// Has an admin read every device's report, if that is due.
+    pub(crate) async fn hear_of_forgotten_epochs(&self) -> Result<()> {
+        let [pause, retry_pause] = HEARING_PAUSES.map(|pause| self.now() + pause);
+        let is_due = self.with(|state| state.doubts.hearing_due) <= self.now();
+        if is_due && self.is_caught_up() && self.with(State::may_hear_reports) {
+            self.state.lock().doubts.hearing_due = pause;
+            if let Err(error) = self.read_reports_of_forgotten_epochs().await {
+                self.state.lock().doubts.hearing_due = retry_pause;
+                return error.unless_transient();
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes that due, after a ring that spoke of later keys to which no grant leads.
+    pub(crate) fn call_hearing(&self) {
+        if self.with(State::may_hear_reports) {
+            self.state.lock().doubts.hearing_due = Duration::ZERO;
+            self.reach.announce_change();
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! The objects for which an admin asks a store, to see whether that has lost any.
+//!
+//! A store that goes back to a backup loses all that it was given for some time. If that time began
+//! before the admin's last look, the store lacks the newest objects that it had then. Otherwise it lacks
+//! some that are newer. So each look asks for both, however small the gap.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    document::BlobId,
+    encode,
+    epoch::EpochId,
+    layout::Layout,
+    manifest::{Fact, Manifest, Vector},
+};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use super::replenish::Shortfall;
+use crate::{
+    Batch, Error, Result, Space, Traffic,
+    logs::Log,
+    state::State,
+    tables::{self, ManifestRow, Table},
+    tasks::try_concurrently,
+};
+
+/// Of the logs that have not grown since the last look, this many are asked for: those that grew last.
+const QUIET_LOGS: usize = 16;
+/// How many of the last look's blobs are asked for again.
+const KEPT_BLOBS: usize = 2;
+/// The most new uploads that are asked for, since some stores send a whole blob to a client that has gone.
+const NEW_BLOBS_MAX: usize = 64;
+const RECORDS_AT_ONCE: usize = 32;
+
+/// How far the records went that a look has asked a store for. It is a row of [`Table::SeenOn`].
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Seen {
+    logs: BTreeMap<EpochId, Vector>,
+    /// The number of each issuer's latest grant.
+    grants: BTreeMap<DeviceId, u32>,
+    /// A blob of each of the latest uploads, newest first.
+    blobs: Vec<BlobId>,
+}
+
+impl Seen {
+    fn length(&self, (epoch, device): Log) -> u64 {
+        self.logs.get(&epoch).and_then(|logs| logs.get(&device)).copied().unwrap_or(0)
+    }
+}
+
+/// A record that a store should hold.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Witness {
+    /// A log entry that no look has asked that store for. It may only have missed the put.
+    NewEntry(Log, u64),
+    Entry(Log, u64),
+    /// Another admin's grant to this one.
+    Given(Name),
+    /// What no other admin's refill need have put back, and no change of keys renews: this admin's grant
+    /// to the kit, or its pickup share.
+    Own(Name),
+}
+
+impl Space {
+    /// What to ask `store` for, and how far it has been seen to be whole if it has all of that.
+    pub(super) fn witnesses_on(&self, store: StoreId) -> Result<(Vec<Witness>, Vec<BlobId>, Seen)> {
+        let before: Seen = tables::get(&*self.db, &Table::SeenOn.key(store))?.unwrap_or_default();
+        let mut seen = Seen { logs: self.with(State::saved_log_lengths), ..Seen::default() };
+        self.with(|state| seen.logs.retain(|epoch, _| state.is_read_by_all(*epoch)));
+        let mut blobs = self.new_blobs_on(store, &before, &seen)?;
+        seen.blobs = blobs.iter().chain(&before.blobs).take(KEPT_BLOBS).copied().collect();
+        if blobs.len() > NEW_BLOBS_MAX {
+            blobs = blobs.into_iter().sample(&mut self.rng(), NEW_BLOBS_MAX);
+        }
+        blobs.extend(&before.blobs);
+        let is_home = self.top().stratum.homes.contains(&store);
+        let records = if is_home { self.records_on(store, &before, &mut seen) } else { Vec::new() };
+        Ok((records, blobs, seen))
+    }
+
+    /// The last blob on `store` of each upload that was recorded between two looks, newest first. A
+    /// missing log entry need not show such a loss, since any reader may have put that back.
+    fn new_blobs_on(&self, store: StoreId, before: &Seen, now: &Seen) -> Result<Vec<BlobId>> {
+        let logs = now.logs.iter().flat_map(|(epoch, logs)| logs.keys().map(|id| (*epoch, *id)));
+        let grown = logs.filter(|log| before.length(*log) < now.length(*log));
+        let (mut blobs, top) = (Vec::new(), self.top());
+        let is_there = |blob: &BlobId| {
+            let layout = Layout::new(&top.stratum, *blob);
+            layout.stores.iter().take(layout.scheme.kept).any(|it| *it == store)
+        };
+        for author in BTreeSet::from_iter(grown.map(|(_, author)| author)) {
+            for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(author)) {
+                let Manifest { epoch, position, time, sequence, facts, .. } =
+                    row?.signed.unverified()?;
+                if !(before.length((epoch, author))..now.length((epoch, author)))
+                    .contains(&position)
+                {
+                    continue;
+                }
+                for fact in facts {
+                    let Fact::Upload(upload) = fact else { continue };
+                    let all = (0..upload.blobs.len() as u32).map(|index| upload.id.blob(index));
+                    blobs.extend(all.rev().find(is_there).map(|blob| ((time, sequence), blob)));
+                }
+            }
+        }
+        Ok(blobs
+            .into_iter()
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .rev()
+            .map(|(_, blob)| blob)
+            .collect())
+    }
+
+    /// The records to ask a home store for. It notes in `seen` how far the grants go.
+    fn records_on(&self, store: StoreId, before: &Seen, seen: &mut Seen) -> Vec<Witness> {
+        let mut witnesses = Vec::new();
+        let mut quiet = Vec::new();
+        for (epoch, logs) in
+            seen.logs.iter().filter(|it| self.stratum(*it.0).homes.contains(&store))
+        {
+            for (device, length) in logs {
+                let log = (*epoch, *device);
+                let asked = before.length(log).min(*length);
+                witnesses.extend((asked..*length).map(|at| Witness::NewEntry(log, at)));
+                let last = asked.checked_sub(1).map(|at| Witness::Entry(log, at));
+                match asked < *length {
+                    true => witnesses.extend(last),
+                    false => quiet.extend(last.map(|it| (log, it))),
+                }
+            }
+        }
+        self.with(|state| {
+            quiet.sort_by_key(|((epoch, id), _)| Reverse((*epoch, state.chains.get(*id).seen_at)));
+        });
+        witnesses.extend(quiet.into_iter().take(QUIET_LOGS).map(|(_, it)| it));
+        for ((issuer, number), name) in self.guiding_grants(store) {
+            let is_first = seen.grants.insert(issuer, number).is_none();
+            if is_first || before.grants.get(&issuer).is_none_or(|asked| number >= *asked) {
+                let is_own = issuer == self.me;
+                witnesses.push(if is_own { Witness::Own(name) } else { Witness::Given(name) });
+            }
+        }
+        witnesses.extend(self.own_share_on(store).map(Witness::Own));
+        witnesses
+    }
+
+    /// A power cut can only make the next look ask for more.
+    pub(super) fn note_seen(&self, store: StoreId, seen: &Seen) -> Result<()> {
+        if tables::get::<Seen>(&*self.db, &Table::SeenOn.key(store))?.unwrap_or_default() != *seen {
+            self.db
+                .write(Batch::from([(Table::SeenOn.key(store).0, Some(encode(seen)))]), false)?;
+        }
+        Ok(())
+    }
+
+    /// Those of these records that `store` lacks and could be given, unless that is known already.
+    pub(super) async fn lacking_on(
+        &self,
+        store: StoreId,
+        witnesses: Vec<Witness>,
+    ) -> Result<Vec<Witness>> {
+        let looks = witnesses.into_iter().map(|witness| async move {
+            let (name, epoch) = match witness {
+                Witness::NewEntry(log, at) | Witness::Entry(log, at) => {
+                    if !self.with(|it| it.is_read_by_all(log.0)) || self.is_in_hand(log, at)? {
+                        return Ok(None);
+                    }
+                    (self.stratum(log.0).key.log(log.1, at).name, log.0)
+                }
+                Witness::Given(name) | Witness::Own(name) => (name, self.top().id()),
+            };
+            let holds = |home| self.reach.holds(home, name, Traffic::Move);
+            if holds(store).await? {
+                return Ok(None);
+            }
+            let mut is_to_be_had = matches!(witness, Witness::Own(_));
+            for other in self.reach.existing(&self.stratum(epoch).homes) {
+                if other != store && !is_to_be_had {
+                    // One that is out may have it.
+                    is_to_be_had =
+                        !holds(other).await.map(|it| !it).or_else(Error::unless_transient)?;
+                }
+            }
+            Ok(is_to_be_had.then_some(witness))
+        });
+        Ok(try_concurrently(RECORDS_AT_ONCE, looks).await?.into_iter().flatten().collect())
+    }
+
+    /// Has the new entries among these copied, with their content. Says whether that covers them all.
+    pub(super) fn doubt_new_entries(&self, lacking: &[Witness]) -> Result<bool> {
+        let mut logs = BTreeMap::<_, Vec<u64>>::new();
+        for witness in lacking {
+            match *witness {
+                Witness::NewEntry(log, at) if log.0 == self.top().id() => {
+                    logs.entry(log).or_default().push(at)
+                }
+                _ => return Ok(false),
+            }
+        }
+        for ((epoch, author), positions) in logs {
+            let entries = self.entries_of(epoch, author)?;
+            for at in positions {
+                let Some(entry) = entries.get(&at).filter(|it| it.entry.carried.is_empty()) else {
+                    return Ok(false);
+                };
+                self.answer_for(&entry.manifest)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_in_hand(&self, (epoch, author): Log, at: u64) -> Result<bool> {
+        Ok(self.has_shortfall(Shortfall::EntryOf(author, epoch, at))?
+            || author == self.me && self.has_shortfall(Shortfall::Entry(epoch, at))?)
+    }
+
+    /// The name of this device's share on `store`, if a parity could take its place.
+    fn own_share_on(&self, store: StoreId) -> Option<Name> {
+        let ticket = self.reach.anchor()?.ticket;
+        let index = ticket.homes.iter().position(|home| *home == store)?;
+        (self.reach.existing(&ticket.homes).len() > 2).then(|| ticket.share_name(index))
+    }
+}
