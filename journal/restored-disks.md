@@ -43,3 +43,10 @@ Seed 11 of the folder's random test said that bytes were lost. They were not: a 
 device had gone offline between making a conflict copy from its own bytes and fetching the file that takes the
 name, and so showed one version twice. Teaching the test to count that as one copy would have hidden a real
 trap, since deleting either file deleted both. The two paths now change together or not at all.
+
+## A restore that has not ended
+
+Nothing says when a backup program is done, so one rule covers what it may have left: an absence or a part is the
+user's change only if the disk shows that. A missing file needs a directory that changed after the restore's last
+write, a shorter file must have been closed, and missing rules come back from the index. See
+[half-restored-laptop-deletes-for-everyone](bugs/half-restored-laptop-deletes-for-everyone.md).

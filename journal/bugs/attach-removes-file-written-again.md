@@ -10,6 +10,9 @@ devices under `SAFE`.
 folder/adoption.rs `read_likenesses` ignores times even where the folder is the same one and of the index's age. `begin`
 drops the record of a file whose bytes are as recorded, and `recognise` takes its new mode for the synced one.
 
-**Fix.** It is open.
+**Fix.** In a folder of the index's age, times count unless copying has plainly lost them, and a file that has kept its
+inode and bytes keeps its record.
 
-**Tests.** In `tests/cases`: `attach-removes-file-written-again`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** In `tests/cases`: `attach-removes-file-written-again`.

@@ -8,6 +8,8 @@ then opened the space with none.
 **Cause.** cli/commands/passphrase.rs `run` asks for the present passphrase only if `cx.is_running()`. Any other command
 that holds the home is unlocked too, and serves its guests.
 
-**Fix.** It is open.
+**Fix.** `passphrase` always checks the present one against the device file. A command asks its user only once.
 
-**Tests.** In `tests/cases`: `passphrase-removed-beside-waiting-command`, which is expected to fail.
+**Cost.** One more Argon2 derivation.
+
+**Tests.** In `tests/cases`: `passphrase-removed-beside-waiting-command`.

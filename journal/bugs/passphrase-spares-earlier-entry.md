@@ -8,6 +8,10 @@ warning. A backup of the home from before then fetched a file that was saved aft
 **Cause.** cli/commands/passphrase.rs `retire_old_copies` retires only the present entry's pickups. It lacks the look at
 `own_entries_with_keys` that `travel` has.
 
-**Fix.** It is open.
+**Fix.** `passphrase` makes the same check, names the entry to revoke, and exits 1. The passphrase is set all the same.
+`forget --force` on a damaged database still leaves its pickup, and says so: only the database lists the earlier ones,
+and the last is what tells this check that they may be there.
 
-**Tests.** In `tests/cases`: `passphrase-spares-earlier-entry`, which is expected to fail.
+**Cost.** One look at the stores for each earlier entry.
+
+**Tests.** In `tests/cases`: `passphrase-spares-earlier-entry`, `passphrase-spares-entry-of-damaged-database`.

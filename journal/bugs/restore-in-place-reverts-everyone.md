@@ -9,6 +9,10 @@ back to its draft on every device, and a deleted file came back.
 folder/latecomers.rs `expect` notes no restore, although the age went back. The adoption has ended when the old files
 come.
 
-**Fix.** It is open.
+**Fix.** A marker of another age that changed after its dating notes a restore too, and a file that is rewritten in
+place can be a latecomer.
 
-**Tests.** In `tests/cases`: `restore-in-place-reverts-everyone`, which is expected to fail.
+**Cost.** For a day, an old version that its user copies back with its time is brought up to date, as after other
+restores. Files that are written in place before the marker still look like edits.
+
+**Tests.** In `tests/cases`: `restore-in-place-reverts-everyone`.

@@ -9,6 +9,14 @@ colleague received the sources.
 accepts that as a change of rules. It does so although the marker is a copy whose files may be yet to come, and the
 index has the rules.
 
-**Fix.** It is open.
+`mv OLD/* NEW` before `attach`, and a rule file that a power cut had emptied, did the same.
 
-**Tests.** In `tests/cases`: `restore-publishes-ignored-files`, which is expected to fail.
+**Fix.** Rules are like any other file that a replaced folder lacks: they are put back from the index, not taken for
+deleted. Changed rules pause the folder while a program has them open for writing, and so does a file that has been
+empty since before the boot.
+
+**Cost.** A user who empties the rules and reboots before Cranny has seen that must delete the file. Rules that a backup
+replaces with older ones still count as changed.
+
+**Tests.** In `tests/cases`: `restore-publishes-ignored-files`, `attach-publishes-ignored-files`,
+`emptied-rules-publish-ignored-files`.

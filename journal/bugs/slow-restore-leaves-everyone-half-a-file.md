@@ -10,6 +10,11 @@ file. The newer version is left only in the history.
 being written is saved as an edit. The whole file then matches a superseded version, gets its record, and is brought up
 to date with the half: `is_own_doing` looks only at direct parents.
 
-**Fix.** It is open.
+**Fix.** While a restore may go on, a file that is open for writing and no longer than a version at its path stays
+queued. Making `is_own_doing` look at all descendants was rejected: the old file would then replace an edit that its
+user had made meanwhile. A half that a killed backup program leaves closed is still saved as an edit.
 
-**Tests.** In `tests/cases`: `slow-restore-leaves-everyone-half-a-file`, which is expected to fail.
+**Cost.** For a day after a restore, a file that a program keeps open and rewrites without growing it is saved only once
+it is closed.
+
+**Tests.** In `tests/cases`: `slow-restore-leaves-everyone-half-a-file`.

@@ -7,6 +7,9 @@ removed that subfolder and exited 0, with the backup still there.
 
 **Cause.** device/journey.rs `drop_reused_leftovers` forgets a whole leftover once a space lies anywhere inside it.
 
-**Fix.** It is open.
+**Fix.** Only a leftover that lies wholly in a space is forgotten. One that holds a space is not touched until that has
+left.
 
-**Tests.** In `tests/cases`: `space-inside-leftover-hides-it-from-travel`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** In `tests/cases`: `space-inside-leftover-hides-it-from-travel`, `travel-spares-other-spaces-in-leftover`.

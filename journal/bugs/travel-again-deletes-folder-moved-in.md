@@ -8,6 +8,9 @@ folder. A second `travel --delete-unsynced` deleted the only copy with no `--for
 **Cause.** cli/commands/travel.rs `has_files_since` looks only at files' times of change. Moving a directory changes
 only the directory's.
 
-**Fix.** It is open.
+**Fix.** A leftover records which directories it held, and any other that has changed since is later work. Times alone
+would not do: a directory also changes when its user moves a file out, as `travel` tells them to.
 
-**Tests.** In `tests/cases`: `travel-again-deletes-folder-moved-in`, which is expected to fail.
+**Cost.** The device file holds some 15 bytes for each directory of a leftover.
+
+**Tests.** In `tests/cases`: `travel-again-deletes-folder-moved-in`.

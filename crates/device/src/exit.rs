@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use cranny_engine::{DiskError, EarlierPickups, Space};
+use cranny_folder::Folder;
 
 use crate::{Device, Result, Session, SlotId, device_file::Leaving, resolve};
 
@@ -50,7 +51,7 @@ impl Device {
     }
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that
-    /// are missing are fetched, never taken for deleted.
+    /// are missing are fetched, never taken for deleted. A former folder that stays is a leftover.
     pub async fn reattach(&self, session: Session, folder: &Path) -> Result<Session> {
         let (id, folder) = (session.slot, resolve(folder)?);
         if folder != session.root() {
@@ -59,7 +60,13 @@ impl Device {
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(crate::Error::at(&folder))?;
         let selection = session.folder.selection();
-        self.edit_slot(id, |slot| slot.move_to(folder, selection))?;
+        let old =
+            Some(session.root()).filter(|old| *old != folder && Folder::owner_of(old).is_some());
+        let leftover = old.map(|old| self.describe_leftover(old, false));
+        self.home().update(|file| {
+            file.slots.entry(id).and_modify(|slot| slot.move_to(folder, selection));
+            leftover.into_iter().for_each(|it| file.note_leftover(it));
+        })?;
         self.close_slot(id).await;
         self.session(id).await
     }

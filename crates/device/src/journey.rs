@@ -1,10 +1,18 @@
-//! The folders that a journey has begun to remove. They are remembered until they are gone.
+//! The folders that a journey has begun to remove, or that a space has moved out of. They are
+//! remembered until they are gone.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsString,
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 
+use cranny_folder::Folder;
+use cranny_format::Hash;
+use cranny_platform::directory::Directory;
 use serde::{Deserialize, Serialize};
 
 use crate::{Device, DeviceFile, Result, Slot, device_file::Leaving};
@@ -16,8 +24,14 @@ pub struct Leftover {
     folder: OsString,
     /// Whether its space was syncing, so that files which are as they were last saved can go.
     pub was_synced: bool,
-    /// When the journey began, in nanoseconds from 1970. It has no claim on later files.
-    pub since_ns: u128,
+    /// When it was left, in nanoseconds from 1970. No journey has a claim on later files.
+    since_ns: u128,
+    /// The inodes and times of birth of the directories that it held.
+    directories: BTreeSet<(u64, Option<Duration>)>,
+    /// What its marker said.
+    owner: Option<Hash>,
+    /// Where its drive was mounted, and when that directory was made.
+    drive: Option<(OsString, i64)>,
 }
 
 impl Leftover {
@@ -25,34 +39,59 @@ impl Leftover {
     pub fn folder(&self) -> &Path {
         Path::new(&self.folder)
     }
+
+    /// Where the folder's drive belongs, if it is not there. A missing or empty folder then says nothing.
+    pub fn missing_drive(&self) -> Option<&Path> {
+        let (place, born_ns) = self.drive.as_ref()?;
+        (mounted_at(place.as_ref()) != Some(*born_ns)).then_some(place.as_ref())
+    }
+
+    /// Whether another device's home syncs the folder by now.
+    pub fn is_taken_over(&self) -> bool {
+        marker(self.folder()).is_some_and(|owner| Some(owner) != self.owner)
+    }
+
+    /// Whether anything was made, changed or moved there since the folder was left.
+    pub fn has_later_files(&self) -> bool {
+        let mut has_later = false;
+        walk(self.folder(), &mut |found| {
+            has_later |= found.is_none_or(|it| {
+                let changed = i128::from(it.ctime()) * 1_000_000_000 + i128::from(it.ctime_nsec());
+                // A directory changes when something leaves it too.
+                u128::try_from(changed).is_ok_and(|changed| changed > self.since_ns)
+                    && !(it.is_dir() && self.directories.contains(&identify(it)))
+            });
+        });
+        has_later
+    }
 }
 
 impl DeviceFile {
-    /// Forgets the leftovers that a space has moved into.
+    /// Forgets the leftovers that lie wholly in a space again.
     pub(crate) fn drop_reused_leftovers(&mut self) {
         let staying = self.slots.values().filter(|slot| slot.leaving == Leaving::No);
         let used = Vec::from_iter(staying.map(|slot| PathBuf::from(slot.folder())));
-        self.leftovers.retain(|it| {
-            !used.iter().any(|used| used.starts_with(it.folder()) || it.folder().starts_with(used))
-        });
+        self.leftovers.retain(|it| !used.iter().any(|used| it.folder().starts_with(used)));
+    }
+
+    pub(crate) fn note_leftover(&mut self, leftover: Leftover) {
+        if self.leftovers.iter().all(|it| it.folder != leftover.folder) {
+            self.leftovers.push(leftover);
+        }
     }
 }
 
 impl Device {
     /// Shuts a space for good and remembers its folder, in one step. Repeating it is harmless.
+    ///
+    /// The first time, the folder's drive must be mounted.
     pub fn begin_journey(&self, slot: &Slot) -> Result<()> {
-        let leftover = Leftover {
-            folder: slot.folder().into(),
-            was_synced: slot.is_in_use(),
-            since_ns: self.options().runtime.wall().as_nanos(),
-        };
+        let leftover = self.describe_leftover(slot.folder(), slot.is_in_use());
         self.home().update(|file| {
             if let Some(slot) = file.slots.get_mut(&slot.id) {
                 slot.leaving = slot.leaving.max(Leaving::Begun);
             }
-            if file.leftovers.iter().all(|it| it.folder != leftover.folder) {
-                file.leftovers.push(leftover);
-            }
+            file.note_leftover(leftover);
         })
     }
 
@@ -65,4 +104,46 @@ impl Device {
     pub fn drop_leftover(&self, folder: &Path) -> Result<()> {
         self.home().update(|file| file.leftovers.retain(|it| it.folder() != folder))
     }
+
+    pub(crate) fn describe_leftover(&self, folder: &Path, was_synced: bool) -> Leftover {
+        let mut directories = BTreeSet::new();
+        walk(folder, &mut |found| directories.extend(found.filter(|it| it.is_dir()).map(identify)));
+        // The system's own drive is always there.
+        let mut places = folder.ancestors().filter(|place| place.parent().is_some());
+        Leftover {
+            folder: folder.into(),
+            was_synced,
+            since_ns: self.options().runtime.wall().as_nanos(),
+            directories,
+            owner: marker(folder),
+            drive: places.find_map(|place| Some((place.into(), mounted_at(place)?))),
+        }
+    }
+}
+
+fn marker(folder: &Path) -> Option<Hash> {
+    Folder::owner_of(folder).map(|owner| Hash::of(owner.as_bytes()))
+}
+
+/// When the top directory of the drive that is mounted here was made, if one is.
+fn mounted_at(place: &Path) -> Option<i64> {
+    let node = |path: &Path| Directory::open(path).and_then(|it| it.node()).ok();
+    let (here, above) = (node(place)?, place.parent().and_then(node));
+    (here.is_mount || above.is_some_and(|it| it.device != here.device)).then_some(here.born_ns)
+}
+
+/// Shows all that lies below a directory. `None` cannot be described.
+fn walk(dir: &Path, show: &mut impl FnMut(Option<&Metadata>)) {
+    for entry in dir.read_dir().into_iter().flatten().flatten() {
+        let found = entry.metadata().ok();
+        show(found.as_ref());
+        if found.is_some_and(|it| it.is_dir()) {
+            walk(&entry.path(), show);
+        }
+    }
+}
+
+/// What a move leaves of a directory, and no other has.
+fn identify(found: &Metadata) -> (u64, Option<Duration>) {
+    (found.ino(), found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
 }

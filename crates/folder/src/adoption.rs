@@ -21,7 +21,7 @@ use crate::{
     disk::{FileSource, Local, Stamp, Tree},
     examine::Examiner,
     folder::Shared,
-    ignores::Ignores,
+    ignores::{self, Ignores},
     index::{Index, LocalCopy, Record},
     job::Meter,
     latecomers,
@@ -42,7 +42,7 @@ const CONFLICT_DIGITS: usize = 8;
 /// stored `true`, which reads as the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grounds {
-    /// The index is of another age.
+    /// The index is of another age, or the folder may lack files. The files' times count.
     OtherAge,
     /// The files are new to this device.
     Unseen,
@@ -135,6 +135,8 @@ pub fn once_synced(tree: &Tree, root: &std::path::Path) -> Result<HashSet<Finger
 /// document stays an edit of the recorded one.
 pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: bool) -> Result<()> {
     let (index, mut doubted) = (Index(space.db()), Vec::new());
+    // In a folder of the index's age, times count unless copying has plainly lost them.
+    let mut has_times = keeps_edits;
     index.each(None, |path, record| match (tree.look(&path), record.file) {
         (Local::File(stamp), Some(copy)) if stamp == copy.stamp => {}
         (Local::Folder { .. }, None) => {}
@@ -146,29 +148,35 @@ pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: boo
             let like = Vec::from_iter(like.filter(|file| file.size == stamp.size));
             let source = FileSource::new(tree.clone(), path.clone(), stamp, Meter::default());
             let hash = (!like.is_empty()).then(|| source.hash(&space.content_key()).ok()).flatten();
-            doubted.extend(like.iter().any(|file| Some(file.hash) == hash).then_some(path));
+            let is_as_recorded = hash == Some(copy.info.hash);
+            if !(is_as_recorded && stamp.is_same_file(&copy.stamp)) {
+                has_times &= !is_as_recorded || stamp.modified_ns == copy.stamp.modified_ns;
+                doubted.extend(like.iter().any(|file| Some(file.hash) == hash).then_some(path));
+            }
         }
         _ => doubted.push(path),
     })?;
     latecomers::expect(space, tree)?;
     // The age that it has may be that of other copies too, which the kept records do not describe.
     let age = age::draw(tree.dating().unwrap_or_default().age);
+    let grounds = if has_times { Grounds::OtherAge } else { grounds };
     let grounds = index.adopting()?.filter(|it| *it == Grounds::Copied).unwrap_or(grounds);
     index.adopt(age, grounds, &doubted)?;
     tree.date(age).map_err(|trouble| Error::Paused(format!("the folder cannot be used: {trouble}")))
 }
 
 impl Shared {
-    /// Adopts the folder if it and the index differ in age, or if it alone is a copy. What a copy
-    /// lacks may be yet to come.
+    /// Adopts the folder if it and the index differ in age, or if it is a copy that may not be
+    /// whole. What such a copy lacks may be yet to come.
     pub fn adopt_if_of_other_age(&self, tree: &Arc<Tree>) -> Result<()> {
         let is_of_one_age = self.is_of_one_age(tree)?;
-        if is_of_one_age && !self.is_copied_alone(tree) {
+        if is_of_one_age && !self.is_copied_alone(tree) && !self.is_half_restored(tree)? {
             return Ok(());
         }
         if !self.state.lock().jobs.is_empty() {
             return Err(age::replaced());
         }
+        ignores::put_back(&self.index, &self.root)?;
         tally::keep_as_former(&self.root, once_synced(tree, &self.root)?);
         let is_copy = tree.dating().is_ok_and(|dating| dating.copied_from_ns.is_some());
         self.state.lock().unload();

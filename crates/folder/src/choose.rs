@@ -5,7 +5,10 @@ use cranny_format::DocPath;
 
 use crate::{
     Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
-    disk::Local, ignores::IGNORE_FILE, plan::Wish, workers::offload,
+    disk::Local,
+    ignores::{IGNORE_FILE, Ignores},
+    plan::Wish,
+    workers::offload,
 };
 
 /// Each path that waits to be evicted takes memory, and each slice ends with idle workers.
@@ -102,7 +105,7 @@ impl Folder {
             .await?;
         match &all[..] {
             [only] if !self.holds(only)? && shared.space.entry(only)?.is_some() => {
-                Err(Error::Invalid(format!("the ignore rules leave {only} out; see {IGNORE_FILE}")))
+                Err(left_out(only))
             }
             _ => Ok(count),
         }
@@ -111,6 +114,12 @@ impl Folder {
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
     pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
         let _driver = self.0.driver();
+        if let Some(path) = path {
+            let is_folder = self.0.space.entry(path)?.is_none_or(|entry| entry.file.is_none());
+            if Ignores::load(&self.0.root)?.covers(path.as_str(), is_folder) {
+                return Err(left_out(path));
+            }
+        }
         self.0.space.note_holding([path.cloned()])?;
         if let Some(path) = path {
             // A rename that the user knew of must not bring an earlier eviction back here.
@@ -248,4 +257,8 @@ impl Folder {
         paths.retain(|path| !is_still_damaged(path));
         Ok(paths)
     }
+}
+
+fn left_out(path: &DocPath) -> Error {
+    Error::Invalid(format!("the ignore rules leave {path} out; see {IGNORE_FILE}"))
 }

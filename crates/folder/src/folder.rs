@@ -21,6 +21,7 @@ use crate::{
     Error, Event, FolderStatus, Progress, Result, Selection, Watch,
     adoption::{self, Grounds},
     disk::{self, Tree},
+    ignores,
     index::Index,
     job::Meter,
     state::State,
@@ -82,6 +83,9 @@ impl Folder {
             is_marked && is_at_rest && dating.is_some_and(|it| ages.contains(&it.age));
         let grounds = if is_copy { Grounds::Copied } else { Grounds::Unseen };
         let tree = Arc::new(Tree::open(root, Some(&owner), 0)?);
+        if !keeps_edits || dating.is_some_and(|it| it.copied_from_ns.is_some()) {
+            ignores::put_back(&index, root)?;
+        }
         adoption::begin(&space, &tree, grounds, keeps_edits)?;
         space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
@@ -114,6 +118,11 @@ impl Folder {
             .runtime
             .spawn(Box::pin(Shared::listen(Arc::downgrade(&shared), shared.news.clone())));
         Ok(Self(shared))
+    }
+
+    /// Whose folder a directory is marked as, if anyone's.
+    pub fn owner_of(root: &Path) -> Option<String> {
+        disk::owner_of(root)
     }
 
     /// Says where the index is kept, so that a folder that is restored alone can be told from one that

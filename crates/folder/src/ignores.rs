@@ -1,10 +1,22 @@
 //! Paths that never sync, in gitignore syntax.
 
-use std::{fs, io, ops::RangeInclusive, path::Path, sync::LazyLock};
+use std::{
+    fs,
+    io::{self, Write},
+    ops::RangeInclusive,
+    path::Path,
+    sync::LazyLock,
+};
 
 use cranny_engine::without_conflict_mark;
+use cranny_platform::{clock::time_since_boot, directory::Directory, files};
 
-use crate::{Error, Result, SkipReason, rules::Rules};
+use crate::{
+    Error, Result, SkipReason,
+    disk::{CLIENT_DIRECTORY, Tree},
+    index::Index,
+    rules::Rules,
+};
 
 /// The file at the top of a folder that holds this device's own rules.
 pub const IGNORE_FILE: &str = ".crannyignore";
@@ -115,6 +127,23 @@ impl Ignores {
         Err(Error::io(&root.join(IGNORE_FILE), "it keeps changing"))
     }
 
+    /// Fails if these rules are new, and may be only a part of what their user wrote.
+    pub fn check_whole(&self, index: &Index, tree: &Tree, root: &Path) -> Result<()> {
+        if index.rules()?.last().is_none_or(|last| last.is_empty() || *last == self.text) {
+            return Ok(());
+        }
+        let path = root.join(IGNORE_FILE);
+        let age = fs::metadata(&path).ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+        let why = if tree.are_rules_being_written() {
+            "a program is still writing it"
+        } else if self.text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
+            "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Paused(Error::io(&path, why).to_string()))
+    }
+
     /// Whether the folder still has these rules.
     pub fn are_current(&self, root: &Path) -> bool {
         Self::load(root).is_ok_and(|now| now.text == self.text)
@@ -190,6 +219,28 @@ impl Ignores {
         let original = without_conflict_mark(path).filter(|_| !is_folder);
         original.map_or(own, |original| own.max(self.verdict(&original, false)))
     }
+}
+
+/// The rules that were last in force, if the folder has no file for them.
+pub fn missing(index: &Index, root: &Path) -> Result<Option<String>> {
+    let found = fs::symlink_metadata(root.join(IGNORE_FILE));
+    let is_missing = found.is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    Ok(index.rules()?.pop().filter(|text| is_missing && !text.is_empty()))
+}
+
+/// Gives a folder that has been replaced the rules that it lacks. Like its other missing files, they
+/// are not taken for deleted.
+pub fn put_back(index: &Index, root: &Path) -> Result<()> {
+    let Some(text) = missing(index, root)? else { return Ok(()) };
+    let (draft, path) = (root.join(CLIENT_DIRECTORY).join("rules"), root.join(IGNORE_FILE));
+    let write = || {
+        let mut file = files::private_file().truncate(true).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        files::flush(&file)?;
+        fs::rename(&draft, &path)?;
+        Directory::open(root)?.flush()
+    };
+    write().map_err(|error| Error::Paused(Error::io(&path, error).to_string()))
 }
 
 #[cfg(test)]

@@ -2,9 +2,14 @@
 //!
 //! A restored folder is adopted as soon as its marker is there, and nothing says when the restore has
 //! ended. So for a day, a file that is made with the path, time and bytes of a version that the space
-//! has left behind is taken for a part of that restore. It gets that version's record.
+//! has left behind is taken for a part of that restore. It gets that version's record. One that
+//! may be the beginning of a version is not judged until it is closed.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::SystemTime,
+};
 
 use cranny_engine::{Revision, Space};
 use cranny_format::DocPath;
@@ -14,15 +19,20 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Result,
     adoption::{Likeness, TIME_TOLERANCE_NS, has_time_of},
-    disk::{Local, Stamp, Tree},
-    examine::Examiner,
-    ignores::Ignores,
+    disk::{Local, Stamp, Tree, Trouble},
+    examine::{Examiner, Finding},
+    folder::Shared,
+    ignores::{self, Ignores},
     index::Index,
     past::lineage::each_history,
+    plan::Step,
 };
 
 /// How long after the marker a backup program may go on writing.
 const RESTORE_NS_MAX: i64 = 24 * 3600 * 1_000_000_000;
+
+/// Kernels advance file times in ticks of up to this.
+const TICK_NS: i64 = 10_000_000;
 
 /// A restore that may not have ended.
 #[derive(Serialize, Deserialize)]
@@ -35,12 +45,12 @@ pub struct Restore {
     come: HashSet<(DocPath, i64)>,
 }
 
-/// Notes a restore, if the marker is a copy. It must not have been dated since.
+/// Notes a restore, if the marker is a copy or was written over. It must not have been dated since.
 pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
-    let Some(since_ns) = tree.dating().ok().and_then(|dating| dating.copied_at_ns) else {
-        return Ok(());
-    };
     let (index, come) = (Index(space.db()), Mutex::new(HashSet::new()));
+    let (dating, ages) = (tree.dating().unwrap_or_default(), index.ages()?);
+    let rewritten_at_ns = dating.rewritten_at_ns.filter(|_| !ages.contains(&dating.age));
+    let Some(since_ns) = dating.copied_at_ns.or(rewritten_at_ns) else { return Ok(()) };
     tree.walk(None, &Ignores::default(), &|path, local| {
         let Local::File(stamp) = local else { return };
         let copy = index.record(path).ok().flatten().and_then(|record| record.file);
@@ -54,17 +64,21 @@ pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
 }
 
 impl Restore {
-    fn may_have_written(&self, path: &DocPath, stamp: &Stamp) -> bool {
-        let made_ns = if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns };
-        made_ns >= self.since_ns
-            && stamp.changed_ns.saturating_sub(self.since_ns) < RESTORE_NS_MAX
+    /// Whether a file last changed while the restore may have gone on.
+    fn spans(&self, stamp: &Stamp) -> bool {
+        (0..RESTORE_NS_MAX).contains(&stamp.changed_ns.saturating_sub(self.since_ns))
+    }
+
+    /// An older inode counts only if it `was_here` before. One from the trash is the user's doing.
+    fn may_have_written(&self, path: &DocPath, stamp: &Stamp, was_here: bool) -> bool {
+        (was_here || made_ns(stamp) >= self.since_ns)
+            && self.spans(stamp)
             && stamp.modified_ns < self.since_ns
             && !self.come.contains(&(path.clone(), stamp.modified_ns))
     }
 
     fn is_long_over(&self) -> bool {
-        let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
-        now.saturating_sub(self.since_ns) > RESTORE_NS_MAX + TIME_TOLERANCE_NS as i64
+        now_ns().saturating_sub(self.since_ns) > RESTORE_NS_MAX + TIME_TOLERANCE_NS as i64
     }
 }
 
@@ -76,7 +90,83 @@ pub fn end_if_over(index: &Index) -> Result<()> {
     }
 }
 
+impl Shared {
+    /// Whether the folder, as first seen beside a home that was restored with it, is plainly not whole.
+    ///
+    /// Deleting a file changes its directory. So a file is yet to come if that has not changed since
+    /// the backup program last made something, and has not been given its old time yet.
+    pub fn is_half_restored(&self, tree: &Tree) -> Result<bool> {
+        if self.home_made_ns.get().is_none() || self.state.lock().loaded {
+            return Ok(false);
+        }
+        let Some(since_ns) = tree.dating().ok().and_then(|dating| dating.copied_at_ns) else {
+            return Ok(false);
+        };
+        if ignores::missing(&self.index, &self.root)?.is_some() {
+            return Ok(true);
+        }
+        let mut changes = Vec::new();
+        self.index.each(None, |path, _| {
+            if tree.look(&path) == Local::Absent
+                && let Ok(above) = tree.folder_above(&path)
+                && above.modified_ns >= made_ns(&above.into())
+            {
+                changes.push(above.modified_ns);
+            }
+        })?;
+        let Some(earliest_ns) = changes.into_iter().min() else { return Ok(false) };
+        let last_ns = AtomicI64::new(since_ns);
+        tree.walk(None, &Ignores::default(), &|path, local| {
+            if let Local::File(stamp) = local
+                && (stamp.modified_ns < made_ns(&stamp) || tree.is_being_written(path))
+            {
+                last_ns.fetch_max(made_ns(&stamp), Relaxed);
+            }
+        })?;
+        Ok(earliest_ns <= last_ns.into_inner() + TICK_NS)
+    }
+}
+
 impl Examiner<'_> {
+    /// Examines paths, and puts off the saves of files that a restore may be in the middle of.
+    pub fn examine_whole(&self, paths: &[DocPath]) -> Result<Vec<Finding>> {
+        let began_ns = now_ns();
+        let mut findings = self.examine(paths)?;
+        let Some(restore) = self.shared.index.restore()? else { return Ok(findings) };
+        let (mut unfinished, mut open) = (HashSet::new(), HashMap::new());
+        for finding in &findings {
+            let Finding::Case(case) = finding else { continue };
+            let is_saved = case.step == Step::Save && case.database.is_none();
+            let Some(stamp) = case.facts.stamp().filter(|it| is_saved && restore.spans(it)) else {
+                continue;
+            };
+            if (began_ns - TICK_NS..=now_ns()).contains(&stamp.changed_ns) {
+                // It may have become whole after the latecomers were looked for.
+                unfinished.insert(case.path.clone());
+            } else if self.tree.is_being_written(&case.path) {
+                open.insert(&case.path, stamp.size);
+            }
+        }
+        if !open.is_empty() {
+            each_history(&self.shared.space, |history| {
+                for (path, file) in history.iter().filter_map(|it| it.path.as_ref().zip(it.file)) {
+                    // A log that only grows is longer than all its versions.
+                    if open.get(path).is_some_and(|size| *size <= file.size) {
+                        unfinished.insert(path.clone());
+                    }
+                }
+            })?;
+        }
+        for finding in &mut findings {
+            if let Finding::Case(case) = finding
+                && let Some(path) = unfinished.take(&case.path)
+            {
+                *finding = Finding::Trouble(path, Trouble::Changed);
+            }
+        }
+        Ok(findings)
+    }
+
     /// The superseded versions that a restore seems to have put at these paths.
     pub fn latecomers(&self, paths: &[DocPath]) -> Result<HashMap<DocPath, Vec<Likeness>>> {
         let (shared, mut found) = (self.shared, HashMap::<_, Vec<_>>::new());
@@ -86,7 +176,12 @@ impl Examiner<'_> {
             let Local::File(stamp) = self.tree.look(path) else { continue };
             let copy = shared.index.record(path)?.and_then(|record| record.file);
             let has_moved = shared.state.lock().shuffles.place_of(&stamp) == Some(path);
-            if restore.may_have_written(path, &stamp)
+            let was_here = match copy {
+                Some(copy) => stamp.is_same_file(&copy.stamp),
+                // The adoption has dropped the record of a file that was half written.
+                None => shared.space.entry(path)?.is_some(),
+            };
+            if restore.may_have_written(path, &stamp, was_here)
                 && !has_moved
                 && copy.is_none_or(|copy| !stamp.is_unwritten_since(&copy.stamp))
             {
@@ -117,4 +212,12 @@ impl Examiner<'_> {
         })?;
         Ok(found)
     }
+}
+
+fn made_ns(stamp: &Stamp) -> i64 {
+    if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns }
+}
+
+fn now_ns() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64
 }

@@ -124,6 +124,7 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
     let before = shared.state.lock().ignores.clone();
     let ignores = before.reload(&shared.root, || thread::sleep(GRACE));
     let ignores = ignores.map_err(|error| Error::Paused(error.to_string()))?;
+    ignores.check_whole(&shared.index, tree, &shared.root)?;
     let (selection, loaded, catching_up) = {
         let mut state = shared.state.lock();
         state.only_looked = (!acting).then_some(0);

@@ -134,7 +134,7 @@ impl Round<'_> {
 
     /// Examines paths, each database's as one. `is_repeat` says that they may have had a look already.
     fn examine(&mut self, paths: &[DocPath], is_repeat: bool) -> Result<Vec<Box<Case>>> {
-        let mut findings = self.examiner.examine(paths)?;
+        let mut findings = self.examiner.examine_whole(paths)?;
         let databases = findings.iter().filter_map(|finding| match finding {
             Finding::Case(case) => case.database.as_ref(),
             _ => None,

@@ -22,10 +22,10 @@ const NEW: &str = "CRANNY_NEW_PASSPHRASE";
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let home = cx.device().home();
-    // An unlocked daemon must not let a passer-by replace the passphrase.
-    if home.has_passphrase()? && cx.is_running() {
-        let present = cx.secret("CRANNY_PASSPHRASE", "Present passphrase:").await?;
-        let present = present.as_deref().map_or("", String::as_str);
+    // Whatever has unlocked the home must not let a passer-by replace the passphrase.
+    if home.has_passphrase()? {
+        let present = cx.passphrase("Present passphrase:").await?;
+        let present = present.unwrap_or_default();
         cranny_device::DeviceFile::read(home.dir(), Some(present))?;
     }
     if args.remove {
@@ -52,15 +52,22 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let folder = words::path(slot.folder());
         cx.warn(format!("What is read back from this disk can STILL OPEN {folder}."));
     }
-    let unfinished = "`cranny run` or `cranny sync` finishes that once every store answers.";
-    Ok(Failure::unless_all(retired).map_err(|failure| failure.hint(unfinished))?)
+    Ok(Failure::unless_all(retired)?)
 }
 
 async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
-    let session = cx.open(slot).await?;
+    let unfinished = |failure: Failure| {
+        failure.hint("`cranny run` or `cranny sync` finishes that once every store answers.")
+    };
+    let session = cx.open(slot).await.map_err(unfinished)?;
     // A change of keys that is under way must end first, and may need this device.
-    tokio::select! {
+    let retired = tokio::select! {
         retired = cx.retry(|| session.retire_old_copies()) => retired,
         error = session.space.run() => Err((&error).into()),
+    };
+    retired.map_err(unfinished)?;
+    match super::travel::other_entries(&session, cx).await? {
+        Some((why, cure)) => Err(Failure::error(why).hint(format!("{cure}."))),
+        None => Ok(()),
     }
 }

@@ -1,13 +1,12 @@
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use cranny_device::{Leftover, Session, Slot, resolve};
 use cranny_engine::{EarlierPickups, Hindrance, Stage};
-use cranny_folder::Cleared;
+use cranny_folder::{Cleared, Folder};
 use cranny_format::DeviceId;
 use serde_json::json;
 
@@ -52,12 +51,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     // A space that this device is not in cannot save what its folder holds.
     let is_outside = |slot: &&Slot| slot.is_joining() || slot.anchor().is_none();
-    for slot in
-        slots.iter().filter(is_outside).filter(|it| args.delete_unsynced && it.folder().is_dir())
-    {
-        check_saved(slot, &args).map_err(|error| still_here(error.into(), &folders))?;
+    let outside = slots.iter().filter(is_outside).map(Slot::folder).filter(|it| it.is_dir());
+    // Nor can a folder that its space has moved out of.
+    let former = cx.device().leftovers()?;
+    let former = former.iter().filter(|it| !it.was_synced && !it.is_taken_over());
+    let former = former.map(Leftover::folder).filter(|it| Folder::owner_of(it).is_some());
+    let former = former.filter(|it| folders.iter().any(|chosen| chosen == it));
+    for folder in outside.chain(former).filter(|_| args.delete_unsynced) {
+        check_saved(folder, &args).map_err(|error| still_here(error.into(), &folders))?;
     }
     for slot in slots.iter().filter(|slot| !slot.is_in_use()) {
+        check_present(slot, cx).map_err(|error| still_here(error.into(), &folders))?;
         check_requests(slot, true, cx)?;
     }
     let list: String =
@@ -98,7 +102,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if unclear.is_empty() {
         return Ok(());
     }
-    let failure = Failure::error("files that never synced are left, and may hold the same text");
+    let failure = Failure::error("files are left that may hold the spaces' text");
     let hint = "Move what you need off this device, and run this again with --delete-unsynced. To keep a \
                 folder, run `cranny forget FOLDER`.";
     Err(still_here(failure.hint(hint), &unclear).into())
@@ -127,7 +131,7 @@ fn choose(typed: &[PathBuf], cx: &Context) -> Result<(Vec<Slot>, Vec<PathBuf>)> 
 async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
     if args.offline {
-        check_saved(slot, args)?;
+        check_saved(slot.folder(), args)?;
         return check_requests(slot, args.force, cx);
     }
     let session = cx.open(slot).await.map_err(suggest_offline)?;
@@ -149,14 +153,7 @@ async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
 
 /// Refuses to promise that backups open nothing while an earlier entry of this device may have keys.
 async fn check_other_entries(session: &Session, force: bool, cx: &Context) -> Result<()> {
-    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
-    if entries.is_empty() {
-        return Ok(());
-    }
-    let ids = Vec::from_iter(entries.iter().map(DeviceId::to_string)).join(" ");
-    let folder = words::path(session.root());
-    let why = format!("older backups of this device may still open {folder}, by an earlier entry");
-    let cure = format!("`cranny revoke {ids}` on an admin ends that");
+    let Some((why, cure)) = other_entries(session, cx).await? else { return Ok(()) };
     if force {
         cx.warn(format!("{} {cure}.", words::sentence(&why)));
         return Ok(());
@@ -166,16 +163,58 @@ async fn check_other_entries(session: &Session, force: bool, cx: &Context) -> Re
         .into())
 }
 
+/// Why an earlier entry of this device may let its backups open a space, and what ends that.
+pub async fn other_entries(
+    session: &Session,
+    cx: &Context,
+) -> Result<Option<(String, String)>, Failure> {
+    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
+    let ids = Vec::from_iter(entries.iter().map(DeviceId::to_string)).join(" ");
+    let folder = words::path(session.root());
+    let why = format!("older backups of this device may still open {folder}, by an earlier entry");
+    Ok((!entries.is_empty()).then(|| (why, format!("`cranny revoke {ids}` on an admin ends that"))))
+}
+
 /// Fails if a folder has work that was never saved, unless the user gives that up. It needs no store.
-fn check_saved(slot: &Slot, args: &Args) -> Result<()> {
-    let unsaved = cranny_folder::count_unsaved(slot.folder())?;
+fn check_saved(root: &Path, args: &Args) -> Result<()> {
+    let unsaved = cranny_folder::count_unsaved(root)?;
     if unsaved == 0 || args.force && args.delete_unsynced {
         return Ok(());
     }
-    let (folder, changes) = (words::path(slot.folder()), words::count(unsaved, "change"));
+    let (folder, changes) = (words::path(root), words::count(unsaved, "change"));
     Err(Failure::unfinished(format!("{folder} has {changes} that no store has"))
         .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
         .into())
+}
+
+/// Fails if the folder of a space that is not in use may be on a drive that is not mounted.
+fn check_present(slot: &Slot, cx: &Context) -> Result<()> {
+    // A folder has its marker at least, once its device has been let in.
+    let is_there =
+        slot.folder().read_dir().is_ok_and(|mut it| slot.is_joining() || it.next().is_some());
+    if is_there || leftover_at(slot.folder(), cx)?.is_some() {
+        return Ok(());
+    }
+    let folder = words::path(slot.folder());
+    Err(Failure::error(format!("{folder} is missing or empty, so its drive may not be mounted"))
+        .hint(
+            "Nothing was removed. Mount it, or run `cranny forget FOLDER` if it is gone for good.",
+        )
+        .into())
+}
+
+/// Why a folder cannot be cleared now, and what to do about that.
+fn obstacle(leftover: &Leftover, cx: &Context) -> Result<Option<String>> {
+    let slots = cx.device().slots()?;
+    let inner = slots.iter().find(|slot| slot.folder().starts_with(leftover.folder()));
+    Ok(if let Some(place) = leftover.missing_drive() {
+        Some(format!("its drive is not mounted at {}. Mount it", words::path(place)))
+    } else if leftover.is_taken_over() {
+        Some("another home syncs it now. Run `cranny travel` with that home".to_owned())
+    } else {
+        inner
+            .map(|it| format!("it holds the space {}. Remove that first", words::path(it.folder())))
+    })
 }
 
 fn suggest_offline(failure: Failure) -> Failure {
@@ -220,6 +259,10 @@ async fn finish(
 ) -> Result<bool> {
     let leftover = leftover_at(root, cx)?
         .ok_or_else(|| Failure::error("a space has moved into that folder"))?;
+    if let Some(why) = obstacle(&leftover, cx)? {
+        cx.warn(format!("Cannot clear {}: {why}.", words::path(root)));
+        return Ok(false);
+    }
     let Cleared { removed: more, mut left } = match leftover.was_synced {
         true => cranny_folder::clear_unchecked(root)?,
         false => Cleared::default(),
@@ -233,8 +276,8 @@ async fn finish(
     let question =
         format!("These are left in {folder}, and may be nowhere else:\n{list}Delete them?");
     // Its user may have gone on working there since an earlier run.
-    let is_given_up = args.delete_unsynced
-        && (args.force || !is_resumed || !has_files_since(root, leftover.since_ns));
+    let is_given_up =
+        args.delete_unsynced && (args.force || !is_resumed || !leftover.has_later_files());
     if args.delete_unsynced && !is_given_up {
         cx.warn(format!(
             "{folder} has files from after its space was shut. --force deletes those too."
@@ -272,18 +315,6 @@ async fn finish(
 /// What an earlier journey has left at a folder.
 pub fn leftover_at(root: &Path, cx: &Context) -> Result<Option<Leftover>> {
     Ok(cx.device().leftovers()?.into_iter().find(|it| it.folder() == root))
-}
-
-/// Whether any file below a directory was made, changed or moved there after a moment.
-fn has_files_since(dir: &Path, since_ns: u128) -> bool {
-    dir.read_dir().into_iter().flatten().flatten().any(|entry| match entry.metadata() {
-        Ok(it) if it.is_dir() => has_files_since(&entry.path(), since_ns),
-        Ok(it) => {
-            let changed = i128::from(it.ctime()) * 1_000_000_000 + i128::from(it.ctime_nsec());
-            u128::try_from(changed).is_ok_and(|changed| changed > since_ns)
-        }
-        Err(_) => true,
-    })
 }
 
 /// Says so if a backup of this device may still open a space that it has left.

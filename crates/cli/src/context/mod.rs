@@ -10,7 +10,7 @@ mod waiting;
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -21,6 +21,7 @@ use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
     time::{Instant, timeout_at},
 };
+use zeroize::Zeroizing;
 
 pub use self::waiting::timed_out;
 use crate::{
@@ -43,6 +44,7 @@ pub struct Context {
     deadline: Option<Instant>,
     frames: UnboundedSender<Frame>,
     answers: tokio::sync::Mutex<UnboundedReceiver<Answer>>,
+    passphrase: OnceLock<Zeroizing<String>>,
 }
 
 impl Context {
@@ -54,7 +56,8 @@ impl Context {
         answers: UnboundedReceiver<Answer>,
     ) -> Self {
         let deadline = invocation.timeout.map(|timeout| Instant::now() + timeout);
-        Self { shared, invocation, json, yes, deadline, frames, answers: answers.into() }
+        let (answers, passphrase) = (answers.into(), OnceLock::new());
+        Self { shared, invocation, json, yes, deadline, frames, answers, passphrase }
     }
 
     /// Runs a command, first asking for the passphrase if it needs one.
@@ -119,6 +122,16 @@ impl Context {
         matches!(self.device().profile(), Err(Error::Locked))
     }
 
+    /// What this command's user gives as the device's passphrase. It is asked for once, and not checked.
+    pub async fn passphrase(&self, prompt: &str) -> Result<Option<&str>> {
+        if self.passphrase.get().is_none()
+            && let Some(given) = self.secret("CRANNY_PASSPHRASE", prompt).await?
+        {
+            let _ = self.passphrase.set(given);
+        }
+        Ok(self.passphrase.get().map(|given| given.as_str()))
+    }
+
     /// Unlocks the device, asking for its passphrase if it has one.
     pub async fn unlock(&self) -> Result<()> {
         let (home, mut passphrase) = (self.device().home(), None);
@@ -130,19 +143,17 @@ impl Context {
             )
         };
         if home.has_passphrase()? && self.is_locked() {
-            let given = self.secret("CRANNY_PASSPHRASE", "Passphrase for this device:").await?;
+            let given = self.passphrase("Passphrase for this device:").await?;
             passphrase = Some(given.ok_or_else(|| {
                 Failure::error("this device needs its passphrase")
                     .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
                     .and_hint(if_forgotten())
             })?);
         }
-        self.device().unlock(passphrase.as_deref().map(String::as_str)).map_err(
-            |error| match error {
-                Error::WrongPassphrase => Failure::from(error).and_hint(if_forgotten()),
-                _ => error.into(),
-            },
-        )?;
+        self.device().unlock(passphrase).map_err(|error| match error {
+            Error::WrongPassphrase => Failure::from(error).and_hint(if_forgotten()),
+            _ => error.into(),
+        })?;
         Ok(Latch::clear_all(home.dir())?)
     }
 }

@@ -5,7 +5,7 @@ use std::{
     time::SystemTime,
 };
 
-use cranny_format::{decode, encode};
+use cranny_format::{DocPath, decode, encode};
 use cranny_platform::{
     directory::{Directory, Node},
     files,
@@ -30,6 +30,8 @@ pub struct Dating {
     pub copied_from_ns: Option<i64>,
     /// When the copy was made, if that was plainly later. Some disks give new inodes at every mount.
     pub copied_at_ns: Option<i64>,
+    /// When something else than a dating last changed it, as a backup does that is written over it.
+    pub rewritten_at_ns: Option<i64>,
 }
 
 /// It has one size, so that it is rewritten in place: in one sector, and on a full disk too.
@@ -44,6 +46,11 @@ struct Stored {
 impl Tree {
     pub fn dating(&self) -> Result<Dating, Trouble> {
         Ok(read(&self.client)?)
+    }
+
+    /// Describes the deepest folder that is there above a path, which may be the top.
+    pub fn folder_above(&self, path: &DocPath) -> Result<Node, Trouble> {
+        Ok(self.descend(self.nearest_folder(path).as_ref(), false)?.node()?)
     }
 
     /// Gives the folder a new age, durably.
@@ -82,6 +89,12 @@ fn read(client: &Directory) -> io::Result<Dating> {
             copied_from_ns: (file != found).then_some(i64::from_le_bytes(written_ns)),
             copied_at_ns: (file != found && made_ns > i64::from_le_bytes(written_ns))
                 .then_some(made_ns),
+            rewritten_at_ns: Some(node.changed_ns).filter(|changed| {
+                *changed
+                    > node
+                        .modified_ns
+                        .min(i64::from_le_bytes(written_ns).saturating_add(COARSE_TICK_NS))
+            }),
         },
     ))
 }

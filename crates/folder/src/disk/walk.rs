@@ -44,6 +44,11 @@ impl Listing {
 }
 
 impl Tree {
+    /// Whether a program has the ignore rules open for writing.
+    pub fn are_rules_being_written(&self) -> bool {
+        self.descend(None, false).is_ok_and(|top| self.has_writer(&top, IGNORE_FILE))
+    }
+
     /// Visits what is at and below `scope` and not ignored, from several threads.
     pub fn walk(
         &self,
