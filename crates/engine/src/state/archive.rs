@@ -16,13 +16,13 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    State, Update,
+    State, Update, catalogue,
     facts::{Origin, raise},
     forks::Comparison,
     snapshot::{is_restated, restated},
 };
 use crate::{
-    Db, Result,
+    Db, Result, VersionRef,
     tables::{self, Table},
 };
 
@@ -189,7 +189,15 @@ impl State {
         // An admin that archives its own changes is no witness of when it made them.
         let is_own_word = layer.uploads.iter().any(|upload| upload.id.names(author));
         let witnessed = if is_own_word { recent } else { origin };
-        vouched.try_for_each(|fact| self.apply(update, witnessed, fact))?;
+        vouched.try_for_each(|fact| {
+            self.apply(update, witnessed, fact)?;
+            // A rewritten archive leaves out what superseded these, if that is dropped too.
+            let (Fact::Drop { versions, .. }, true) = (fact, is_restated(record)) else {
+                return Ok(());
+            };
+            let mut versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
+            versions.try_for_each(|version| catalogue::forget(update, version))
+        })?;
         let brought_news = self.extent(update) != known;
         self.compare_record(update, record, brought_news)?;
         if !is_restated(record) {

@@ -121,6 +121,11 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
             row.superseded = Some(Origin { seen_at: update.wall, ..origin });
             count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(parent), &row);
+            if update.is_caught_up
+                && update.tx.get::<(DocId, VersionId)>(&Table::EarlyDrop.key(parent))?.is_some()
+            {
+                forget(update, parent)?;
+            }
         } else if row
             .superseded
             .is_some_and(|other| [other.author, origin.author].contains(&update.me))
@@ -132,9 +137,24 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
     Ok(())
 }
 
-/// Forgets a version, and remembers that it is forgotten.
+/// Drops a version once another supersedes it, as is true of all that an honest admin drops.
+///
+/// Whether a drop counts can depend on when it is read: its author may have been demoted. So it must
+/// not decide which files there are.
 pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<()> {
-    let row = read(update, version)?;
+    if read(update, version)?.is_live() {
+        update.tx.put(Table::EarlyDrop.key(version), &(version.doc, version.id));
+        return Ok(());
+    }
+    forget(update, version)
+}
+
+/// Forgets a version, and remembers that it is forgotten.
+pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<()> {
+    let (row, early) = (read(update, version)?, Table::EarlyDrop.key(version));
+    if update.tx.get::<(DocId, VersionId)>(&early)?.is_some() {
+        update.tx.remove(early);
+    }
     if row.is_live() {
         unlist(update, version, &row);
     }
@@ -150,7 +170,6 @@ pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<(
 pub(crate) fn finish_early_drops(update: &mut Update) -> Result<()> {
     for row in tables::values(&update.tx.db.clone(), Table::EarlyDrop.key(())) {
         let version = row.map(|(doc, id)| VersionRef { doc, id })?;
-        update.tx.remove(Table::EarlyDrop.key(version));
         drop_version(update, version)?;
     }
     Ok(())

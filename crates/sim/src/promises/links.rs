@@ -1,9 +1,9 @@
 //! A link shows only its own document, follows it, and is gone when it is reported ended.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Served};
-use cranny_engine::{LinkInfo, LinkStage, Result, Space};
+use cranny_engine::{Error, LinkInfo, LinkStage, Result, Revision, Space};
 use cranny_format::{DocId, link::Link};
 
 use super::{
@@ -101,13 +101,29 @@ async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) 
         Some(LinkStage::Ending) => false,
         None => false,
         Some(LinkStage::Open) => {
-            let live = space.history(doc).unwrap_or_default().into_iter();
-            let files = live.filter(|revision| revision.live && revision.file.is_some());
+            let history = space.history(doc).unwrap_or_default();
+            let files = history.iter().filter(|revision| revision.live && revision.file.is_some());
             let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
             match cluster.open_link(link).await {
                 Ok(bytes) => files.iter().any(|file| **file == bytes),
+                Err(Error::Invalid(_)) if has_deleted_file(&history) => true,
                 Err(_) => files.is_empty(),
             }
         }
     }
+}
+
+/// Whether one of a document's files is deleted, and those that are left neither have its name nor
+/// were made from it. A link to that one must not show them.
+fn has_deleted_file(history: &[Revision]) -> bool {
+    let ends = history.iter().filter(|it| it.live && it.path.is_none()).flat_map(|it| &it.parents);
+    ends.filter_map(|id| history.iter().find(|it| it.version.id == *id)).any(|last| {
+        // A history lists each version before its parents.
+        let mut line = BTreeSet::from([last.version.id]);
+        for heir in history.iter().rev() {
+            line.extend(heir.parents.iter().any(|it| line.contains(it)).then_some(heir.version.id));
+        }
+        let mut left = history.iter().filter(|it| it.live && it.file.is_some());
+        last.file.is_some() && left.all(|it| it.path != last.path && !line.contains(&it.version.id))
+    })
 }

@@ -10,7 +10,7 @@ use cranny_format::{
 use cranny_sim::{Cluster, Node};
 
 use super::{Forger, last_upload, revoke_stolen, spare_keys, theft};
-use crate::script::{epoch, revoke, secs, team};
+use crate::script::{agree, epoch, revoke, secs, team};
 
 struct Scene<'a> {
     admin: Node,
@@ -60,6 +60,33 @@ fn a_demoted_admin_cannot_drop_a_document() {
             assert!(cluster.join(&scene.admin, Role::Writer).await.entry("plan").is_some());
         });
     }
+}
+
+#[test]
+fn a_drop_that_only_a_reader_saw_before_the_demotion_leaves_all_with_the_same_files() {
+    theft(async |cluster| {
+        let (admin, [demoted, reader]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let live = admin.write("plan", "a source").await.unwrap();
+        agree(cluster, &admin, &reader).await;
+        let mut forger = Forger::steal(cluster, &demoted).await;
+        let entry = forger.chain.epoch.stratum.key.log(demoted.id(), forger.next.position).name;
+        admin.crash();
+        let versions = vec![(live.doc, live.id)];
+        forger.append(vec![Fact::Drop { versions, seen: Default::default() }], vec![]).await;
+        reader.sync().await.unwrap();
+        reader.crash();
+
+        // The closer never finds it in the log, so it can only be carried.
+        demoted.tamper(entry, None).await;
+        cluster.world().sleep(secs(10)).await;
+        admin.start();
+        admin.opened().await.unwrap().set_role(demoted.id(), Role::Writer).unwrap();
+        cluster.world().sleep(secs(120)).await;
+        reader.start();
+        cluster.world().sleep(secs(120)).await;
+        let joiner = cluster.join(&admin, Role::Writer).await;
+        assert_eq!([&admin, &reader, &joiner].map(|it| it.entry("plan").is_some()), [true; 3]);
+    });
 }
 
 #[test]
