@@ -49,7 +49,7 @@ pub(super) fn review(
     Ok((changed, rewrites))
 }
 
-/// The suspect versions, and those that follow one and only repeat it or another of its run.
+/// The suspect versions, with their repacks and what goes back from one to another of its run.
 fn tainted(history: &[Revision], is_suspect: impl Fn(&Revision) -> bool) -> BTreeSet<VersionId> {
     let suspect = history.iter().filter(|one| is_suspect(one));
     let mut all = BTreeSet::from_iter(suspect.map(|one| one.version.id));
@@ -62,8 +62,10 @@ fn tainted(history: &[Revision], is_suspect: impl Fn(&Revision) -> bool) -> BTre
             let sound = last_sound(history, one, |it| !is_in(it)).unwrap_or_default();
             let run = &ancestors(history, [*one]) - &ancestors(history, sound.iter().copied());
             let is_alike = |it: &Revision| shape(it) == shape(one);
+            // Whoever saves a file again as it is has chosen to keep it.
+            let parents = history.iter().filter(|it| one.parents.contains(&it.version.id));
             history.iter().any(|it| is_in(it) && run.contains(&it.version.id) && is_alike(it))
-                && (one.version.is_repack() || !sound.into_iter().any(is_alike))
+                && (one.version.is_repack() || !sound.into_iter().chain(parents).any(is_alike))
         };
         let candidates = history.iter().filter(|one| !one.parents.is_empty());
         match candidates.filter(repeats).map(|one| one.version.id).next() {

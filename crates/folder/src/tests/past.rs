@@ -186,6 +186,21 @@ fn undo_names_a_change_in_doubt_that_it_goes_back_to() {
 }
 
 #[test]
+fn undo_leaves_a_version_that_a_colleague_has_chosen_to_keep() {
+    with_two(async |a, lost| {
+        let since = moment(a).await;
+        lost.write("story", "planted");
+        sync_all(&[lost, a]).await;
+        let version = a.history(&path("story"), false).await.unwrap()[0].version.id.to_string();
+        a.restore(&path("story"), Some(&version)).await.unwrap();
+        let suspects = Suspects { device: lost.space().device(), since, trust_its_clock: false };
+        let done = a.undo(suspects).await.unwrap();
+        assert_eq!(a.contents(), ["planted"]);
+        assert_eq!(done.left_alone[0].fate, Fate::BuiltOn);
+    });
+}
+
+#[test]
 fn a_restore_brings_back_held_deletions_only_where_it_is_asked_to() {
     with_two(async |a, _| {
         (0..30).for_each(|number| a.write(&format!("desk/{number}"), "text"));

@@ -100,6 +100,14 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
         return;
     }
     let by_thief = |write: &Write| write.author == suspects.device && write.wall >= suspects.since;
+    // An earlier undo may have gone from one of the thief's texts to another, which is still the thief's.
+    let goes_back_to_thiefs = |version: VersionRef, write: &Write| {
+        let thiefs = history.writes.iter().filter(|(it, by)| it.doc == version.doc && by_thief(by));
+        let (parents, earlier): (Vec<_>, Vec<_>) =
+            thiefs.map(|(_, it)| it).partition(|it| it.children.contains(&version));
+        let has_it = |all: &[&Write]| all.iter().any(|it| file_of(it) == file_of(write));
+        !parents.is_empty() && !has_it(&parents) && has_it(&earlier)
+    };
     let after = outcome(&history, space, rewrites);
     for (version, write) in kept(&history, space) {
         let Some(file) = file_of(write) else { continue };
@@ -107,7 +115,9 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
         let changes: Vec<_> = changes.filter(|it| history.is_seen(space, *it)).collect();
         if by_thief(write) && changes.is_empty() {
             demand!(Views, bases.contains(&version), "{node}'s undo leaves {version:?} standing");
-        } else if !is_theirs(write.author) && changes.iter().all(|it| by_thief(&history.writes[it]))
+        } else if !is_theirs(write.author)
+            && !goes_back_to_thiefs(version, write)
+            && changes.iter().all(|it| by_thief(&history.writes[it]))
         {
             demand!(Retention, after.contains(&file), "{node}'s undo does not restore {version:?}");
         }
