@@ -17,4 +17,5 @@ written count too.
 pasting a longer file into the shared one and deleting it, between two syncs, makes the link say that its file is
 deleted. A file that never synced, moved and then saved by an editor, leaves nothing to compare with.
 
-**Tests.** The case of this name, and `a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it`.
+**Tests.** The case of this name, `link-shows-file-moved-over-it-offline`, and
+`a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it`.

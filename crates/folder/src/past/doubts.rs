@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use cranny_engine::{Revision, Space};
-use cranny_format::DeviceId;
+use cranny_format::{DeviceId, enrolment::Role};
 
 use super::{
     Suspects,
@@ -31,17 +31,17 @@ impl Doubts {
     pub fn of(space: &Space, suspects: &Suspects, enrolled: &BTreeSet<DeviceId>) -> Result<Self> {
         let (device, since, me) = (suspects.device, suspects.since, space.device());
         let (devices, since_here) = (space.devices(), space.reckon(since));
-        let is_new = devices.iter().any(|one| one.id == me && one.enrolled_at >= since_here);
+        let (is_new, is_unwitnessed) = (came_after(space, since), unwitnessed(space, suspects));
         let others = || devices.iter().filter(|one| one.id != me && one.id != device);
         let invitees = others().filter(|one| is_new && !one.revoked && enrolled.contains(&one.id));
         let invitees = invitees.map(|one| one.id).collect();
         let mut read_at = None;
         each_history(space, |history| {
             let read = history.iter().filter(|it| it.author == device && it.seen_at < since_here);
-            read_at = read.map(made_at).max().max(read_at);
+            read_at = read.filter(|it| !is_unwitnessed(it)).map(made_at).max().max(read_at);
         })?;
         let enrolment = devices.iter().find(|one| one.id == device).map(|one| one.enrolled_at);
-        let read_at = read_at.or(enrolment.filter(|at| *at < since_here)).unwrap_or(0);
+        let read_at = read_at.or(enrolment.filter(|at| *at < since_here && !is_new)).unwrap_or(0);
         Ok(Self { since, invitees, read_at })
     }
 
@@ -51,4 +51,21 @@ impl Doubts {
         let may_be_old = change.time < self.since && !was_not_there;
         may_be_old || self.invitees.contains(&change.author)
     }
+}
+
+/// Tells the changes whose date of first sight may be the lost device's own word. A device that came
+/// after the loss has that date from an archive, in which an admin sees its own changes as it makes them.
+pub(super) fn unwitnessed(
+    space: &Space,
+    suspects: &Suspects,
+) -> impl Fn(&Revision) -> bool + use<> {
+    let device = suspects.device;
+    let is_admin = space.devices().iter().any(|it| it.id == device && it.role == Role::Admin);
+    let may_be = is_admin && came_after(space, suspects.since);
+    move |it| may_be && it.author == device && it.seen_at.abs_diff(it.time) <= 1
+}
+
+fn came_after(space: &Space, moment: u64) -> bool {
+    let (me, moment) = (space.device(), space.reckon(moment));
+    space.devices().iter().any(|one| one.id == me && one.enrolled_at >= moment)
 }

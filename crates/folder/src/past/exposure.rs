@@ -7,7 +7,7 @@ use cranny_format::{DeviceId, DocPath, manifest::Vector};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    doubts::Doubts,
+    doubts::{Doubts, unwitnessed},
     horizon::furthest,
     lineage::{each_history, may_have_lain_in},
     rewrite::{Restored, Rewrite},
@@ -124,10 +124,11 @@ impl Suspects {
         let since_here = space.reckon(self.since);
         let is_theirs =
             |one: &Revision| one.author == self.device || enrolled.contains(&one.author);
+        let is_unwitnessed = unwitnessed(space, self);
         let may_be_suspect = |one: &Revision| {
             // Either clock may have been behind.
-            let is_late =
-                one.time >= self.since || !self.trust_its_clock && one.seen_at >= since_here;
+            let is_late = one.time >= self.since
+                || !self.trust_its_clock && (one.seen_at >= since_here || is_unwitnessed(one));
             is_theirs(one) && (is_late || one.author != self.device)
         };
         let doubts =
