@@ -20,7 +20,7 @@ pub(crate) struct Writer {
     pub(super) putting: tokio::sync::Mutex<()>,
     /// When a look was last sent that found no other copy's entry at the end of the log.
     pub(super) looked: Mutex<Option<(EpochId, Duration)>>,
-    /// The epoch that a save last found to follow no writes of a copy.
+    /// The epoch that was last found to follow no writes of a copy.
     pub(super) looked_behind: Mutex<Option<EpochId>>,
     /// When the manifest that claims the log for this disk was saved, until it has been read back.
     pub(super) claimed_at: tokio::sync::Mutex<Option<Duration>>,

@@ -153,6 +153,7 @@ impl Space {
         logs.and(saved)?;
         self.note_scan(epoch, sent);
         self.read_spare_closings().await?;
+        *self.writer.looked_behind.lock() = Some(epoch);
         self.mark_covered(began.saturating_sub(self.staleness()))?;
         *self.reader.read_all_from.lock() = Some(began);
         Ok(())
