@@ -12,7 +12,7 @@ The next try began within seconds.
 uploads, unless they are left to be resumed (`Transfer::discard_loose`). It never deletes an upload that an earlier
 attempt reserved, since a copy of the disk may be completing that.
 
-After such a failure a file above 4 MiB must hold still for as long as the try took, and twice as long each time, before
+After such a failure a file above 4 MiB must hold still for as long as the try took, up to 16 s, and twice as long each time, before
 it is sent again. One that could not be read must first be read through (`setbacks.rs`). A command that saves skips the wait.
 
 **Cost.** Each new process wastes one upload on such a file.

@@ -12,6 +12,15 @@ of its first 512, so up to 52 s. Meanwhile `Spread::until_stored` in `crates/eng
 sends no put again to a store that has answered a later request, nor to one that refused the first. Log entries have
 such a repeat, and blobs do not.
 
-**Fix.** It is open.
+**Fix.** While a save waits for a blob of small files, a piece that is not stored after 6 s is put again, whether it was
+refused or is unanswered. Its store must first answer a look as quickly as ever, which it does not behind a queue. A
+device has one such put on its way at a time, so the next follows only if that one got through. The first puts are still
+seen through, in case they land after a move.
 
-**Tests.** In `tests/cases`: `lost-put-holds-a-save`, which is expected to fail.
+A shorter time-out was not tried: bytes that wait in the system's buffers, or in a proxy's, show no progress.
+
+**Cost.** On a link that is thin but keeps no queue, a small blob that takes over 6 s may be sent once more: four copies
+for three. A blob of a large file still waits for its time-out, and so does one whose second put is lost too.
+
+**Tests.** The case `lost-put-holds-a-save`. In the simulator, `a_blob_whose_puts_were_dropped_or_refused_is_put_again`
+and `puts_that_are_only_slow_are_sent_again_one_at_a_time`.

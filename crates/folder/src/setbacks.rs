@@ -10,6 +10,9 @@ use crate::disk::{Stamp, Trouble};
 /// The least and the most that a file which changed under an upload must hold still.
 const STILL_MIN: Duration = Duration::from_secs(1);
 const STILL_MAX: Duration = Duration::from_secs(600);
+/// The most that the length of one upload counts for. It may have sat out an outage or a suspend, and
+/// one edit says little of the next.
+const TOOK_MAX: Duration = Duration::from_secs(16);
 
 #[derive(Default)]
 pub struct Setbacks(HashMap<DocPath, Setback>);
@@ -38,7 +41,7 @@ impl Setbacks {
         let before = self.0.remove(path).unwrap_or_default();
         let setback = match trouble {
             Trouble::Changed => {
-                let still = took.max(2 * before.still).clamp(STILL_MIN, STILL_MAX);
+                let still = took.min(TOOK_MAX).max(2 * before.still).clamp(STILL_MIN, STILL_MAX);
                 Setback { still, ..Setback::default() }
             }
             _ => Setback { is_unreadable: true, ..Setback::default() },
@@ -70,6 +73,14 @@ impl Setbacks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_edit_late_in_a_long_upload_does_not_hold_the_file_for_as_long_again() {
+        let (mut setbacks, path) = (Setbacks::default(), "a".parse().unwrap());
+        setbacks.add(&path, &Trouble::Changed, STILL_MAX);
+        let mut trial = |at| setbacks.trial(&path, Stamp::default(), Duration::from_secs(at));
+        assert_eq!([trial(0), trial(20)], [Some(Trial::HoldStill), None]);
+    }
 
     #[test]
     fn a_file_that_changes_more_often_than_it_can_be_sent_is_tried_only_a_few_times() {

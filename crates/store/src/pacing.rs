@@ -17,6 +17,10 @@ const WINDOW_START: usize = 64;
 /// Transfers from this size up have windows of their own, which follow the link's speed.
 const LARGE_BYTES_MIN: usize = 256 << 10;
 
+/// Transfers from this size up are of large files. Their windows are not those of small files' blobs,
+/// which would have to queue behind every blob of a long transfer.
+const BULKY_BYTES_MIN: usize = 3 << 19;
+
 /// The first size of those windows. A hundred large transfers on a slow link starve one another,
 /// and all fail before any ends.
 const LARGE_WINDOW_START: usize = 4;
@@ -38,8 +42,8 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct Pacer {
     /// One for each kind of traffic, so that none waits for another's slots.
     windows: [Window; 4],
-    /// For large transfers of content, and for large moves.
-    large_windows: [Window; 2],
+    /// For large transfers of content, for bulky ones, and for large moves.
+    large_windows: [Window; 3],
     pub allowance: Arc<Allowance>,
 }
 
@@ -90,8 +94,9 @@ impl Pacer {
         patience: Duration,
     ) -> Result<Slot<'_>, StoreError> {
         let window = match traffic {
+            Traffic::Content if bytes >= BULKY_BYTES_MIN => &self.large_windows[1],
             Traffic::Content if bytes >= LARGE_BYTES_MIN => &self.large_windows[0],
-            Traffic::Move if bytes >= LARGE_BYTES_MIN => &self.large_windows[1],
+            Traffic::Move if bytes >= LARGE_BYTES_MIN => &self.large_windows[2],
             _ => &self.windows[traffic as usize],
         };
         // A window lets requests through in order, so they are ranked before it.
@@ -226,6 +231,13 @@ mod tests {
         let pacer = Pacer::new(Arc::default());
         let _bulk = (fill(&pacer, Traffic::Content), fill(&pacer, Traffic::Move));
         assert!(!fill(&pacer, Traffic::Control).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_files_blob_passes_those_of_a_large_file() {
+        let pacer = Pacer::new(Arc::default());
+        let _bulk = fill_with(&pacer, Traffic::Content, 4 << 20);
+        assert!(!fill_with(&pacer, Traffic::Content, (1 << 20) + (128 << 10)).is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,8 @@
 //! Putting a blob's pieces on their stores.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    future::pending,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -16,11 +17,12 @@ use cranny_format::{
     manifest::Fact,
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::sync::OwnedMutexGuard;
 
 use super::Clearance;
 use crate::{
     Error, Result, Space, Traffic,
-    content::offload,
+    content::{SMALL_SHIFT, offload},
     logs::EpochLease,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
@@ -34,6 +36,9 @@ use crate::{
 const TRAILING_BYTES_MAX: usize = 32 << 20;
 /// The least time that a store may lag behind the others before a stand-in is tried too.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a small blob's put may stay unanswered before it is taken for lost. It times out only
+/// much later, since its bytes may be creeping over a thin link.
+const REPEAT_AFTER: Duration = Duration::from_secs(6);
 /// How long a write waits for an admin to change the keys before it counts as queued.
 const ROTATION_WAIT: Duration = Duration::from_secs(20);
 
@@ -220,6 +225,8 @@ impl Space {
         let mut spread = Spread::new(self, lease, sealed, traffic);
         (0..kept).for_each(|_| spread.try_next_store());
         spread.until_stored(quorum).await?;
+        // No save waits for the last piece, and upkeep makes up for it.
+        spread.repeats = None;
 
         let patience = PATIENCE.max(self.now() - start);
         // The run may end before a store that is ailing has failed.
@@ -295,7 +302,9 @@ struct Spread {
     flight: FuturesUnordered<BoxFuture<'static, (usize, Result<()>)>>,
     /// The ranks in flight for which no stand-in has been tried.
     awaited: VecDeque<usize>,
-    stored: usize,
+    stored: BTreeSet<usize>,
+    /// When each rank that is not stored yet may be put again, while a small save waits for it.
+    repeats: Option<BTreeMap<usize, Duration>>,
     started: Duration,
     /// How long the first acknowledgement took.
     pace: Option<Duration>,
@@ -304,34 +313,80 @@ struct Spread {
 impl Spread {
     fn new(space: &Space, lease: &EpochLease, sealed: Sealed, traffic: Traffic) -> Self {
         let (flight, awaited, stored, pace) = Default::default();
+        let is_small = traffic == Traffic::Content && sealed.blob.upload.shift <= SMALL_SHIFT;
+        let repeats = is_small.then(BTreeMap::new);
         let (space, lease, started) = (space.clone(), lease.clone(), space.now());
-        Self { space, lease, sealed, traffic, flight, awaited, stored, started, pace }
+        Self { space, lease, sealed, traffic, flight, awaited, stored, repeats, started, pace }
     }
 
     fn try_next_store(&mut self) {
         let Some(rank) = self.sealed.ranks.pop_front() else { return };
-        let (lease, sealed) = (self.lease.clone(), self.sealed.clone());
-        let put = self.space.clone().put_piece(lease, sealed, rank, self.traffic);
-        self.flight.push(put.map(move |result| (rank, result)).boxed());
+        self.send(rank, None);
         self.awaited.push_back(rank);
+    }
+
+    /// Puts a piece. One that is sent again keeps its `turn` until it ends.
+    fn send(&mut self, rank: usize, turn: Option<OwnedMutexGuard<()>>) {
+        let (lease, sealed) = (self.lease.clone(), self.sealed.clone());
+        if let Some(repeats) = &mut self.repeats {
+            repeats.insert(rank, self.space.now() + REPEAT_AFTER);
+        }
+        let put = self.space.clone().put_piece(lease, sealed, rank, self.traffic);
+        let put = async move {
+            let _turn = turn;
+            (rank, put.await)
+        };
+        self.flight.push(put.boxed());
+    }
+
+    /// Waits for an overdue piece whose store answers at once, and for the turn to put it again.
+    fn next_repeat(&self) -> impl Future<Output = (usize, OwnedMutexGuard<()>)> + use<> {
+        let ready = |(&rank, &due): (&usize, &Duration)| {
+            let (space, layout) = (self.space.clone(), self.sealed.layout.clone());
+            async move {
+                space.clock().sleep_until(due).await;
+                while !space.reach.answers_at_once(layout.stores[rank], layout.name()).await {
+                    space.clock().sleep(PATIENCE / 2).await;
+                }
+                rank
+            }
+        };
+        let mut ready = FuturesUnordered::from_iter(self.repeats.iter().flatten().map(ready));
+        let turn = self.space.freight.uplink.repeat.clone();
+        async move {
+            let Some(rank) = ready.next().await else { return pending().await };
+            drop(ready);
+            (rank, turn.lock_owned().await)
+        }
     }
 
     async fn until_stored(&mut self, wanted: usize) -> Result<()> {
         let mut failure = TOO_FEW_STORES;
-        while self.stored < wanted {
-            let next = match self.pace {
-                // With nothing acknowledged, it is this device's own link that is slow.
-                None => Some(self.flight.next().await),
-                Some(pace) => {
-                    self.space.clock().timeout(pace.max(PATIENCE), self.flight.next()).await
+        while self.stored.len() < wanted {
+            // With nothing acknowledged, it is this device's own link that is slow.
+            let pace = self.pace.filter(|_| !self.awaited.is_empty());
+            let (repeat, clock) = (self.next_repeat(), self.space.runtime());
+            let next = tokio::select! {
+                biased;
+                next = self.flight.next() => Some(next),
+                (rank, turn) = repeat => {
+                    self.space.reach.rare("a blob was put again");
+                    self.send(rank, Some(turn));
+                    continue;
                 }
+                () = clock.sleep(PATIENCE.max(pace.unwrap_or_default())), if pace.is_some() => None,
             };
             match next {
                 Some(Some((rank, result))) => {
                     self.awaited.retain(|awaited| *awaited != rank);
+                    if let Some(repeats) = &mut self.repeats
+                        && result.as_ref().err().is_none_or(Error::is_full)
+                    {
+                        repeats.remove(&rank);
+                    }
                     match result {
                         Ok(()) => {
-                            self.stored += 1;
+                            self.stored.insert(rank);
                             self.pace.get_or_insert(self.space.now() - self.started);
                         }
                         Err(error) => failure = error,
@@ -344,7 +399,7 @@ impl Spread {
                     }
                 }
             }
-            (self.stored + self.awaited.len()..self.sealed.pieces.len())
+            (self.stored.len() + self.awaited.len()..self.sealed.pieces.len())
                 .for_each(|_| self.try_next_store());
         }
         Ok(())

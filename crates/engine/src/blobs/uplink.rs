@@ -17,7 +17,11 @@ const QUICK: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_secs(2);
 
 /// What all of a space's uploads share.
-pub(super) struct Uplink(Arc<Signal<Flow>>);
+pub(super) struct Uplink {
+    flow: Arc<Signal<Flow>>,
+    /// The turn to put a piece again. There is one, as the first put may only be slow.
+    pub repeat: Arc<tokio::sync::Mutex<()>>,
+}
 
 #[derive(Clone)]
 struct Flow {
@@ -47,7 +51,7 @@ pub(super) struct Pass {
 impl Default for Uplink {
     fn default() -> Self {
         let flow = Flow { window: WINDOW_BYTES_MIN, in_flight: 0, pace: f64::INFINITY };
-        Self(Arc::new(Signal::new(flow)))
+        Self { flow: Arc::new(Signal::new(flow)), repeat: Arc::default() }
     }
 }
 
@@ -55,10 +59,10 @@ impl Uplink {
     pub async fn admit(&self, lane: &Lane, bytes: u64) -> Pass {
         let _turn = lane.turn.lock().await;
         let is_idle = || Arc::strong_count(&lane.passes) == 1;
-        self.0.wait_for(|flow| is_idle() || flow.in_flight + bytes <= flow.window).await;
-        self.0.change(|flow| flow.in_flight += bytes);
-        let queue = self.0.get().in_flight;
-        Pass { flow: self.0.clone(), bytes, queue, lane: Some(lane.passes.clone()) }
+        self.flow.wait_for(|flow| is_idle() || flow.in_flight + bytes <= flow.window).await;
+        self.flow.change(|flow| flow.in_flight += bytes);
+        let queue = self.flow.get().in_flight;
+        Pass { flow: self.flow.clone(), bytes, queue, lane: Some(lane.passes.clone()) }
     }
 }
 
@@ -105,7 +109,7 @@ mod tests {
     /// The window after each of a long upload's blobs, if `took` gives the seconds for one of so
     /// many bytes in flight.
     fn windows(took: impl Fn(f64) -> f64) -> Vec<u64> {
-        let mut flow = Uplink::default().0.get();
+        let mut flow = Uplink::default().flow.get();
         let step = |_| {
             flow.in_flight = flow.window;
             flow.adapt(BLOB, flow.window, Duration::from_secs_f64(took(flow.window as f64)));

@@ -1,15 +1,30 @@
 //! Sending a small request again while it is slow, so that the slowest of many does not hold a phase.
 
-use cranny_format::StoreId;
+use std::time::Duration;
+
+use cranny_format::{Name, StoreId};
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::Reach;
-use crate::Result;
+use crate::{Result, Traffic};
 
 /// The most copies of one request.
 const COPIES_MAX: usize = 3;
+/// An answer that takes this much longer than two of the quickest round trips has met a queue.
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(250);
 
 impl Reach {
+    /// Whether a store answers a look at `name` with no queue on the way. A request to it that has
+    /// long been waiting is then likely to be lost.
+    pub async fn answers_at_once(&self, store: StoreId, name: Name) -> bool {
+        if self.is_short(store) || self.hold_lease().await.is_err() {
+            return false;
+        }
+        let quick = 2 * self.quickest_round_trip().min(self.lease_length()) + QUEUE_TIME_MIN;
+        let look = self.holds(store, name, Traffic::Control);
+        self.runtime().timeout(quick, look).await.is_some_and(|look| look.is_ok())
+    }
+
     /// The first outcome of `request` to a store. A copy that is given up may still take effect later,
     /// so that must do no harm.
     pub async fn promptly<T, F: Future<Output = Result<T>>>(

@@ -5,9 +5,10 @@ use std::time::Duration;
 use cranny_engine::{
     Error, Stage,
     StoreErrorKind::{Full, Unreachable},
+    Traffic,
 };
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -210,6 +211,43 @@ fn one_failed_put_does_not_leave_a_save_waiting_for_a_silent_store() {
             it.store == 1 && in_log(it) && std::mem::take(&mut is_first)
         });
         promptly("the save", admin.write("second", "")).await.unwrap();
+    });
+}
+
+#[test]
+fn a_blob_whose_puts_were_dropped_or_refused_is_put_again() {
+    for refusals in 0..2 {
+        play(setup(), async |cluster| {
+            let admin = cluster.node(0);
+            admin.write("first", "").await.unwrap();
+            let until = cluster.world().now() + secs(3);
+            let is_lost = move |it: &Request| it.traffic == Traffic::Content && it.sent_at < until;
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), move |it| {
+                is_lost(it) && it.store < refusals
+            });
+            let held = on(cluster, Action::Hold, (&admin, Verb::Put), is_lost);
+            promptly("the save", admin.write("second", noise(900_000))).await.unwrap();
+            assert_eq!(held.caught().len(), 3 - refusals);
+            cluster.world().release_all();
+        });
+    }
+}
+
+#[test]
+fn puts_that_are_only_slow_are_sent_again_one_at_a_time() {
+    play(setup(), async |cluster| {
+        let admin = cluster.node(0);
+        admin.write("first", "").await.unwrap();
+        let held =
+            on(cluster, Action::Hold, (&admin, Verb::Put), |it| it.traffic == Traffic::Content);
+        let release = async {
+            cluster.world().sleep(secs(9)).await;
+            assert_eq!(held.caught().len(), 2 * 3 + 1);
+            held.release();
+        };
+        let [one, other] = ["one", "other"].map(|path| admin.write(path, noise(900_000)));
+        let (one, other, ()) = tokio::join!(biased; one, other, release);
+        one.and(other).unwrap();
     });
 }
 
