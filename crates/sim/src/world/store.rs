@@ -276,6 +276,11 @@ impl SimStore {
         self.with(|state| state.write(now, name, value));
     }
 
+    /// Serves no older state of a name any more, as if it had been written more than S ago.
+    pub fn age(&self, name: Name) {
+        self.with(|state| state.replaced.retain(|(_, replaced, _)| *replaced != name));
+    }
+
     /// Flips one bit of an object, if the store holds it.
     pub fn corrupt(&self, name: Name) {
         let Some(mut bytes) = self.peek(name).map(Vec::from).filter(|b| !b.is_empty()) else {

@@ -409,7 +409,11 @@ fn done_covers_a_revoked_admins_last_rotation_though_its_revoker_is_lost_on_appo
         let (hidden, commit) = revoke_after_unseen(cluster, [&ana, &ben], demote).await;
         ana.space().set_role(deputy.id(), Admin).unwrap();
         until(cluster, "Ana rotates", || epoch(&ana) != first).await;
-        put_back(cluster, hidden);
+        put_back(cluster, hidden.clone());
+        // Ben put them before his cut-off, so no store may deny them S after the rotation.
+        for store in cluster.world().stores() {
+            hidden.iter().for_each(|(name, _)| store.age(*name));
+        }
         until(cluster, "the appointment", || is_admin(&ana, &deputy)).await;
         ana.go_away();
         // As for a device that has joined since.
