@@ -16,4 +16,4 @@ whether or not the third has it, so only waiting for that one could tell, and a 
 
 **Cost.** Six gets for each entry of the device's own log at each move of its pickup, and S more if a copy was missing.
 
-**Tests.** `a_cut_off_finds_a_moved_pickup_with_one_home_out_and_another_rolled_back`, in `crates/sim/tests/sim/gaps.rs`.
+**Tests.** `a_cut_off_finds_a_moved_pickup_with_one_home_out_and_another_rolled_back`, in `crates/sim/tests/sim/gaps.rs`. The `limit_` test after it pins what is left.

@@ -21,3 +21,4 @@ writer runs or an admin is revoked. So does a lender's put in the vault.
 
 **Tests.** In `crates/sim/tests/sim`: `a_put_that_lands_after_done_is_deleted_though_its_writer_never_runs_again` and
 `a_commit_that_lands_after_done_withdraws_it_until_the_revoker_has_deleted_it`, in place of the `limit_` test that pinned the stay.
+`limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off` pins what is left.

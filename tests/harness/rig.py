@@ -14,7 +14,7 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -176,6 +176,28 @@ class Store:
             return {name: value for name, states in self.states.items() if (value := states[-1][1]) is not None}
 
 
+def converse(argv: Sequence[Word], env: dict[str, str], answer: str, limit: float = 120) -> tuple[int, str, str]:
+    """Runs any program as `Device.in_terminal` does."""
+    ours, theirs = os.openpty()
+    command = subprocess.Popen(["setsid", "--ctty", *map(str, argv)], env=env, stdin=theirs, stdout=theirs, stderr=theirs)
+    os.close(theirs)
+    said, asked, answered, deadline = "", "", 0, time.monotonic() + limit
+    try:
+        with contextlib.suppress(OSError):  # how a terminal says that the command has ended
+            while True:
+                expect(time.monotonic() < deadline, f"a command hung for {limit} s: {said[-200:]!r}")
+                if select.select([ours], [], [], 0.5)[0]:
+                    said += os.read(ours, 65536).decode(errors="replace")
+                elif re.search(r"(\?[^\n]*|[]:>] *)\Z", said[answered:]):
+                    asked, answered = asked or said, len(said)
+                    os.write(ours, answer.encode() + b"\n")
+        return command.wait(30), asked, said
+    finally:
+        command.kill()
+        command.wait()
+        os.close(ours)
+
+
 class Device:
     def __init__(self, rig: "Rig", name: str) -> None:
         self.rig, self.name = rig, name
@@ -203,25 +225,7 @@ class Device:
 
         Returns its exit status, what it had printed by its first question, and all that it printed.
         """
-        ours, theirs = os.openpty()
-        argv = ["setsid", "--ctty", *(word for word in self.argv(*args) if word != "--json")]
-        command = subprocess.Popen(argv, env=self.env, stdin=theirs, stdout=theirs, stderr=theirs)
-        os.close(theirs)
-        said, asked, answered, deadline = "", "", 0, time.monotonic() + limit
-        try:
-            with contextlib.suppress(OSError):  # how a terminal says that the command has ended
-                while True:
-                    expect(time.monotonic() < deadline, f"{self.name}: `{args[0]}` hung for {limit} s")
-                    if select.select([ours], [], [], 0.5)[0]:
-                        said += os.read(ours, 65536).decode(errors="replace")
-                    elif re.search(r"(\?[^\n]*|[]:>] *)\Z", said[answered:]):
-                        asked, answered = asked or said, len(said)
-                        os.write(ours, answer.encode() + b"\n")
-            return command.wait(30), asked, said
-        finally:
-            command.kill()
-            command.wait()
-            os.close(ours)
+        return converse([word for word in self.argv(*args) if word != "--json"], self.env, answer, limit)
 
     def do(self, *args: Word) -> list[Line]:
         status, lines = self.attempt(*args)

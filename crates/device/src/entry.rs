@@ -33,12 +33,17 @@ impl Device {
 
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
-        self.recover_only(kit, folder, Selection::all()).await
+        self.recover_only(kit, folder, Selection::all(), &[]).await
     }
 
     /// The newest epoch that a kit leads to. Nothing changes, here or in the stores.
     pub async fn try_kit(&self, kit: &Kit) -> Result<Option<EpochId>> {
         Ok(Space::try_kit(self.env_of_no_space(), kit).await?)
+    }
+
+    /// Fails if a recovery with a kit would wait for a store. Nothing changes.
+    pub async fn try_kits_homes(&self, kit: &Kit) -> Result<()> {
+        Ok(Space::try_kits_homes(self.env_of_no_space(), kit).await?)
     }
 
     /// [`Self::try_kit`] as on a new device, which has none of this one's logins.
@@ -52,18 +57,20 @@ impl Device {
         self.env(&Slot::new(PathBuf::new(), Selection::names_only(), &mut self.rng())).0
     }
 
-    /// [`Self::recover`], keeping only part of the space on this device.
+    /// [`Self::recover`], keeping only part of the space on this device, and declaring the stores with
+    /// these URLs destroyed.
     pub async fn recover_only(
         &self,
         kit: Kit,
         folder: &Path,
         selection: Selection,
+        destroyed: &[String],
     ) -> Result<Session> {
         let slot = self.make_room(folder, Some(kit.signpost.space), selection).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {
-            let space = Space::recover(env, self.profile()?, kit).await?;
+            let space = Space::recover_without(env, self.profile()?, kit, destroyed).await?;
             self.attach(slot.clone(), space, disk).await
         });
         attempt.settle(recovered.await)

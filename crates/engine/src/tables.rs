@@ -174,6 +174,8 @@ pub enum Table {
     Say = 0x79,
     /// Epoch, store: both, and when this admin is to look there for puts that landed after its move.
     Latecomers = 0x7a,
+    /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
+    Hidden = 0x7b,
 }
 
 /// A database key.

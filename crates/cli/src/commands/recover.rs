@@ -1,10 +1,11 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Session, resolve};
-use cranny_engine::{DeviceInfo, Stage};
+use cranny_engine::{DeviceInfo, Error, Stage, StoreErrorKind};
 use cranny_folder::Selection;
 use cranny_format::code::Kit;
+use parking_lot::Mutex;
 use serde_json::json;
 
 use super::join::Keep;
@@ -18,6 +19,9 @@ use crate::{
 
 const FETCH_ALL: &str = "Download every file to this computer? On a borrowed one, say no: names are \
                          enough to revoke a device, and `cranny follow` fetches files later.";
+
+const IF_GONE: &str = "If that store is gone for good, run `cranny recover` in a terminal, with no \
+                       --timeout, and say so when it asks.";
 
 /// Restore a space from its recovery kit, with this device as an admin
 ///
@@ -59,9 +63,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None if cx.will_ask() && !cx.is_told_yes(FETCH_ALL).await? => Selection::names_only(),
         None => Selection::all(),
     };
-    let recovered = cx.retry(|| cx.device().recover_only(kit.clone(), &folder, selection.clone()));
-    let session =
-        cx.showing(|| "Recovering the space".to_owned(), recovered).await.map_err(if_outdated)?;
+    let session = enter(&kit, &folder, &selection, cx).await?;
     super::store::check_logins(&session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
     let mut synced = cx.showing(|| super::sync::progress(&session), fetched).await;
@@ -87,6 +89,48 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     Ok(in_step?)
 }
 
+/// Recovers, and asks of each store that holds that up whether it is gone for good. No option answers
+/// that: it cannot be undone, and the command line names no store.
+async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) -> Result<Session> {
+    let mut destroyed = Vec::new();
+    loop {
+        let out = Mutex::new(None);
+        let attempt = || async {
+            let entered =
+                cx.device().recover_only(kit.clone(), folder, selection.clone(), &destroyed).await;
+            entered.inspect_err(|error| *out.lock() = unreachable_store(error))
+        };
+        let failure =
+            match cx.showing(|| "Recovering the space".to_owned(), cx.retry(attempt)).await {
+                Ok(session) => return Ok(session),
+                Err(failure) => if_outdated(failure),
+            };
+        let leaves_a_home = |url: &String| {
+            kit.signpost.homes.iter().any(|home| home.url != *url && !destroyed.contains(&home.url))
+        };
+        let Some(url) = out.into_inner().filter(leaves_a_home) else { return Err(failure.into()) };
+        let question = format!(
+            "{} does not answer. To go on without it cannot be undone. Is everything on it gone for good?",
+            words::safe(&url)
+        );
+        if cx.timeout().is_some() || !cx.is_told_yes(&question).await? {
+            return Err(failure.and_hint(IF_GONE.into()).into());
+        }
+        destroyed.push(url);
+    }
+}
+
+fn unreachable_store(error: &cranny_device::Error) -> Option<String> {
+    match error {
+        cranny_device::Error::Engine(Error::Unavailable { url, cause })
+            if matches!(cause.kind, StoreErrorKind::Unreachable | StoreErrorKind::Refused) =>
+        {
+            Some(url.clone())
+        }
+        _ => None,
+    }
+}
+
 async fn check(kit: &Kit, cx: &Context) -> Result<()> {
     // A device that is in the space can also tell whether the kit keeps up with it.
     let slot = cx
@@ -105,6 +149,12 @@ async fn check(kit: &Kit, cx: &Context) -> Result<()> {
             .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")
             .into());
     }
+    let homes =
+        cx.showing(|| "Trying its stores".to_owned(), cx.retry(|| cx.device().try_kits_homes(kit)));
+    homes.await.map_err(|failure| {
+        failure
+            .hint(format!("The kit is sound, but a recovery would wait for that store. {IF_GONE}"))
+    })?;
     let has_logins = cx.device().own_credentials().is_ok_and(|it| !it.is_empty());
     let needs_login = has_logins
         && !matches!(cx.within(cx.device().try_kit_alone(kit)).await, Some(Ok(it)) if it >= reached);

@@ -18,7 +18,9 @@ impl Space {
     /// changed the same thing by then. Until then, another call takes it back.
     pub fn set_store(&self, spec: StoreSpec) -> Result<()> {
         self.update(|state, update| {
-            state.require_admin()?;
+            if !state.is_kit() {
+                state.require_admin()?;
+            }
             let mut stores = state.standing.stores.clone();
             if stores.get(&spec.id).is_some_and(|known| known.url != spec.url) {
                 return Err(Error::Invalid("the space has that store under another URL; use that one".into()));

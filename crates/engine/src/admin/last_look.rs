@@ -157,8 +157,8 @@ impl Space {
                 continue;
             }
             let known = self.with(|state| state.authority.own.chain.clone());
-            let commit = match offer {
-                Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), &offer).await?,
+            let commit = match &offer {
+                Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), offer).await?,
                 None => None,
             };
             match commit {
@@ -169,8 +169,16 @@ impl Space {
                         Heed::Forgotten => state.recall_epoch(update, branch),
                     })?;
                 }
-                None if self.with(|state| state.standing.revoked.contains(&device)) => {}
-                None => return Ok(false),
+                // The device could put the commit back, and the kit cannot wait for that.
+                None if self.with(|it| !it.standing.revoked.contains(&device) && !it.is_kit()) => {
+                    return Ok(false);
+                }
+                None => self.update(|state, update| {
+                    if let Some(offer) = offer.filter(|_| heed == Heed::All) {
+                        state.note_hidden(update, report.epoch, &offer);
+                    }
+                    Ok(())
+                })?,
             }
         }
         Ok(true)

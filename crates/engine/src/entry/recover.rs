@@ -4,11 +4,13 @@
 //! founding would, then issues an epoch that lets a new device in.
 
 use cranny_format::{
+    Name,
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
-    epoch::{EpochId, StoreSpec},
+    epoch::{Epoch, EpochId, StoreSpec, StoreState},
     former,
     keys::{DeviceKeys, MemberKey, Secret},
+    pickup::write_quorum,
 };
 
 use super::{
@@ -16,9 +18,9 @@ use super::{
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
-    Env, Error, Result, Space,
+    Env, Error, Result, Space, Traffic,
     logs::{Lead, walk},
-    reach::Reach,
+    reach::{Need, Reach},
     state::{State, authority::Branch, local::Local, standing::FORKED},
     upgrade,
 };
@@ -58,12 +60,39 @@ impl Space {
         })
     }
 
+    /// Fails if a recovery would wait for a home store. This only reads, too.
+    pub async fn try_kits_homes(env: Env, kit: &Kit) -> Result<()> {
+        let reach = Reach::new(env, &kit.signpost.homes, None);
+        let newest = match follow_grants(&reach, kit).await?.0 {
+            Reached::Chains(chains) => chains.last().and_then(|it| it.epoch.as_deref().cloned()),
+            Reached::Former(epochs) => epochs.last().map(|it| it.terms().clone()),
+        };
+        let Some(newest) = newest else { return Ok(()) };
+        reach.introduce(&newest.stores);
+        weigh_homes(&reach, &newest).await
+    }
+
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
     /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when
     /// trying again.
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
+        Self::recover_without(env, profile, kit, &[]).await
+    }
+
+    /// [`Self::recover`], for a user who declares the stores with these URLs destroyed.
+    pub async fn recover_without(
+        env: Env,
+        profile: Profile,
+        kit: Kit,
+        destroyed: &[String],
+    ) -> Result<Self> {
+        let written_off = |stores: &[StoreSpec]| {
+            let gone = stores.iter().filter(|store| destroyed.contains(&store.url)).cloned();
+            Vec::from_iter(gone.map(|store| StoreSpec { state: StoreState::Destroyed, ..store }))
+        };
         let (space, reach) =
             (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
+        reach.describe(&written_off(&kit.signpost.homes));
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
         let (reached, warden) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
@@ -81,9 +110,14 @@ impl Space {
         }
 
         let as_kit = Self::assemble(reach.clone(), space, kit_keys, db.clone(), true)?;
+        for store in written_off(&as_kit.top().stores) {
+            as_kit.set_store(store)?;
+        }
+        weigh_homes(&reach, &as_kit.top()).await?;
         as_kit.read_as_kit().await?;
         let top = as_kit.top();
-        let homes: Vec<_> = top.stratum.homes.iter().filter_map(|home| reach.spec(*home)).collect();
+        let homes = reach.existing(&top.stratum.homes).into_iter();
+        let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
         let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
 
@@ -162,6 +196,26 @@ impl Space {
         }
         Ok(())
     }
+}
+
+/// Discounts each home store that has lost records, and fails unless the others are enough to read and write.
+///
+/// Such a store and one that had missed an earlier recovery would together hide that, and the kit would
+/// use its number again. It is known by a marker that another home has.
+async fn weigh_homes(reach: &Reach, newest: &Epoch) -> Result<()> {
+    let homes = &newest.stratum.homes;
+    // The newest epoch's issuer may have been lost before it put any.
+    for stratum in [&newest.stratum].into_iter().chain(newest.ancestors.last()) {
+        let marker = stratum.key.marker().name;
+        let found = reach.find(homes, marker, Need::Wary, Traffic::Control, |_| Some(())).await?;
+        if !found.holders.is_empty() {
+            reach.discount(found.lacking.into_iter().filter(|it| stratum.stores.contains(it)));
+            break;
+        }
+    }
+    let need = if write_quorum(homes.len()) < homes.len() { Need::Quorum } else { Need::All };
+    let nothing = Name::random(&mut reach.runtime().rng());
+    reach.find(homes, nothing, need, Traffic::Control, |_| Some(())).await.map(drop)
 }
 
 /// What a kit's grants lead to.

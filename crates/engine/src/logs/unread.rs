@@ -74,7 +74,12 @@ impl Space {
         })
     }
 
-    async fn read_on(&self, stratum: &Stratum, device: DeviceId, from: u64) -> Result<()> {
+    pub(crate) async fn read_on(
+        &self,
+        stratum: &Stratum,
+        device: DeviceId,
+        from: u64,
+    ) -> Result<()> {
         let homes = self.reach.existing(&stratum.homes);
         let author = self.with(|state| state.identity(device)).filter(|_| !homes.is_empty());
         let Some(author) = author else { return Ok(()) };

@@ -121,6 +121,11 @@ impl Reach {
         self.lease.lock().discounted.clone()
     }
 
+    /// Discounts these stores, for the recovery kit, which has no shares to tell by.
+    pub fn discount(&self, stores: impl IntoIterator<Item = StoreId>) {
+        self.lease.lock().discounted.extend(stores);
+    }
+
     pub fn turn(&self) -> usize {
         self.lease.lock().turn
     }

@@ -193,6 +193,7 @@ impl Space {
         if self.with(|state| state.roster.devices.len()) > known {
             self.look_for_rivals(epoch).await?;
         }
+        self.empty_hidden_epochs().await?;
         // The looks may have shown a fork, or a device with a longer lease.
         let is_undrained = self.with(State::undrained).iter().any(|other| other.id() == epoch);
         if waited >= self.drain_time() && is_undrained {

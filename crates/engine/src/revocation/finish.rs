@@ -36,6 +36,10 @@ impl JobState {
 impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
     pub(crate) async fn finish_job(&self) -> Result<Next> {
+        // Another admin's closing may have overtaken the one that was to see to them.
+        if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
+            self.empty_hidden_epochs().await?;
+        }
         self.check_lost_helpers().await?;
         let at_hand = self.job_at_hand().filter(|_| self.with(State::is_acting_admin));
         let Some((job, progress)) = at_hand else { return Ok(Next::Idle) };

@@ -8,6 +8,7 @@ mod drain;
 mod evidence;
 mod finish;
 mod hearsay;
+mod hidden;
 mod latecomers;
 mod leeway;
 mod logins;

@@ -50,15 +50,22 @@ impl Epochs {
             return false;
         }
         for stratum in epoch.strata() {
-            // The first description stands, so that a rogue epoch cannot rewrite its ancestors.
-            self.strata.entry(stratum.id).or_insert_with(|| {
-                tx.put(Table::Stratum.key(stratum.id), stratum);
-                Arc::new(stratum.clone())
-            });
+            self.describe(tx, stratum);
         }
         tx.put(Table::Epoch.key(epoch.id()), &epoch);
         self.records.insert(epoch.id(), Arc::new(epoch));
         true
+    }
+
+    /// Adds an epoch's description, and returns the one that stands. That is the first, so that a rogue
+    /// epoch cannot rewrite its ancestors, unless it was only a guess at a hidden one, with no parents.
+    pub fn describe(&mut self, tx: &mut Tx, stratum: &Stratum) -> Arc<Stratum> {
+        let is_guess = |it: &Stratum| it.id.depth > 0 && it.parents.is_empty();
+        if self.strata.get(&stratum.id).is_none_or(|known| is_guess(known) && !is_guess(stratum)) {
+            tx.put(Table::Stratum.key(stratum.id), stratum);
+            self.strata.insert(stratum.id, Arc::new(stratum.clone()));
+        }
+        self.strata[&stratum.id].clone()
     }
 
     /// Takes the chain's word for who never had each epoch's key. A reset can take that back.

@@ -6,6 +6,7 @@ use cranny_engine::{Safeguard, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
+    keys::DeviceKeys,
 };
 use cranny_sim::{Action, Cluster, NOW, Node, Promise, Request, Setup, Verb};
 
@@ -457,4 +458,42 @@ fn a_device_joins_while_both_sides_of_a_reset_are_open() {
             rule.release();
         }
     });
+}
+
+#[test]
+fn done_covers_an_epoch_of_which_only_a_lost_writers_report_is_left() {
+    for needs_kit in [false, true] {
+        play(setup(), async |cluster| {
+            let (ana, [ben, writer, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+            let kit = DeviceKeys::new(cluster.kit().secret);
+            let to_kit = keys(&ben).pair(&kit.identity()).grant(ben.id(), kit.id(), 1);
+            let lost = [grants(&ben, &ana), letters(cluster, &ben), vec![to_kit]].concat();
+            let (first, mut lost) = (epoch(&ana), unwritten(cluster, lost));
+            [&ana, &reader].into_iter().for_each(Node::crash);
+            ben.space().set_role(reader.id(), ReadOnly).unwrap();
+            until(cluster, "the writer follows", || epoch(&writer) != first).await;
+            ben.go_away();
+            let blobs = on(cluster, Action::Watch, (&writer, Verb::Put), is_content);
+            writer.write("plan", "a source").await.unwrap();
+            let key = epoch_key(&writer);
+            let left = [log_of(&writer)[0], blobs.caught()[0].name, key.bell().name];
+            [&writer, &reader].into_iter().for_each(Node::go_away);
+            lost.push(key.commit().name);
+            lose(cluster, &lost).await;
+
+            let admin = if needs_kit { cluster.recover() } else { ana.clone() };
+            if needs_kit {
+                ana.go_away()
+            } else {
+                ana.start()
+            }
+            admin.opened().await.unwrap();
+            admin.revoke_all(&[ben.clone(), writer, reader], NOW).await.unwrap();
+            admin.reach(&ben, Stage::Done).await;
+            assert_eq!(left.map(|name| is_stored(cluster, name)), [false; 3]);
+            assert_eq!(admin.read("plan").await.unwrap(), b"a source");
+            let joiner = cluster.join(&admin, ReadOnly).await;
+            assert_eq!(joiner.read("plan").await.unwrap(), b"a source");
+        });
+    }
 }

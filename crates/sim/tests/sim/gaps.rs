@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Setup, StoreProfile, Verb};
+use cranny_sim::{Action, Cluster, Setup, StoreProfile, Verb, simulate};
 
 use crate::script::*;
 
@@ -194,4 +194,29 @@ fn a_cut_off_finds_a_moved_pickup_with_one_home_out_and_another_rolled_back() {
             assert!(left.count() < 2);
         });
     }
+}
+
+#[test]
+fn limit_a_cut_off_misses_a_moved_pickup_if_one_home_is_out_and_both_others_lost_its_record() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.crash();
+        let (log, seed) = (log_of(&laptop), anchor(&laptop).ticket.seed);
+        let end = log_end(cluster, &laptop);
+        cluster.store(0).poke(shares(&laptop)[0], None);
+        until(cluster, "a new pickup", || anchor(&laptop).ticket.seed != seed).await;
+        laptop.go_away();
+        for home in [1, 2] {
+            log[end..].iter().for_each(|name| cluster.store(home).poke(*name, None));
+        }
+        cluster.store(0).stop();
+        cluster.world().sleep(STALENESS).await;
+        admin.start();
+        let space = admin.opened().await.unwrap();
+        space.revoke(&[laptop.id()], Some(0)).unwrap();
+        let is_cut_off = || space.revocation(laptop.id()).unwrap().stage == Stage::CutOff;
+        until(cluster, "cut off", is_cut_off).await;
+        assert!(shares(&laptop).into_iter().all(|share| is_stored(cluster, share)));
+    });
 }

@@ -432,3 +432,19 @@ fn a_put_that_lands_after_done_is_deleted_though_its_writer_never_runs_again() {
         });
     }
 }
+
+#[test]
+fn limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (admin, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
+        let late = on(cluster, Action::Late, (&writer, Verb::Put), is_content);
+        writer.write("plan", "a source").await.unwrap_err();
+        writer.go_away();
+        revoke(&admin, &laptop).await;
+        cluster.world().sleep(secs(20 * 60)).await;
+        late.release();
+        cluster.world().sleep(secs(2 * 3600)).await;
+        assert!(is_stored(cluster, late.caught()[0].name));
+    });
+}

@@ -3,7 +3,7 @@
 use cranny_crack::Kind;
 use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
-use cranny_sim::{Action, Node, Rule, Verb};
+use cranny_sim::{Action, Cluster, Node, Rule, SimStore, Verb, simulate};
 
 use crate::script::*;
 
@@ -353,5 +353,48 @@ fn the_kit_reaches_a_device_that_joined_after_it_had_read_the_space() {
         recovered.opened().await.unwrap();
         revoke(&recovered, &admin).await;
         agree(cluster, &recovered, &phone).await;
+    });
+}
+
+/// Recovers while the last home is out. Then the first is out, and the second `forgets` that recovery.
+async fn recover_twice(cluster: &Cluster, forgets: impl FnOnce(&SimStore)) -> (Node, Node) {
+    cluster.node(0).go_away();
+    cluster.node(1).crash();
+    cluster.store(2).stop();
+    let first = cluster.recover();
+    first.opened().await.unwrap();
+    first.crash();
+    cluster.store(2).start();
+    forgets(&cluster.store(1));
+    cluster.store(0).stop();
+    cluster.world().sleep(STALENESS).await;
+    let second = cluster.recover();
+    cluster.world().sleep(secs(120)).await;
+    (first, second)
+}
+
+fn lists(by: &Node, device: &Node) -> bool {
+    by.space().devices().iter().any(|it| it.id == device.id())
+}
+
+#[test]
+fn a_second_recovery_waits_for_the_home_that_is_out_if_another_has_lost_its_disk() {
+    play(setup(), async |cluster| {
+        team(cluster, [Writer]).await;
+        let (first, second) = recover_twice(cluster, SimStore::wipe).await;
+        cluster.store(0).start();
+        second.opened().await.unwrap();
+        assert!(lists(&second, &first));
+    });
+}
+
+#[test]
+fn limit_a_second_recovery_misses_the_first_if_one_home_is_out_and_another_is_rolled_back() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        team(cluster, [Writer]).await;
+        let backup = cluster.store(1).backup();
+        let (first, second) = recover_twice(cluster, |store| store.restore(backup)).await;
+        assert!(!lists(&second, &first));
     });
 }
