@@ -118,6 +118,11 @@ impl State {
         self.standing.revoked.iter().copied().filter(|id| self.is_confidant(*id, self.me)).collect()
     }
 
+    /// Whether one of those knows the names of this device's pickup.
+    fn is_pickup_exposed(&self) -> bool {
+        !self.revoked_confidants().is_subset(&self.local.pickup_postdates)
+    }
+
     /// Whether `device` can open the tickets that `other` seals: it has the same owner, or has ever
     /// been an admin.
     pub fn is_confidant(&self, device: DeviceId, other: DeviceId) -> bool {
@@ -153,8 +158,7 @@ impl Space {
         let Some(anchor) = self.reach.anchor() else { return Ok(Next::Idle) };
         let top = self.top();
         let (settled, confidants, exposed, devices) = self.with(|state| {
-            let confidants = state.revoked_confidants();
-            let exposed = !confidants.is_subset(&state.local.pickup_postdates);
+            let (confidants, exposed) = (state.revoked_confidants(), state.is_pickup_exposed());
             (state.standing.is_settled(), confidants, exposed, state.roster.devices.len() as u32)
         });
         let rehoused = anchor.ticket.homes != top.stratum.homes;
@@ -162,6 +166,8 @@ impl Space {
         let spread = match (is_due || !self.reach.discounted().is_empty(), exposed) {
             (true, _) => SPREAD_AFTER_LOSS,
             (false, true) if self.is_resident() => SPREAD_AT_LEISURE,
+            // Devices that only sync come one by one as it is.
+            (false, true) => Duration::ZERO,
             _ if self.has_slow_lease() => return Ok(Next::After(anchor.ticket.lease)),
             _ => {
                 // A share that only seemed lost must not shorten the wait for one that is.
@@ -223,13 +229,14 @@ impl Space {
     }
 
     /// Whether the pickup is on stores that are no longer the homes, has a slow flag that it no
-    /// longer needs or is known to a demoted admin, and can be moved now. Or it has moved, and the
-    /// old one can be destroyed now.
+    /// longer needs or is known to a demoted admin or a revoked device, and can be moved now. Or it has
+    /// moved, and the old one can be destroyed now.
     pub(crate) fn owes_pickup_move(&self) -> bool {
         let (old, new) = (self.reach.anchor().map(|it| it.ticket.homes), &self.top().stratum.homes);
         let is_due = old.is_some_and(|old| old != *new)
             || self.has_outgrown_slow_lease()
-            || self.is_under_old_warden();
+            || self.is_under_old_warden()
+            || !self.is_resident() && self.with(State::is_pickup_exposed);
         let are_up = new.iter().all(|home| self.reach.trouble(*home).is_none());
         is_due && are_up && self.with(|state| state.standing.is_settled())
             || self.outgrown_tickets().is_ok_and(|all| all.iter().any(|it| self.is_in_reach(it)))
