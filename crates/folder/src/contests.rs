@@ -18,6 +18,9 @@ use crate::{Result, folder::Shared, index::Record, limits::SAVE_PATIENCE, state:
 #[derive(Default)]
 pub struct Contests {
     paths: BTreeMap<DocPath, Contest>,
+    /// When the news of each path stops waiting for its user's changes. That outlasts a contest, since
+    /// the next change may come before the news is placed.
+    patience: BTreeMap<DocPath, Duration>,
     /// The names under which others' versions are shown, each with the contested path and its document.
     copies: BTreeMap<DocPath, (DocPath, DocId)>,
 }
@@ -31,16 +34,21 @@ enum Contest {
 impl Contests {
     /// Notes that the space has news of a path with an unsaved change.
     pub fn note(&mut self, path: &DocPath, now: Duration) {
-        let contest =
-            self.paths.entry(path.clone()).or_insert(Contest::LookAt(now + SAVE_PATIENCE));
-        if matches!(contest, Contest::Shown) {
-            *contest = Contest::LookAt(now);
+        self.note_again(path, now);
+        if self.is_shown(path) {
+            self.paths.insert(path.clone(), Contest::LookAt(now));
         }
     }
 
     /// The same for news that may have been noted before.
     pub fn note_again(&mut self, path: &DocPath, now: Duration) {
-        self.paths.entry(path.clone()).or_insert(Contest::LookAt(now + SAVE_PATIENCE));
+        let due = *self.patience.entry(path.clone()).or_insert(now + SAVE_PATIENCE);
+        self.paths.entry(path.clone()).or_insert(Contest::LookAt(due));
+    }
+
+    /// Notes that a path's change builds on all the news, so that the next may wait in full.
+    pub fn note_no_news(&mut self, path: &DocPath) {
+        self.patience.remove(path);
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -67,7 +75,13 @@ impl Contests {
 impl State {
     /// Forgets the contests whose change has been saved or taken back, and marks their copies.
     pub fn end_contests(&mut self) {
-        let Contests { paths, copies } = &mut self.contests;
+        let Contests { paths, patience, copies } = &mut self.contests;
+        patience.retain(|path, _| {
+            self.queued.contains_key(path)
+                || self.queue.contains(path)
+                || self.outage.paths.contains(path)
+                || self.merges.holds(path)
+        });
         let ended = paths.extract_if(.., |path, _| !self.queued.contains_key(path));
         let ended: BTreeSet<_> = ended.map(|(path, _)| path).collect();
         if !ended.is_empty() {

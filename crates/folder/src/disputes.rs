@@ -63,6 +63,11 @@ impl Merges {
         self.running.values().map(|running| running.paths.len()).sum()
     }
 
+    /// Whether a path waits for one.
+    pub fn holds(&self, path: &DocPath) -> bool {
+        self.running.values().any(|running| running.paths.contains(path))
+    }
+
     /// Notes that these versions were merged as far as they can be.
     pub fn note_tried(&mut self, doc: DocId, live: &[&Revision]) {
         self.tried.insert(doc, ids(live));

@@ -260,8 +260,11 @@ impl Round<'_> {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));
-            for case in saves.iter().filter(|case| case.facts.has_news()) {
-                state.contests.note_again(&case.path, self.shared.runtime.now());
+            for case in &saves {
+                match case.facts.has_news() {
+                    true => state.contests.note_again(&case.path, self.shared.runtime.now()),
+                    false => state.contests.note_no_news(&case.path),
+                }
             }
             // A new conflict copy may be the very file that the user has just deleted or moved.
             pulls.retain(|case| {

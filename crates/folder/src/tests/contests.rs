@@ -162,3 +162,35 @@ fn a_version_that_becomes_a_conflict_copy_never_shows_under_both_names() {
         assert_eq!(a.contents(), ["mine", "theirs again"]);
     });
 }
+
+#[test]
+fn a_colleagues_version_does_not_wait_anew_for_each_of_many_slow_saves() {
+    with_two(async |a, b| {
+        run_both(a, b, &[("plan.doc", "first")]).await;
+        let machine = a.machine.id();
+        let slow = |verb| {
+            a.world.rule(Action::Defer, move |sent| {
+                (sent.from, sent.verb, sent.traffic) == (machine, verb, Traffic::Content)
+            })
+        };
+        // With the longer line of edits, theirs is due at the very path that is being edited.
+        a.machine.pause();
+        for turn in 0..10 {
+            b.edit("plan.doc", &format!("theirs {turn}")).await;
+        }
+        let (mut fetches, mut has_arrived) = (slow(Verb::Get), false);
+        a.write("plan.doc", "mine");
+        a.machine.resume();
+        for turn in 0..5 {
+            let uploads = slow(Verb::Put);
+            a.edit("plan.doc", &format!("mine {turn}")).await;
+            fetches.release();
+            let is_there = || a.contents().iter().any(|it| it == "theirs 9");
+            has_arrived |= a.world.until(Duration::from_secs(4), is_there).await;
+            fetches = slow(Verb::Get);
+            uploads.release();
+            a.world.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(has_arrived, "{:?}", a.tree());
+    });
+}
