@@ -15,8 +15,8 @@ index has the rules.
 deleted. Changed rules pause the folder while a program has them open for writing, and so does a file that has been
 empty since before the boot.
 
-**Cost.** A user who empties the rules and reboots before Cranny has seen that must delete the file. Rules that a backup
-replaces with older ones still count as changed.
+**Cost.** A user who empties the rules and reboots before Cranny has seen that must delete the file. Rules that are
+copied in with an old time, and lack a line, pause the folder until they are saved again.
 
 **Tests.** In `tests/cases`: `restore-publishes-ignored-files`, `attach-publishes-ignored-files`,
-`emptied-rules-publish-ignored-files`.
+`emptied-rules-publish-ignored-files`, `restored-older-rules-publish-ignored-files`.

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, Write},
     ops::RangeInclusive,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::LazyLock,
 };
@@ -67,6 +68,9 @@ const APPLE_DOUBLE_BYTES: u64 = 4096;
 /// How long rules that keep changing hold up a survey, in waits. Then the folder pauses.
 const REREADS_MAX: usize = 4;
 
+/// A file that changed more seconds than this after its time of writing was not saved, but copied.
+const SAVE_S_MAX: i64 = 2;
+
 const NOT_UTF8: &str = "it is not UTF-8 text; save it again in that encoding";
 
 /// For files, and for folders.
@@ -129,15 +133,21 @@ impl Ignores {
 
     /// Fails if these rules are new, and may be only a part of what their user wrote.
     pub fn check_whole(&self, index: &Index, tree: &Tree, root: &Path) -> Result<()> {
-        if index.rules()?.last().is_none_or(|last| last.is_empty() || *last == self.text) {
+        let last = index.rules()?.pop().unwrap_or_default();
+        if last.is_empty() || last == self.text {
             return Ok(());
         }
+        let drops_rule = last.lines().any(|line| self.text.lines().all(|kept| kept != line));
         let path = root.join(IGNORE_FILE);
-        let age = fs::metadata(&path).ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+        let found = fs::metadata(&path).ok();
+        let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
+        let is_copy = found.is_some_and(|it| it.ctime() > it.mtime().saturating_add(SAVE_S_MAX));
         let why = if tree.are_rules_being_written() {
             "a program is still writing it"
         } else if self.text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
             "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
+        } else if drops_rule && is_copy {
+            "an older copy has replaced it, and lacks some rules; check it, and save it again"
         } else {
             return Ok(());
         };
