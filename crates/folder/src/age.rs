@@ -7,6 +7,8 @@
 //!   folder then does not pass for one that had the file.
 //! - after an intent is noted, and before files are touched. An older copy of the index then does
 //!   not pass for one that knows of the change.
+//! - before an intent ends, even if nothing came of it. A copy of the index that still has it would
+//!   take the downloads that are then discarded for files that arrived and were deleted.
 //!
 //! While the age changes the index accepts the old and the new, so that a kill parts nothing.
 
@@ -54,7 +56,7 @@ impl Shared {
     pub fn record(&self, tree: &Tree, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let changed = edits.iter().filter(|edit| edit.is_news_of_disk());
         let changed = Vec::from_iter(changed.map(|edit| &edit.path));
-        if !changed.is_empty() {
+        if !changed.is_empty() || intent.is_some() {
             self.secure(tree, &changed)?;
         }
         self.index.commit(edits, intent)

@@ -62,7 +62,7 @@ fn a_kill_before_a_copied_file_is_removed_does_not_make_it_new() {
 /// moved one kept its old permissions.
 #[test]
 fn mishaps_that_once_failed_change_nothing() {
-    for seed in [22080, 23136, 23474, 23846, 23969] {
+    for seed in [22080, 23136, 23474, 23846, 23969, 70289] {
         simulate(seed, async |world| work(&world, seed).await);
     }
 }
