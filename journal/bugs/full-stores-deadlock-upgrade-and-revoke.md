@@ -9,6 +9,9 @@ off. `compact` then refused because a change of keys was under way, and that wai
 **Cause.** `check_compactable` in engine/src/upkeep/compact.rs refuses while `awaits_upgrade` and not `is_still`. The
 upgrade, which would end both, needs puts.
 
-**Fix.** It is open.
+**Fix.** A pending upgrade no longer stops compaction. What is garbage follows from the devices' views, which both
+formats publish, and the word that it is freed still waits until the keys have changed.
 
-**Tests.** In `tests/cases`: `full-stores-deadlock-upgrade-and-revoke`, which is expected to fail.
+**Cost.** None. A fork still stops compaction.
+
+**Tests.** The case `full-stores-deadlock-upgrade-and-revoke`, which failed before the fix.

@@ -11,6 +11,13 @@ and `exchange` in backend/rclone/mod.rs has no answer that means it. `compact` i
 `make_room` only for an error that `is_full`. `put_everywhere` in reach/quorum.rs excuses a leaving store by the same
 test.
 
-**Fix.** It is open.
+**Fix.** The store's client, which every back end passes, tells fullness by behaviour. A store is full once it has said
+500 to three puts in a row, over two seconds, and has served the latest get or delete. So compaction, removal, links and
+vaults all treat it as they treat a 507. Taking every 500 for that had broken `create`, since a new SeaweedFS says 500
+while it makes volumes. The probe goes on trying through this verdict.
 
-**Tests.** In `tests/cases`: `full-webdav-cannot-be-compacted`, which is expected to fail.
+**Cost.** A store whose writes fail for another reason, such as a read-only disk, is treated as full too. `compact` then
+deletes garbage there before the drop is saved.
+
+**Tests.** The case `full-webdav-cannot-be-compacted`, which failed before the fix, and
+`only_a_store_that_keeps_failing_puts_and_nothing_else_is_full`.

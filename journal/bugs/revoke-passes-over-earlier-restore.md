@@ -11,6 +11,11 @@ sweep, but this `done` is a new one, and every store answered while it was reach
 epochs that this job empties. `revoke` never calls `look_for_restores`, so no store is asked for the markers of epochs
 that were emptied earlier, whose keys the lost device has too.
 
-**Fix.** It is open.
+**Fix.** The look that ends a move also asks for the markers of every epoch that was emptied before, and sweeps what it
+finds. The stores that the move empties must answer. One that was removed earlier is asked too, and passed over if it is
+out, since it may be switched off.
 
-**Tests.** In `tests/cases`: `revoke-passes-over-earlier-restore`, which is expected to fail.
+**Cost.** Up to two gets for each store and emptied epoch, beside the other read-backs. A removed store that is silent
+delays `done` by one lease.
+
+**Tests.** The case `revoke-passes-over-earlier-restore`, which failed before the fix.

@@ -1,10 +1,10 @@
-"""The kit restores nothing from full stores, although `recover --check` says that it works.
+"""The kit restores nothing from full stores.
 
 The only device is lost while the three stores are at their quota. They serve gets and deletes, and hold 3 MB of
 garbage. `recover` must put a pickup before it reads anything, and only an admin that is in can compact. So no file
 comes back, and the lost device cannot be cut off.
 
-Right: the kit restores the files with every device lost, or `--check` says that it cannot.
+Right: the kit restores the files with every device lost.
 CONTROL=1 sets no quota.
 """
 
@@ -35,5 +35,5 @@ def check() -> str:
         checked = fresh.attempt("recover", "--check", "--kit-file", kit)[0]
         recovered, _, text = fresh.attempt("recover", fresh.folder, "--kit-file", kit, timeout=40)
         figure = f"`recover --check` exits {checked}; `recover` exits {recovered} with {sorted(tree(fresh))}: {text[:100]}"
-        rig.expect(checked != 0 or tree(fresh) == tree(ana), figure)
+        rig.expect(tree(fresh) == tree(ana), figure)
         return figure

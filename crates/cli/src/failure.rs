@@ -106,7 +106,9 @@ impl From<&EngineError> for Failure {
         let failure = Self::new(kind, error);
         match error {
             EngineError::Unavailable { cause, .. } => failure.hint(match cause.kind {
-                StoreErrorKind::Full => "Nothing is lost. Make room on that store, or add another.",
+                StoreErrorKind::Full => "Nothing is lost. Raise that store's quota or free some of its disk, or run `cranny \
+                     compact FOLDER` on an admin's device. To move off it, give it a little room, then run \
+                     `cranny store add` and `cranny store remove`.",
                 StoreErrorKind::Refused => "Nothing is lost. If that store's credential has changed, put the new one in the \
                      environment and run `cranny store login URL`.",
                 _ => "Nothing is lost. Check the connection and try again.",

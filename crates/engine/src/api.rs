@@ -401,7 +401,7 @@ pub struct MoveProgress {
 pub struct Compaction {
     /// Versions that are no longer kept.
     pub versions_dropped: u64,
-    /// Blobs deleted.
+    /// Blobs deleted. Those that are left for a lender to delete do not count.
     pub blobs_freed: u64,
     /// Their content in bytes.
     pub bytes_freed: u64,

@@ -21,10 +21,11 @@ use crate::{
     address::{Address, Location},
     allowance::{Allowance, BRIEF_PAUSE_MAX},
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
+    fullness::Fullness,
     logins::Logins,
     pacing::{Pacer, Slot, jitter},
     silence::Silence,
-    trouble::{timed_out, too_large, unreachable},
+    trouble::{seems_full, timed_out, too_large, unreachable},
     witness::Witness,
 };
 
@@ -64,6 +65,7 @@ pub(crate) struct Client {
     pacer: Pacer,
     logins: Logins,
     witness: Witness,
+    fullness: Fullness,
     pub silence: Silence,
     /// Whether the store was last seen to answer "forbidden" for a name that has no object.
     forbids_absent: AtomicBool,
@@ -87,6 +89,7 @@ impl Client {
             pacer: Pacer::new(allowance),
             logins: Logins::new(matches!(address.location, Location::WebDav(_))),
             witness: Witness::default(),
+            fullness: Fullness::default(),
             silence: Silence::default(),
             forbids_absent: AtomicBool::new(false),
             settle: address.settle,
@@ -243,6 +246,7 @@ impl Client {
             Verb::Put(_, lease) => self.send_put(key, verb, lease, &slot, traffic).await,
             _ => self.backend.send(key, verb, traffic).await,
         };
+        let outcome = self.judge_room(verb, outcome);
         if !outcome.as_ref().is_err_and(|it| it.error.kind == StoreErrorKind::Unreachable) {
             asking.note_answer();
         }
@@ -267,6 +271,21 @@ impl Client {
                 }
                 self.note_failure(failure, slot, traffic);
             }
+        }
+        outcome
+    }
+
+    /// Calls a store full that fails its puts, and nothing else.
+    fn judge_room(&self, verb: &Verb, outcome: Result<Answer, Failure>) -> Result<Answer, Failure> {
+        match (verb, &outcome) {
+            (Verb::Put(..), Ok(_)) => self.fullness.note_stored(),
+            (Verb::Put(..), Err(failure)) => {
+                if failure.is_admitted && self.fullness.note_failed_put() {
+                    return Err(Failure { pause: failure.pause, ..Failure::last(seems_full()) });
+                }
+            }
+            (_, Ok(_)) => self.fullness.note_other(true),
+            (_, Err(failure)) => self.fullness.note_other(failure.error == too_large()),
         }
         outcome
     }

@@ -34,6 +34,7 @@ mod backend;
 mod client;
 mod connector;
 mod directory;
+mod fullness;
 mod http;
 mod logins;
 mod pacing;

@@ -28,6 +28,11 @@ pub(crate) fn no_large_objects() -> StoreError {
     StoreError { kind: StoreErrorKind::Full, message }
 }
 
+pub(crate) fn seems_full() -> StoreError {
+    let message = "it serves reads but fails every write (HTTP 500), as a full store does".into();
+    StoreError { kind: StoreErrorKind::Full, message }
+}
+
 pub(crate) fn timed_out() -> StoreError {
     unreachable("no answer in time")
 }

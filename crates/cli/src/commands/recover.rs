@@ -34,7 +34,7 @@ pub struct Args {
     /// A text file that holds the kit and any signposts after it, or - to read it from standard input
     #[arg(long, value_name = "FILE")]
     kit_file: PathBuf,
-    /// Only test that the kit works. It changes nothing, and fetches no file and no name
+    /// Only test that the kit works. It keeps nothing, and fetches no file and no name
     #[arg(long, conflicts_with_all = ["folder", "only", "names_only"])]
     check: bool,
     #[command(flatten)]
@@ -152,8 +152,9 @@ async fn check(kit: &Kit, cx: &Context) -> Result<()> {
     let homes =
         cx.showing(|| "Trying its stores".to_owned(), cx.retry(|| cx.device().try_kits_homes(kit)));
     homes.await.map_err(|failure| {
-        failure
-            .hint(format!("The kit is sound, but a recovery would wait for that store. {IF_GONE}"))
+        failure.and_hint(format!(
+            "The kit is sound, but a recovery would wait for that store. {IF_GONE}"
+        ))
     })?;
     let has_logins = cx.device().own_credentials().is_ok_and(|it| !it.is_empty());
     let needs_login = has_logins

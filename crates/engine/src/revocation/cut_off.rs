@@ -11,7 +11,7 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Error, Power, Result, Safeguard, Space, Traffic, Urgency,
+    Error, Power, Result, Safeguard, Space, StoreError, StoreErrorKind, Traffic, Urgency,
     reach::{Cover, Need},
     state::{State, local::Cut},
     tasks::{concurrently, try_concurrently},
@@ -242,12 +242,15 @@ impl Space {
             let mut flight = FuturesUnordered::new();
             for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
                 flight.push(async move {
-                    // A deletion is of use only on a store that will answer when it is read back.
-                    let answers =
-                        self.reach.holds(store, ticket.slow_flag().name, Traffic::Control);
+                    // A deletion is of use only on a store that can say "absent" when it is read back.
+                    let invents =
+                        self.reach.holds(store, Name::random(&mut self.rng()), Traffic::Control);
                     let erased = self.reach.erase(store, name, Traffic::Control);
-                    let (erased, answers) = tokio::join!(biased; erased, answers);
-                    erased.and(answers).map(|_| (store, name))
+                    let (erased, invents) = tokio::join!(biased; erased, invents);
+                    match erased.and(invents)? {
+                        true => Err(self.serves_junk(store)),
+                        false => Ok((store, name)),
+                    }
                 });
             }
             let mut deleted = Vec::new();
@@ -265,6 +268,12 @@ impl Space {
             Err(error) if everywhere || error.is_fatal() || deleted.is_err() => Err(error),
             notice => Ok(Removal { deleted: deleted?, has_notice: notice.is_ok() }),
         }
+    }
+
+    fn serves_junk(&self, store: StoreId) -> Error {
+        let url = self.reach.spec(store).map(|spec| spec.url).unwrap_or_default();
+        let message = "it serves objects that nobody has put".into();
+        Error::Unavailable { url, cause: StoreError { kind: StoreErrorKind::Unreachable, message } }
     }
 
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.

@@ -92,6 +92,32 @@ impl Space {
 
     /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
     pub(crate) async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
+        self.sweep_emptied_beside(store, search, &[]).await
+    }
+
+    /// The same by the markers, unless the store is out. `leaving` are as in [`Self::sweep_again`].
+    pub(crate) async fn sweep_if_it_answers(
+        &self,
+        store: StoreId,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let was_used = |state: &State| {
+            let mut emptied =
+                state.standing.emptied.iter().filter_map(|id| state.epochs.strata.get(id));
+            emptied.any(|stratum| stratum.stores.contains(&store))
+        };
+        if !self.with(was_used) || !self.answers(store).await {
+            return Ok(());
+        }
+        self.sweep_emptied_beside(store, Search::Markers, leaving).await
+    }
+
+    async fn sweep_emptied_beside(
+        &self,
+        store: StoreId,
+        search: Search,
+        leaving: &[EpochId],
+    ) -> Result<()> {
         let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
         let mut has_swept = false;
         let looks = emptied.into_iter().rev().map(|epoch| async move {
@@ -100,7 +126,7 @@ impl Space {
         });
         let at_once = if search == Search::Markers { REQUESTS_AT_ONCE } else { 1 };
         for stratum in try_concurrently(at_once, looks).await?.into_iter().flatten() {
-            self.sweep_again(&stratum, store, &[]).await?;
+            self.sweep_again(&stratum, store, leaving).await?;
             has_swept = true;
         }
         if has_swept { self.call_for_words() } else { Ok(()) }
@@ -133,8 +159,22 @@ impl Space {
     /// deleted the markers and waited out staleness, so they show any later restore.
     ///
     /// A restore undoes whole pieces, unless the backup is younger than one piece's work. So it is
-    /// enough to ask each store for one name of each piece.
+    /// enough to ask each store for one name of each piece. A backup from before an earlier job, restored
+    /// at any time, shows that job's markers instead, and the leavers have those keys too.
     pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
+        let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+        let earlier = self.reach.existing(&all).into_iter().map(|store| async move {
+            // One that was removed and emptied before this job may be switched off.
+            match job.from.iter().any(|epoch| self.stratum(*epoch).stores.contains(&store)) {
+                true => self.sweep_emptied_beside(store, Search::Markers, &job.from).await,
+                false => self.sweep_if_it_answers(store, &job.from).await,
+            }
+        });
+        let earlier = try_concurrently(REQUESTS_AT_ONCE, earlier);
+        tokio::try_join!(biased; self.sweep_where_witnesses_show(job), earlier).map(drop)
+    }
+
+    async fn sweep_where_witnesses_show(&self, job: &Job) -> Result<()> {
         let looks = self.witnesses(job)?.into_iter().map(|(store, name)| async move {
             Ok(self.reach.holds(store, name, Traffic::Move).await?.then_some(store))
         });

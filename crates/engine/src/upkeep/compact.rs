@@ -236,7 +236,8 @@ impl Space {
         for batch in unneeded.chunks(BLOBS_PER_MANIFEST) {
             self.delete_blobs(batch, None, true, run).await?;
             self.publish_freed(batch, survey.top).await?;
-            let sizes = batch.iter().map(|(row, blob)| Some((*blob, row.blob_size(blob.index)?)));
+            let gone = batch.iter().filter(|(row, _)| !self.is_in_anothers_vault(row));
+            let sizes = gone.map(|(row, blob)| Some((*blob, row.blob_size(blob.index)?)));
             run.deleted.extend(sizes.flatten());
         }
         self.free_vaulted().await?;
@@ -505,7 +506,7 @@ impl State {
     fn check_compactable(&self, others_saw: &Vector) -> Result<()> {
         // Devices that this one does not hear may be building on anything.
         let is_divided = self.authority.is_forked || !self.standing.contested.is_empty();
-        if !self.is_still() && (is_divided || self.awaits_upgrade() || self.is_abandoned()) {
+        if !self.is_still() && (is_divided || self.is_abandoned()) {
             return Err(Error::Waiting("a change of keys is under way; compact when it is done"));
         }
         // Another compactor may have dropped a version because it saw a later one reuse its chunks.

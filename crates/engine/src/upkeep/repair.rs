@@ -23,8 +23,20 @@ use crate::{
 
 /// How often an admin looks at every store's markers, and how soon at one that has been out.
 const WATCH_PAUSE: Duration = Duration::from_secs(3600);
+/// In between, a space's admins together ask after about one emptied epoch in this time.
+const PAUSE_PER_EPOCH: Duration = Duration::from_secs(60);
 const RETURN_PAUSE: Duration = Duration::from_secs(10);
 const STORES_AT_ONCE: usize = 4;
+
+impl State {
+    /// How long this admin lets a store that was restored without an outage go unnoticed.
+    fn pause_between_sweeps(&self) -> Duration {
+        match self.standing.emptied.len() * self.acting_admins().count() {
+            0 => WATCH_PAUSE,
+            looks => PAUSE_PER_EPOCH * looks as u32,
+        }
+    }
+}
 
 impl Space {
     /// Looks at the stores that answer, as a running device does hourly. It sweeps them of what a backup has
@@ -34,7 +46,7 @@ impl Space {
             let has_deleted = !state.standing.emptied.is_empty() || !state.local.cuts.is_empty();
             state.is_acting_admin() || has_deleted && !state.local.intents.is_empty()
         };
-        if self.is_resident() || !self.with(is_due) {
+        if !self.with(is_due) {
             return Ok(());
         }
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
@@ -93,9 +105,9 @@ impl Space {
         }
     }
 
-    /// Looks at the markers, hourly and whenever a store comes back.
+    /// Looks at the markers, hourly and whenever a store comes back, and at the emptied epochs' in between.
     pub(crate) async fn watch_stores(&self) -> Result<Next> {
-        let mut due = self.now();
+        let (mut due, mut swept_at) = (self.now(), self.now());
         loop {
             self.clock().sleep(RETURN_PAUSE + self.staleness()).await;
             let mut stores = std::mem::take(&mut *self.reach.returned.lock());
@@ -107,7 +119,7 @@ impl Space {
                 stores.extend(
                     self.with(|state| state.standing.stores.keys().copied().collect::<Vec<_>>()),
                 );
-                due = self.now() + WATCH_PAUSE;
+                (due, swept_at) = (self.now() + WATCH_PAUSE, self.now());
             }
             // Whoever reported a revocation answers for it, admin or not.
             if !is_admin && self.with(|state| state.local.intents.is_empty()) {
@@ -129,6 +141,16 @@ impl Space {
                 .returned
                 .lock()
                 .extend(failed.into_iter().flatten().filter(|store| in_use.contains(store)));
+            if is_admin && self.now() >= swept_at + self.with(State::pause_between_sweeps) {
+                swept_at = self.now();
+                let stores =
+                    self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+                concurrently(
+                    STORES_AT_ONCE,
+                    stores.iter().map(|it| self.sweep_if_it_answers(*it, &[])),
+                )
+                .await;
+            }
             // A look that fails stays due.
             let looks = self.stores_with_looks_due()?.into_iter();
             concurrently(STORES_AT_ONCE, looks.map(|store| self.look_for_latecomers(store))).await;

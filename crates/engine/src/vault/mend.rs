@@ -83,6 +83,12 @@ impl Space {
         Ok(())
     }
 
+    /// Whether an upload lies in a vault from which only another device can delete.
+    pub(crate) fn is_in_anothers_vault(&self, row: &UploadRow) -> bool {
+        let is_kept = |vault| self.with(State::kept_vaults).iter().any(|kept| kept.id == vault);
+        row.vaulted().is_some_and(|(_, vault)| !is_kept(vault))
+    }
+
     /// Deletes from one store the places of blobs that compaction has no room to free.
     pub(crate) async fn make_room_in_vaults(
         &self,

@@ -213,3 +213,21 @@ fn a_device_with_two_shares_leaves_though_a_store_is_destroyed_as_it_begins() {
         });
     }
 }
+
+#[test]
+fn a_running_admin_sweeps_a_store_that_is_restored_without_an_outage_within_minutes() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let entry = log_of(&laptop)[0];
+        laptop.write("title", "").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let backup = cluster.store(2).backup();
+        revoke(&admin, &laptop).await;
+        // The looks for late puts are over, and the hourly one is far off.
+        cluster.world().sleep(Duration::from_secs(25 * 60)).await;
+        cluster.store(2).restore(backup);
+        assert!(is_stored(cluster, entry));
+        cluster.world().sleep(Duration::from_secs(3 * 60)).await;
+        assert!(!is_stored(cluster, entry));
+    });
+}

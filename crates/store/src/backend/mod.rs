@@ -125,6 +125,8 @@ pub(crate) struct Failure {
     pub pause: Option<Duration>,
     /// Whether the store will have counted it as a failed login.
     pub is_bad_login: bool,
+    /// Whether the store itself said that it failed, which may be for want of room.
+    pub is_admitted: bool,
 }
 
 /// Whether a failed request may be sent again.
@@ -183,7 +185,7 @@ impl Answer {
 impl Failure {
     /// A failure that trying again would not mend.
     pub fn last(error: StoreError) -> Self {
-        Self { error, retry: Retry::Never, pause: None, is_bad_login: false }
+        Self { error, retry: Retry::Never, pause: None, is_bad_login: false, is_admitted: false }
     }
 
     fn of(kind: StoreErrorKind, message: impl Into<String>) -> Self {

@@ -189,9 +189,10 @@ pub(super) fn failure(reply: &Reply) -> Failure {
         507 => say(StoreErrorKind::Full, "it is full"),
         // A gateway may say 503 after passing a put on. A store's own 503 has no page with it.
         429 | 503 => throttled(reply, status == 429 || reply.body.is_empty()),
-        408 | 423 | 500 | 502 | 504 => {
-            say(StoreErrorKind::Unreachable, "it failed to answer").error.into()
-        }
+        408 | 423 | 500 | 502 | 504 => Failure {
+            is_admitted: status == 500,
+            ..say(StoreErrorKind::Unreachable, "it failed to answer").error.into()
+        },
         200..=399 | 404 | 511 => imposter(reply),
         _ => say(StoreErrorKind::Unreachable, "it did not accept the request"),
     }

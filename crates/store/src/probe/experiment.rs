@@ -128,7 +128,9 @@ pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration)
     let refuses = match timeout(LARGE_PUT_TIME + 4 * round_trip, put).await {
         Ok(Ok(())) | Err(_) => false,
         Ok(Err(error)) if error == no_large_objects() => true,
-        Ok(Err(StoreError { kind: StoreErrorKind::Full | StoreErrorKind::Throttled, .. })) => false,
+        Ok(Err(
+            error @ StoreError { kind: StoreErrorKind::Full | StoreErrorKind::Throttled, .. },
+        )) if error != crate::trouble::seems_full() => false,
         Ok(Err(_)) => client.put(name, FIRST, TRAFFIC).await.is_ok(),
     };
     let _ = client.delete(name, TRAFFIC).await;
@@ -251,14 +253,17 @@ async fn persist<T, F: Future<Output = Result<T, StoreError>>>(
     let start = Instant::now();
     for tries in 1..TRIES {
         match step().await {
-            Err(StoreError {
-                kind: StoreErrorKind::Unreachable | StoreErrorKind::Throttled,
-                ..
-            }) if start.elapsed() < crate::trouble::STALL_MAX => {
+            Err(error) if may_pass(&error) && start.elapsed() < crate::trouble::STALL_MAX => {
                 sleep(Duration::from_millis(200) * tries).await;
             }
             outcome => return outcome,
         }
     }
     step().await
+}
+
+/// A new SeaweedFS seems full while it makes its volumes.
+fn may_pass(error: &StoreError) -> bool {
+    matches!(error.kind, StoreErrorKind::Unreachable | StoreErrorKind::Throttled)
+        || *error == crate::trouble::seems_full()
 }

@@ -208,7 +208,7 @@ async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
     }
     // The change may hold already, even if data is still moving.
     super::signpost::show_if_owed(session, cx).await?;
-    Ok(tended.map_err(|failure| failure.hint(REMEMBERED))?)
+    Ok(tended.map_err(|failure| failure.and_hint(REMEMBERED.into()))?)
 }
 
 /// A space and its store, as a command line names them.

@@ -227,6 +227,7 @@ fn failed() -> Failure {
     Failure {
         retry: Retry::IfHarmless,
         pause: Some(PAUSE_AFTER_FAILURE),
+        is_admitted: true,
         ..Failure::last(unreachable("rclone says that it failed, or wants fewer requests"))
     }
 }
