@@ -247,6 +247,7 @@ These remain. The numbers are those of the five things that [such stores make im
 | A thief names a credential that does not exist (`thief` 31400745). | A member stays at `cut off`, and asks for it to be cancelled. | A loud stop. |
 | The kit's device waits for papers that are in no store (`thief` 31404322). | It stays at `cut off` and says why. The run never ended: its time goes in the checker's `Harm::assess`. | Not traced. |
 | With `--lenders` at `18e69dc`: a thief's rotation makes an admin that lacks the warden key, and that admin lends (`thief` 40210117). | A stop: its vault is not emptied. | `status` names the cause, and the way out is `cranny recover`. Traced, and not scripted. |
+| An admin is restored from a backup, a thief has erased its later records, and it begins to sweep a store (`thief` 773000177 at `a48eb19`). | It cannot save what the sweep rescues, so it shows `cut off` for good. | Read in the narration, and not scripted. |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
