@@ -66,8 +66,8 @@ impl Space {
     /// Fails with [`Error::Revoked`] on a notice, and with [`Error::PickupLost`] if the shares are
     /// gone without one.
     pub async fn open(env: Env, anchor: Anchor) -> Result<Self> {
-        let (reach, root) = Reach::enter(&env, anchor.clone()).await?;
-        let keys = DeviceKeys::new(root);
+        let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+        let keys = DeviceKeys::new(reach.fetch_pickup().await?);
         let Some(invite) = &anchor.joining else {
             let space = Self::reopen(reach, anchor.space, keys)?;
             if space.has_twin() {

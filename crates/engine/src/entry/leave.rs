@@ -172,8 +172,9 @@ impl Space {
     async fn open_to_leave(env: &Env, anchor: &Anchor) -> Result<Self> {
         match Self::open(env.clone(), anchor.clone()).await {
             Err(Error::Cloned) => {
-                let (reach, root) = Reach::enter(env, anchor.clone()).await?;
-                Self::reopen(reach, anchor.space, DeviceKeys::new(root))
+                let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+                let keys = DeviceKeys::new(reach.fetch_pickup().await?);
+                Self::reopen(reach, anchor.space, keys)
             }
             opened => opened,
         }

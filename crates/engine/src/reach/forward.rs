@@ -2,29 +2,23 @@
 //!
 //! A forward holds the new anchor under the old one's key, and no share. So a cut-off need not reach it.
 
-use cranny_format::{StoreId, keys::Secret, limits::FORWARD_BYTES_MAX, pickup::Anchor};
+use cranny_format::{StoreId, limits::FORWARD_BYTES_MAX, pickup::Anchor};
 
 use super::{Cover, Need, Reach};
-use crate::{Env, Error, Result, Traffic};
-
-/// How many forwards one start follows. Each is kept, so the next start goes on from there.
-const HOPS_MAX: usize = 16;
+use crate::{Result, Traffic};
 
 impl Reach {
-    /// Fetches the pickup that an anchor names, or that it has been forwarded to.
-    pub async fn enter(env: &Env, mut anchor: Anchor) -> Result<(Self, Secret)> {
-        for _ in 0..HOPS_MAX {
-            let reach = Self::new(env.clone(), &anchor.homes, Some(anchor.clone()));
-            let error = match reach.fetch_pickup().await {
-                Ok(root) => return Ok((reach, root)),
-                Err(error @ (Error::PickupLost | Error::Unavailable { .. })) => error,
-                Err(error) => return Err(error),
-            };
-            anchor = reach.read_forward(&anchor).await?.ok_or(error)?;
-            reach.rare("a backup was forwarded to a later pickup");
-            env.disk.save_anchor(&anchor)?;
+    /// Takes up the anchor that this one has been forwarded to, and says whether there is any. A
+    /// running device may need that too: it may have started just before its old shares went.
+    pub(super) async fn follow_forward(&self) -> Result<bool> {
+        let Some(anchor) = self.anchor() else { return Ok(false) };
+        let Some(next) = self.read_forward(&anchor).await? else { return Ok(false) };
+        if self.anchor().is_some_and(|now| now.ticket == anchor.ticket) {
+            self.rare("a backup was forwarded to a later pickup");
+            self.introduce(&next.homes);
+            self.set_anchor(next)?;
         }
-        Err(Error::PickupLost)
+        Ok(true)
     }
 
     async fn read_forward(&self, anchor: &Anchor) -> Result<Option<Anchor>> {

@@ -34,6 +34,9 @@ const RENEWALS_JUDGED: usize = 3;
 /// How many show it if they left a little of each lease. An uneven link has runs of those by chance.
 const TIGHT_RENEWALS_MAX: usize = 6;
 
+/// How many forwards one renewal follows. Each is kept, so the next goes on from there.
+const FORWARDS_MAX: usize = 16;
+
 pub(super) struct Lease {
     anchor: Option<Anchor>,
     until: Duration,
@@ -311,9 +314,17 @@ impl Reach {
         if self.lease.lock().owes_flag {
             self.take_slow_lease().await?;
         }
+        let mut forwards = 0..FORWARDS_MAX;
         loop {
             let last = self.now() >= self.lease.lock().doubt_until;
-            match self.ask_for_pickup().await {
+            let result = self.ask_for_pickup().await;
+            if matches!(result, Err(Error::PickupLost | Error::Unavailable { .. }))
+                && self.follow_forward().await?
+                && forwards.next().is_some()
+            {
+                continue;
+            }
+            match result {
                 Err(Error::PickupLost) if !last => {
                     self.runtime().sleep(self.lease_length() / 4).await
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::Stage;
+use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
@@ -70,6 +70,32 @@ fn a_restored_device_does_not_write_over_an_entry_that_one_store_has_left() {
             assert_eq!(writer.entry("first"), None);
         });
     }
+}
+
+#[test]
+fn a_backup_that_starts_just_before_its_outgrown_pickup_goes_follows_the_forward() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let (backup, old) = (writer.snapshot(), shares(&writer));
+        let kept =
+            on(cluster, Action::Fail(Unreachable), (&writer, Verb::Delete), named(old.clone()));
+        let retired = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
+        admin.space().set_store(retired).unwrap();
+        until(cluster, "the pickup moves", || shares(&writer) != old).await;
+        cluster.world().sleep(STALENESS).await;
+        writer.restore(backup);
+        writer.start_idle();
+        writer.opened().await.unwrap();
+        kept.release();
+        for store in cluster.world().stores() {
+            old.iter().for_each(|share| store.poke(*share, None));
+        }
+        admin.write("plan", "").await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        writer.space().read_saved().await.unwrap();
+        assert!(writer.entry("plan").is_some());
+        writer.start();
+    });
 }
 
 #[test]
