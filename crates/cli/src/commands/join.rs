@@ -15,7 +15,8 @@ pub const NAMESAKE: &str = "Devices that were invited apart count as different p
 ///
 /// This waits until the inviter's `cranny run` or `cranny sync` lets this device in. If the inviter
 /// is no admin, an admin's device must run one of those too. Files already in the folder are kept
-/// and shared, so it is also the way back for a device that was cloned or lost its keys.
+/// and shared, so it is also the way back for a device that was cloned or lost its keys. Untouched
+/// copies of what the space has since changed, moved or deleted follow suit.
 #[derive(clap::Args)]
 pub struct Args {
     /// The code that `cranny invite` printed, or - to read it from standard input
