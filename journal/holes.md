@@ -243,7 +243,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | A revoked admin's last letters are erased or lost, and every admin of that time is lost before its last look. [With no such loss it is fixed](bugs/new-admin-misses-revoked-admins-rotation.md). | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
 | An admin demotes the only other at the moment at which that one revokes it. | The revoker has cut its target off when it hears that it is demoted, so the kit is needed. If the stores hide that record for longer than S, the chain forks too, and a device that joins one side misses the other's saves until then. | A loud stop. Each side is what a thief would sign. |
 | A device with two shares is leaving, and one of their stores is destroyed in the round trip between its look and its deletions. | It cannot finish. `travel --offline` and a revocation remain. | A loud stop. |
-| A demoted, stolen admin dates a drop back (`thief` 31404570). | A reader that saw it before the closing shows other files than the closer. | Not fixed. |
 | A thief names a credential that does not exist (`thief` 31400745). | A member stays at `cut off`, and asks for it to be cancelled. | A loud stop. |
 | The kit's device waits for papers that are in no store (`thief` 31404322). | It stays at `cut off` and says why. The run never ended: its time goes in the checker's `Harm::assess`. | Not traced. |
 | With `--lenders` at `18e69dc`: a thief's rotation makes an admin that lacks the warden key, and that admin lends (`thief` 40210117). | A stop: its vault is not emptied. | `status` names the cause, and the way out is `cranny recover`. Traced, and not scripted. |

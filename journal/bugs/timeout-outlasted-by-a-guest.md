@@ -8,6 +8,11 @@ process and waits up to 15 minutes for the other device. The `sync` process stay
 
 **Cause.** cli/relay/mod.rs awaits see_guests_out with no limit; admitted as a cost only in the journal.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** It is open. Four ways were weighed, and none was built:
+
+- Ending the guest at the host's timeout brings back `timeout-of-one-command-ends-another`.
+- Making the guest wait for the home lets `sync --timeout 2h` block `travel` for two hours.
+- Hosting in a child process changes what a signal to any command with `--timeout` does.
+- A host that steps aside must let go of the home without exiting, and helps only where its own command can start over.
 
 **Tests.** In `tests/cases`: `timeout-outlasted-by-a-guest`, which is expected to fail.
