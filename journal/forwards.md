@@ -16,6 +16,8 @@ the backup then needs a quorum of the new pickup, like the disk.
 
 - The forward is put only after the new ticket is announced and no notice has shown. Any sooner, a backup could take up a
   pickup that a revoker has not heard of.
+- At first only a move to other stores left one. A backup from before an earlier move on the same stores was then locked out
+  (`faults` 20270193 at adb169d): its pickup was outgrown too, and its key long gone. So every move leaves one.
 - Its key comes from the anchor's unwrap key. The ticket alone would not do, since admins know it.
 - A passphrase must make earlier disks worthless, so it deletes every forward that leads straight to the present pickup.
 - The revoker takes the device's word that the old shares are gone. A thief can sign that falsely only with the keys

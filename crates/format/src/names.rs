@@ -123,7 +123,7 @@ impl Ticket {
         Name::from_digest(&self.seed.digest("forward", &()))
     }
 
-    /// The anchor that took this one's place when the home stores changed.
+    /// The anchor that took this one's place.
     pub fn forward(&self, unwrap_key: &Secret) -> Place {
         Place::new(self.forward_name(), unwrap_key.derive("forward key", &()))
     }

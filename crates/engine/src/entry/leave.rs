@@ -191,10 +191,11 @@ impl Space {
             let confidants =
                 self.with(|state| state.standing.is_settled().then(|| state.revoked_confidants()));
             let waiting = Error::Waiting("an admin's `cranny run` must finish changing the keys");
-            self.move_pickup(present()?, confidants.ok_or(waiting)?).await?;
+            self.move_pickup(present()?, confidants.ok_or(waiting)?, false).await?;
+        } else {
+            self.destroy_forwards_to(&present()?.ticket).await?;
         }
         self.destroy_earlier_pickups(&present()?.ticket).await?;
-        self.destroy_forwards_to(&present()?.ticket).await?;
         self.retire_tickets(Some(&present()?.ticket)).await?;
         self.clock().sleep(self.staleness()).await;
         Ok(())
@@ -207,12 +208,7 @@ impl Space {
         let deletions = earlier.map(async |ticket| {
             let forward =
                 self.reach.delete_all(&ticket.homes, ticket.forward_name(), Traffic::Control);
-            let forward = async {
-                // One that stays leads only to a pickup that is destroyed too.
-                if ticket.homes != present.homes {
-                    let _ = forward.await;
-                }
-            };
+            // One that stays leads only to a pickup that is destroyed too.
             tokio::join!(biased; self.reach.delete_shares(ticket), forward).0
         });
         concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
@@ -220,7 +216,7 @@ impl Space {
 
     /// Deletes every copy of any forward that could lead an earlier disk straight to this pickup.
     async fn destroy_forwards_to(&self, present: &Ticket) -> Result<()> {
-        for ticket in self.tickets(self.me)?.1 {
+        for ticket in self.tickets(self.me)?.1.iter().filter(|it| it.seed != present.seed) {
             let stores = forward_stores(&ticket.homes, &present.homes);
             self.reach.delete_all(&stores, ticket.forward_name(), Traffic::Control).await?;
         }

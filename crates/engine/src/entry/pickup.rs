@@ -185,7 +185,7 @@ impl Space {
             return Ok(Next::After(wait));
         }
         if is_due || exposed || self.lacks_a_share(&anchor).await? {
-            self.move_pickup(anchor, confidants).await?;
+            self.move_pickup(anchor, confidants, true).await?;
         }
         self.waits.reset(Wait::Pickup, top.id());
         // The share that was just served may have been a stale answer.
@@ -265,6 +265,7 @@ impl Space {
         &self,
         old: Anchor,
         confidants: BTreeSet<DeviceId>,
+        keeps_backups: bool,
     ) -> Result<()> {
         self.reach.heed_notice(&old).await?;
         let top = self.hold_clean_epoch().await?.epoch;
@@ -287,7 +288,10 @@ impl Space {
         self.reach.heed_notice(&old).await?;
         self.reach.hold_lease().await?;
         self.with(State::check_writable)?;
-        self.reach.put_forward(&old, &anchor).await?;
+        // The old shares may go only at a later move, when the key to this forward is long gone.
+        if keeps_backups {
+            self.reach.put_forward(&old, &anchor).await?;
+        }
         self.reach.set_anchor(anchor)?;
         self.reach.rare("a pickup was moved");
         self.update(|state, update| {

@@ -1,4 +1,4 @@
-//! Forwards: how a disk's backup finds the pickup that took the place of its own on other stores.
+//! Forwards: how a disk's backup finds the pickup that took the place of its own.
 //!
 //! A forward holds the new anchor under the old one's key, and no share. So a cut-off need not reach it.
 
@@ -40,7 +40,7 @@ impl Reach {
         }
     }
 
-    /// Leaves the way from `old` to `new` on the stores that both use, if they differ in any.
+    /// Leaves the way from `old` to `new` on the stores that both use.
     pub async fn put_forward(&self, old: &Anchor, new: &Anchor) -> Result<()> {
         let stores = forward_stores(&old.ticket.homes, &new.ticket.homes);
         if stores.is_empty() {
@@ -55,5 +55,5 @@ impl Reach {
 
 /// The stores that may hold a forward from a pickup on `old` to one on `new`.
 pub(crate) fn forward_stores(old: &[StoreId], new: &[StoreId]) -> Vec<StoreId> {
-    old.iter().copied().filter(|store| old != new && new.contains(store)).collect()
+    old.iter().copied().filter(|store| new.contains(store)).collect()
 }

@@ -71,6 +71,9 @@ impl Space {
         }
         // Nothing is put back into an older epoch until it is closed.
         self.close_older_epochs().await?;
+        if !self.may_refill(store) {
+            return Ok(true);
+        }
         let top = self.top();
         let is_home = top.stratum.homes.contains(&store);
         if is_home {

@@ -160,7 +160,9 @@ impl Space {
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
         let lease = self.hold_epoch().await?;
-        if lease.epoch.id() != stratum.id || self.with(State::is_abandoned) {
+        // Nobody deletes it from a store that has been retired meanwhile.
+        let is_due = lease.epoch.id() == stratum.id && stratum.stores.contains(&store);
+        if !is_due || self.with(State::is_abandoned) {
             return Ok(());
         }
         let place = stratum.key.marker();

@@ -99,6 +99,24 @@ fn a_backup_that_starts_just_before_its_outgrown_pickup_goes_follows_the_forward
 }
 
 #[test]
+fn a_backup_opens_after_a_move_on_the_same_stores_and_then_one_to_others() {
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let (backup, first) = (writer.snapshot(), shares(&writer));
+        cluster.store(0).poke(first[0], None);
+        until(cluster, "the pickup moves", || shares(&writer) != first).await;
+        let retired = StoreSpec { state: StoreState::Retired, ..cluster.store(0).spec() };
+        admin.space().set_store(retired).unwrap();
+        until(cluster, "the first goes", || !first.iter().any(|it| is_stored(cluster, *it))).await;
+        admin.write("plan", "").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        writer.restore(backup);
+        writer.start();
+        assert!(cluster.world().until(secs(30), || writer.entry("plan").is_some()).await);
+    });
+}
+
+#[test]
 fn a_backup_from_before_a_home_was_retired_catches_up_with_another_out() {
     play(Setup { stores: 4, threat: Some(Threat::Faults), ..setup() }, async |cluster| {
         let (admin, [writer]) = team(cluster, [Writer]).await;

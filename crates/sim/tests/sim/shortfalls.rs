@@ -1,10 +1,14 @@
 //! Copies that a store missed or has lost are made again, and the status says so until they are.
 
-use std::io;
+use std::{io, time::Duration};
 
-use cranny_engine::{Check, LocalFiles, Source};
-use cranny_format::{DocPath, enrolment::Role::*};
-use cranny_sim::{Action, Cluster, Node, Verb, simulate};
+use cranny_engine::{Check, LocalFiles, Source, Warning};
+use cranny_format::{
+    DocPath,
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Cluster, Node, Setup, Verb, simulate};
 
 use crate::script::*;
 
@@ -242,4 +246,27 @@ fn a_change_that_a_closing_missed_is_carried_from_local_files_and_not_undone() {
         sees(cluster, &admin, "new").await;
         assert_eq!(admin.read("new").await.unwrap(), b"saved after the backup");
     });
+}
+
+#[test]
+fn a_store_that_is_retired_as_its_refill_begins_gets_no_marker_of_the_next_epoch() {
+    // One of these has the new epoch come while the refill waits for its store.
+    for delay in (0..12).map(secs) {
+        play(Setup { stores: 4, ..setup() }, async |cluster| {
+            let (admin, []) = team(cluster, []).await;
+            let store = cluster.store(0);
+            store.wipe();
+            let slow = Duration::from_millis(700);
+            store.tune(|profile| (profile.latency, profile.latency_tail) = (slow, slow));
+            let is_noted = || admin.space().status().warnings.contains(&Warning::Shortfall);
+            until(cluster, "the loss is noted", is_noted).await;
+            cluster.world().sleep(delay).await;
+            admin
+                .space()
+                .set_store(StoreSpec { state: StoreState::Retired, ..store.spec() })
+                .unwrap();
+            cluster.world().sleep(secs(120)).await;
+            assert_eq!(store.peek(epoch_key(&admin).marker().name), None);
+        });
+    }
 }
