@@ -1,0 +1,16 @@
+# passphrase-on-restored-home-spares-later-backups
+
+**Found by.** The tester of stores, backups and upgrades, a model, by reading the code of forwards.
+
+**How it showed.** A home was restored from a backup older than a change of stores, and `passphrase` exited 0 there. A later
+backup, with no passphrase, then fetched a file that was saved afterwards.
+
+**Cause.** `retire_pickups` moves the pickup only if the present ticket is the one that the device file held when the
+passphrase was set. It takes any other for one that no earlier disk has seen. But opening the space follows a forward, to a
+ticket that later backups hold. It came with forwards.
+
+**Fix.** None yet.
+
+**Cost.** None yet.
+
+**Tests.** The case `passphrase-on-restored-home-spares-later-backups`, which is expected to fail.
