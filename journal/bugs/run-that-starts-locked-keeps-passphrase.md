@@ -1,0 +1,15 @@
+# run-that-starts-locked-keeps-passphrase
+
+**Found by.** A tester, a model, whose part was revocation, logins and the recovery kit.
+
+**How it showed.** `run` is started with CRANNY_PASSPHRASE while a lock stands. It stays locked, and `lock` exits 0, yet the
+passphrase is in its environment.
+
+**Cause.** Only the purge drops the variable. `run` does none when it starts under a latch, and `latch::lock` does none when the
+device is locked already.
+
+**Fix.** None yet.
+
+**Cost.** None yet.
+
+**Tests.** The case `run-that-starts-locked-keeps-passphrase`, which is expected to fail.
