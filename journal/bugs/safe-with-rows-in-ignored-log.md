@@ -1,0 +1,14 @@
+# `sync` said that all was saved while a row was only in an ignored log
+
+**Found by.** The tester of the daily client, a model.
+
+**How it showed.** With `*-wal` in the rules, a program committed a row and ended without closing the database. `sync` exited
+0 with nothing queued or waiting, and a colleague never got the row. `travel --offline` then removed the main file and left
+the log.
+
+**Cause.** The main file had not changed, and neither the survey nor `count_unsaved` looks at an ignored path. So the
+database was never examined.
+
+**Fix.** None yet.
+
+**Tests.** The case of this name, which is expected to fail.
