@@ -250,23 +250,30 @@ fn a_change_that_a_closing_missed_is_carried_from_local_files_and_not_undone() {
 
 #[test]
 fn a_store_that_is_retired_as_its_refill_begins_gets_no_marker_of_the_next_epoch() {
-    // One of these has the new epoch come while the refill waits for its store.
-    for delay in (0..12).map(secs) {
-        play(Setup { stores: 4, ..setup() }, async |cluster| {
-            let (admin, []) = team(cluster, []).await;
-            let store = cluster.store(0);
-            store.wipe();
-            let slow = Duration::from_millis(700);
-            store.tune(|profile| (profile.latency, profile.latency_tail) = (slow, slow));
-            let is_noted = || admin.space().status().warnings.contains(&Warning::Shortfall);
-            until(cluster, "the loss is noted", is_noted).await;
-            cluster.world().sleep(delay).await;
-            admin
-                .space()
+    play(Setup { stores: 4, ..setup() }, async |cluster| {
+        let (ana, [ben]) = team(cluster, [Admin]).await;
+        let store = cluster.store(0);
+        ben.machine().pause();
+        store.wipe();
+        let slow = Duration::from_millis(700);
+        store.tune(|profile| (profile.latency, profile.latency_tail) = (slow, slow));
+        let is_noted = || ana.space().status().warnings.contains(&Warning::Shortfall);
+        assert!(cluster.world().until(secs(3600), is_noted).await, "it looks every hour");
+        // The refill has its store's answer, and then waits for this write to be saved.
+        let entry = on(cluster, Action::Defer, (&ana, Verb::Put), named(log_of(&ana)));
+        let retire = async {
+            caught(cluster, &entry, 1).await;
+            cluster.world().sleep(secs(5)).await;
+            ben.machine().resume();
+            ben.space()
                 .set_store(StoreSpec { state: StoreState::Retired, ..store.spec() })
                 .unwrap();
             cluster.world().sleep(secs(120)).await;
-            assert_eq!(store.peek(epoch_key(&admin).marker().name), None);
-        });
-    }
+            entry.release();
+        };
+        let (written, ()) = futures::join!(ana.write("plan", "a"), retire);
+        written.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(store.peek(epoch_key(&ben).marker().name), None);
+    });
 }
