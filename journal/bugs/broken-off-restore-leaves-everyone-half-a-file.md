@@ -7,7 +7,21 @@ killed. The half replaced the newer version for everyone, which is left only in 
 
 **Cause.** Once closed, the half has a new time and matches no version, just like an edit.
 
-**Fix.** It is open. Only its bytes tell: it is the beginning of a stored version. Checking that takes a download for each
-file that shrinks in the day after a restore, and would undo a user's deletion of a file's last paragraph. It was not tried.
+**Fix.** folder/halves.rs. While a restore may go on, a changed file is compared with the longer versions at its path that
+a backup may hold. If it is the beginning of one:
 
-**Tests.** In `tests/cases`: `broken-off-restore-leaves-everyone-half-a-file`, which is expected to fail.
+| it also continues or shortens the file that was there | it ends with a line, and not on a 512-byte boundary | so it is |
+|---|---|---|
+| no | no | a half, and is fetched again; held instead if its user has saved it since the restore |
+| yes | yes | an edit, such as the deletion of a last paragraph |
+| otherwise, or if it is empty | | held by the brake on overwriting, until `deletions --confirm` or `--undo` |
+
+Fetching every such file again was rejected, since that undoes a user's cut.
+
+**Cost.** For a day after a restore, saving a file that is shorter than earlier versions first downloads those, up to 64,
+each until it differs. Emptying a file or cutting it in mid-line then needs `deletions --confirm`.
+
+**Not covered.** A program that gives a file its full size first and is killed leaves zeros in it, which pass for an edit. So does a
+half of a version that the space no longer keeps, and one that stops at a line's end in the present version.
+
+**Tests.** In `tests/cases`: `broken-off-restore-leaves-everyone-half-a-file` and `half-of-the-present-version`.

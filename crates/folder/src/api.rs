@@ -157,7 +157,9 @@ pub enum WaitReason {
     Merge,
     #[error("it is one of many files deleted at once")]
     DeletionBrake,
-    #[error("it is one of many files that were emptied or turned into noise at once")]
+    #[error(
+        "it is one of many files that were emptied or turned into noise at once, or a restore may have broken off in it"
+    )]
     OverwriteBrake,
     #[error("it is in the vault, and waits for a lender to come online")]
     Lender,

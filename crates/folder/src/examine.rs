@@ -12,6 +12,7 @@ use crate::{
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     doubles::Holder,
     folder::Shared,
+    halves::{self, Comparison},
     ignores::Ignores,
     index::{Edit, Record},
     job::Meter,
@@ -75,6 +76,8 @@ pub enum Finding {
     Case(Box<Case>),
     /// It is a large file that has to be hashed first.
     Unhashed(DocPath, Stamp),
+    /// It may be the beginning of a version, and has to be compared first.
+    Uncompared(Comparison),
     Trouble(DocPath, Trouble),
 }
 
@@ -155,7 +158,9 @@ impl Examiner<'_> {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
                 verdict => verdict == Verdict::Remnant,
             };
-            facts.remnant |= self.shared.state.lock().overwrites.is_undone(path, stamp);
+            let state = self.shared.state.lock();
+            facts.remnant |= state.overwrites.is_undone(path, stamp)
+                || state.half(path, stamp) == Some(halves::Verdict::Half);
         }
         if let Some(record) = &facts.record
             && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))

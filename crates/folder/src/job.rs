@@ -14,6 +14,7 @@ use crate::{
     Error, Event, Item, Progress,
     disk::{Displaced, FileSource, Stamp, Tree, Trouble},
     folder::Shared,
+    halves::Comparison,
     index::Edit,
     limits::{JOB_BYTES_MAX, SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
     loans::Loan,
@@ -52,6 +53,8 @@ pub enum Work {
     Pull(Vec<Incoming>),
     /// Hashes a large file, so that the next round can plan for it.
     Hash(DocPath, Stamp),
+    /// Finds out whether a file is what a broken-off restore has left.
+    Compare(Comparison),
     /// Merges a document's concurrent versions, if they can be merged.
     Resolve(DocId),
 }
@@ -119,6 +122,7 @@ impl Job {
             Work::Push(changes) => push::run(shared, tree, changes).await,
             Work::Pull(changes) => pull::run(shared, tree, changes).await,
             Work::Hash(path, stamp) => hash(shared, tree, path, stamp).await,
+            Work::Compare(comparison) => comparison.run(shared, tree).await,
             Work::Resolve(doc) => resolve::run(shared, tree, doc).await,
         };
         let mut report = done.unwrap_or_else(|error| {
@@ -149,7 +153,7 @@ impl Job {
         match &self.work {
             Work::Push(changes) => changes.len() as u64,
             Work::Pull(changes) => changes.len() as u64,
-            Work::Hash(..) | Work::Resolve(_) => 0,
+            Work::Hash(..) | Work::Compare(_) | Work::Resolve(_) => 0,
         }
     }
 }

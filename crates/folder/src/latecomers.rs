@@ -11,8 +11,8 @@ use std::{
     time::SystemTime,
 };
 
-use cranny_engine::{Revision, Space};
-use cranny_format::DocPath;
+use cranny_engine::{FileInfo, Revision, Space};
+use cranny_format::{DeviceId, DocPath};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,18 @@ pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
 
 impl Restore {
     /// Whether a file last changed while the restore may have gone on.
-    fn spans(&self, stamp: &Stamp) -> bool {
+    pub fn spans(&self, stamp: &Stamp) -> bool {
         (0..RESTORE_NS_MAX).contains(&stamp.changed_ns.saturating_sub(self.since_ns))
+    }
+
+    /// Whether a version is old enough to be in the backup.
+    pub fn may_hold(&self, file: &FileInfo) -> bool {
+        file.attributes.modified_ns < self.since_ns
+    }
+
+    /// Whether this `device` has saved a version since.
+    pub fn precedes(&self, version: &Revision, device: DeviceId) -> bool {
+        version.author == device && version.sequence > self.written
     }
 
     /// An older inode counts only if it `was_here` before. One from the trash is the user's doing.
@@ -164,6 +174,7 @@ impl Examiner<'_> {
                 *finding = Finding::Trouble(path, Trouble::Changed);
             }
         }
+        self.doubt_halves(&restore, &mut findings)?;
         Ok(findings)
     }
 
@@ -193,9 +204,7 @@ impl Examiner<'_> {
         }
         each_history(&shared.space, |history| {
             let is_own_doing = |one: &Revision| {
-                let own = |it: &&Revision| it.author == shared.device;
-                let mut later =
-                    history.iter().filter(own).filter(|it| it.sequence > restore.written);
+                let mut later = history.iter().filter(|it| restore.precedes(it, shared.device));
                 later.any(|it| it.parents.contains(&one.version.id))
             };
             for one in history.iter().filter(|one| !one.live) {

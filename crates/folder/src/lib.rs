@@ -28,6 +28,7 @@ mod doubles;
 mod error;
 mod examine;
 mod folder;
+mod halves;
 mod holdings;
 mod identity;
 mod ignores;

@@ -1,7 +1,8 @@
 //! The brake on mass overwriting, as by ransomware or a failing disk.
 //!
 //! Many ordinary edits at once are no cause for alarm. Many documents that turn into noise or into
-//! nothing are, so those wait for the user as deletions do.
+//! nothing are, so those wait for the user as deletions do. So does one that may be a
+//! [half](crate::halves).
 
 use std::{
     collections::{HashMap, HashSet},
@@ -53,6 +54,9 @@ impl Overwrites {
 impl State {
     /// Says whether these files have to wait. Unless `acting`, it counts none as having passed.
     fn brake(&mut self, suspects: &[(DocPath, Stamp)], acting: bool, wall: Duration) -> bool {
+        let is_half = |(path, stamp): &&(_, _)| self.may_be_half(path, *stamp);
+        let halves = Vec::from_iter(suspects.iter().filter(is_half).map(|(path, _)| path.clone()));
+        self.overwrites.brake.held.extend(halves);
         let Overwrites { brake, judged, .. } = &mut self.overwrites;
         let paths = suspects.iter().map(|(path, _)| path);
         let (was_on, stops) = (!judged.is_empty(), brake.stops(paths.clone(), WINDOW, wall));
@@ -84,7 +88,14 @@ impl Examiner<'_> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
         for (at, case) in cases.iter().enumerate().filter(|(_, case)| case.step == Step::Save) {
             let mut destroyed = self.destroyed(case)?;
-            let overwrites = &mut self.shared.state.lock().overwrites;
+            let state = &mut *self.shared.state.lock();
+            if destroyed.is_empty()
+                && let Some(stamp) = case.facts.stamp()
+                && state.may_be_half(&case.path, stamp)
+            {
+                destroyed.push((case.path.clone(), stamp));
+            }
+            let overwrites = &mut state.overwrites;
             let is_sound = |part: &&Case| destroyed.iter().all(|(path, _)| *path != part.path);
             case.with_logs().filter(is_sound).for_each(|part| overwrites.release(&part.path));
             destroyed.retain(|suspect| !overwrites.confirmed.contains(suspect));

@@ -156,15 +156,23 @@ impl Round<'_> {
                 Finding::Case(case) => cases.push(case),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
                 Finding::Unhashed(path, stamp) => {
-                    let mut state = self.shared.state.lock();
-                    state.vanished.remove(&path);
-                    state.queued.entry(path.clone()).or_insert(true);
-                    drop(state);
-                    self.hand_over(Work::Hash(path.clone(), stamp), vec![path], vec![], stamp.size);
+                    self.read_first(path.clone(), stamp.size, Work::Hash(path, stamp));
+                }
+                Finding::Uncompared(it) => {
+                    self.read_first(it.path.clone(), it.stamp.size, Work::Compare(it));
                 }
             }
         }
         Ok(cases)
+    }
+
+    /// Has a job read a changed file, which stays queued until a later round can plan for it.
+    fn read_first(&mut self, path: DocPath, bytes: u64, work: Work) {
+        let mut state = self.shared.state.lock();
+        state.vanished.remove(&path);
+        state.queued.entry(path.clone()).or_insert(true);
+        drop(state);
+        self.hand_over(work, vec![path], vec![], bytes);
     }
 
     fn count(&mut self, cases: Vec<Box<Case>>, is_last: bool) {

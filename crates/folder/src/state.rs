@@ -83,6 +83,8 @@ pub struct State {
     pub wishes: HashMap<DocPath, Wish>,
     /// Versions that could run a program, and that the user has asked for since being told so.
     pub accepted: HashSet<VersionRef>,
+    /// What jobs have made of files that a broken-off restore may have left.
+    pub halves: HashMap<DocPath, (Stamp, crate::halves::Verdict)>,
     /// Large files that jobs have hashed for the next round.
     pub hashes: HashMap<DocPath, (Stamp, Hash)>,
     /// Documents that may have concurrent versions, each with the versions that just arrived.
@@ -168,6 +170,7 @@ impl State {
             former: HashSet::new(),
             wishes: HashMap::new(),
             accepted: HashSet::new(),
+            halves: HashMap::new(),
             hashes: HashMap::new(),
             disputed: BTreeMap::new(),
             merges: Merges::default(),
@@ -273,6 +276,7 @@ impl State {
             self.queued.remove(path);
             self.skipped.remove(path.as_str());
             self.waiting.remove(path);
+            self.halves.remove(path);
             self.hashes.remove(path);
             self.overwrites.release(path);
             self.arrivals.end(path);

@@ -168,7 +168,7 @@ impl Log<'_> {
             }
             FileEvent::Resumed => ("resumed", None),
             FileEvent::OverwritesHeld => {
-                let why = "Many files were emptied or turned into noise. See `cranny deletions`.";
+                let why = "Files were emptied, cut short or turned into noise. See `cranny deletions`.";
                 return self.line(label, "overwrites-held", None, Some(why.to_owned()));
             }
             FileEvent::DeletionsHeld(files) => {
