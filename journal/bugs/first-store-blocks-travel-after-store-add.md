@@ -1,0 +1,14 @@
+# first-store-blocks-travel-after-store-add
+
+**Found by.** The tester of stores, backups and upgrades, a model, by reading the code of forwards.
+
+**How it showed.** With the first of three home stores out, `travel` exited 75 and left the folder. With either other out it succeeded.
+
+**Cause.** `hindrance_to_leaving` and `destroy_earlier_pickups` ask for a quorum of every ticket that the device has had, also of
+those that it has destroyed and retired. A cut-off leaves those out. `passphrase` goes through the same deletions.
+
+**Fix.** None yet.
+
+**Cost.** None yet.
+
+**Tests.** The case `first-store-blocks-travel-after-store-add`, which is expected to fail.
