@@ -1,0 +1,13 @@
+# `restore --at` left a database as it was
+
+**Found by.** The tester of the daily client, a model.
+
+**How it showed.** A later row was only in the log. `restore notes.db --at` exited 0 with "Nothing had to change". Restoring
+its folder leaves the row too, unless `--remove-newer` is given.
+
+**Cause.** `plan_document` compares only the main file's bytes, which are the same. The log is outside the scope, or counts
+as a later file.
+
+**Fix.** None yet.
+
+**Tests.** The case of this name, which is expected to fail.
