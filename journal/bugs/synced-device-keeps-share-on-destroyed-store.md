@@ -1,0 +1,15 @@
+# synced-device-keeps-share-on-destroyed-store
+
+**Found by.** The tester of stores, backups and upgrades, a model, with random sequences of an operator's commands.
+
+**How it showed.** A dead home of a space with more than three stores was declared destroyed and replaced, and every device synced. When
+a second home went out, the member's device could not open the space.
+
+**Cause.** A pickup moves only while no older epoch is open. An admin's `sync` closes those for `has_former_homes`, which leaves
+out destroyed stores. `PickupLeftBehind` has the same gap.
+
+**Fix.** None yet.
+
+**Cost.** None yet.
+
+**Tests.** The case `synced-device-keeps-share-on-destroyed-store`, which is expected to fail.
