@@ -11,20 +11,25 @@ from folders import found, join, put, settle, tree
 from rig import CONTROL
 from world import World
 
+ROUNDS = 6  # two jobs of one pass must overlap, as they mostly do
+
 
 @rig.bar
 def check() -> str:
     with World(1) as world:
         ana = found(world, "ana", world.stores)
         ben = join(world, ana, "ben")
-        put(ana, "draft.odt", b"first")
-        settle(ana, ben)
-        (ben.folder / "draft.odt").rename(ben.folder / "story.odt")
-        (ana.folder / "draft.odt").rename(ana.folder / "final.odt")
-        for device in (ben, ana, ben) if CONTROL else (ben, ana):
-            device.do("sync")
-        put(ben, "story.odt", b"second")
-        settle(ben, ana)
-        for device in (ben, ana):
-            rig.expect(tree(device) == {"final.odt": b"first", "story.odt": b"second"}, f"{device.name} has {tree(device)}")
+        world.median = 0.05
+        for desk in map(str, range(ROUNDS)):
+            put(ana, f"{desk}/draft.odt", b"first")
+            settle(ana, ben)
+            (ben.folder / desk / "draft.odt").rename(ben.folder / desk / "story.odt")
+            (ana.folder / desk / "draft.odt").rename(ana.folder / desk / "final.odt")
+            for device in (ben, ana, ben) if CONTROL else (ben, ana):
+                device.do("sync")
+            put(ben, f"{desk}/story.odt", b"second")
+            settle(ben, ana)
+            for device in (ben, ana):
+                files = {path.split("/")[1]: data for path, data in tree(device).items() if path.startswith(desk)}
+                rig.expect(files == {"final.odt": b"first", "story.odt": b"second"}, f"round {desk}: {device.name} has {files}")
     return "the replaced text stays replaced"
