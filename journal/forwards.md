@@ -19,7 +19,7 @@ the backup then needs a quorum of the new pickup, like the disk.
 - At first only a move to other stores left one. A backup from before an earlier move on the same stores was then locked out
   (`faults` 20270193 at adb169d): its pickup was outgrown too, and its key long gone. So every move leaves one.
 - Its key comes from the anchor's unwrap key. The ticket alone would not do, since admins know it.
-- A passphrase must make earlier disks worthless, so it deletes every forward that leads straight to the present pickup.
+- A passphrase must make earlier disks worthless, so it moves the pickup with no forward.
 - The revoker takes the device's word that the old shares are gone. A thief can sign that falsely only with the keys
   that those shares hold. The pass that reaches every store still deletes them before `done`.
 - A store that is restored from a backup brings old shares back until an admin sweeps it, as with any deletion.

@@ -8,6 +8,10 @@ damaged device file. `travel` then exited 0 with no warning, and a backup of the
 **Cause.** `own_entries_with_keys` goes by the tag, which `init` draws afresh. The folder's marker named the earlier entry,
 and the join forgot that.
 
-**Fix.** None yet.
+**Fix.** `travel` and `passphrase` name each other device that has the same names and may have keys, and the revocation that
+ends that. They cannot destroy its pickups, which only the lost device file and the admins can name. They do not refuse, since
+two computers may well share a name.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A true namesake gets a warning that does not apply. An earlier entry under other names is not found.
+
+**Tests.** The case of this name, which failed before the fix.

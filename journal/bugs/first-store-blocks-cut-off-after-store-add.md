@@ -11,8 +11,8 @@ pickup's own stores.
 **Fix.** A device destroys and retires a pickup once it has moved to other stores, and the cut-off does not wait for it.
 Backups follow a [forward](../forwards.md).
 
-**Cost.** One new kind of object, and one manifest and S + L for each device at each change of the homes. A backup no
-longer opens if it is older than a change of homes that an earlier release made. Each move puts one forward on each home. The released programs follow no forward.
+**Cost.** One new kind of object, and one manifest and S + L for each device at each change of the homes.
+Each move puts one forward on each home. The released programs follow no forward.
 
 **Tests.** In `tests/cases`: `first-store-blocks-cut-off-after-store-add`, `joiner-in-an-outage-needs-both-stores` and
 `backup-from-before-store-add`. All three failed before the fix.

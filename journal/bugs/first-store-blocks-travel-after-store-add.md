@@ -7,8 +7,8 @@
 **Cause.** `hindrance_to_leaving` and `destroy_earlier_pickups` ask for a quorum of every ticket that the device has had, also of
 those that it has destroyed and retired. A cut-off leaves those out. `passphrase` goes through the same deletions.
 
-**Fix.** None yet.
+**Fix.** Only pickups that are not retired need their stores. The shares of the others are still deleted where a store answers.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tests.** The case `first-store-blocks-travel-after-store-add`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -9,8 +9,9 @@ backup, with no passphrase, then fetched a file that was saved afterwards.
 passphrase was set. It takes any other for one that no earlier disk has seen. But opening the space follows a forward, to a
 ticket that later backups hold. It came with forwards.
 
-**Fix.** None yet.
+**Fix.** A new passphrase always moves the pickup, and the device file notes once it has. Nothing is concluded from the
+ticket any more.
 
-**Cost.** None yet.
+**Cost.** One more move if the pickup had moved since the passphrase was set.
 
-**Tests.** The case `passphrase-on-restored-home-spares-later-backups`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

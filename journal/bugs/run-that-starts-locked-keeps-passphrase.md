@@ -8,8 +8,8 @@ passphrase is in its environment.
 **Cause.** Only the purge drops the variable. `run` does none when it starts under a latch, and `latch::lock` does none when the
 device is locked already.
 
-**Fix.** None yet.
+**Fix.** A `run` that starts under a lock with the variable set replaces itself without it, as `lock` does.
 
-**Cost.** None yet.
+**Cost.** One more start.
 
-**Tests.** The case `run-that-starts-locked-keeps-passphrase`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

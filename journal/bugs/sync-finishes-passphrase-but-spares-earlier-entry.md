@@ -8,6 +8,8 @@ backup with an earlier entry of the device fetched a later file.
 **Cause.** Only the command asks `own_entries_with_keys`, as its last step. `retire_old_copies` clears the warning without
 that.
 
-**Fix.** None yet.
+**Fix.** `retire_old_copies`, which every caller passes, keeps the warning until no earlier entry has keys.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** Until that entry is revoked, each `sync` repeats the deletions and waits S.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -9,8 +9,10 @@ not revoked, so it would read later ones too.
 **Cause.** Only a revocation looks at `can_undelete`. `entry/leave.rs` takes a deleted share for a destroyed one on any store.
 Every rclone remote, B2 and Nextcloud count as able to undelete.
 
-**Fix.** None yet.
+**Fix.** No device can destroy an object on such a store: only cancelling the key does, at the provider. So the answer is what
+changed. Both commands say that a backup can still open the space, and what ends that, if enough shares of any pickup were on stores
+that can undelete. Refusing would leave the files on a laptop at the border, for every rclone remote.
 
-**Cost.** None yet.
+**Cost.** The backup can still open the space. docs/devices.md says so.
 
-**Tests.** The case `travel-ignores-a-store-that-undeletes`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -8,8 +8,10 @@ opened until then, said that the stores no longer hold its keys.
 **Cause.** `retire_outgrown_pickups` destroys every pickup on other stores, whether or not a forward leads on from it. The
 released programs leave none. It came with forwards.
 
-**Fix.** None yet.
+**Fix.** A disk notes the pickups that it makes or moves from, and destroys only those as outgrown. Any other stays for as
+long as enough of its stores are in use to open it.
 
-**Cost.** None yet.
+**Cost.** One row in the database for each pickup. A pickup that a released program left behind still
+[holds a cut-off up](first-store-of-upgraded-space-blocks-cut-off.md) while its stores are out, as it did then.
 
-**Tests.** The case `upgrade-locks-out-earlier-backups`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

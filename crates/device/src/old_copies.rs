@@ -7,20 +7,39 @@ use cranny_format::keys::Secret;
 
 use crate::{Result, Session};
 
+/// Stands for the exposed pickup once this disk has moved away from it. That the present one differs
+/// shows nothing: a restored disk is forwarded to a pickup that later backups name.
+fn renewed() -> Secret {
+    Secret::from([0; 32])
+}
+
 impl Session {
     /// Whether a copy of the device file from before its passphrase still opens this space.
     pub fn has_old_copies(&self) -> bool {
         self.exposed_pickup().is_ok_and(|seed| seed.is_some())
     }
 
-    /// Ends that. If it fails, call it again.
+    /// Ends that, unless the device has an earlier entry that must be revoked. If it fails, call it again.
     pub async fn retire_old_copies(&self) -> Result<()> {
         let Some(seed) = self.exposed_pickup()? else { return Ok(()) };
-        self.space.retire_pickups(&seed).await?;
+        if seed != renewed() {
+            self.space.renew_pickup().await?;
+            self.replace_exposed_pickup(&seed, Some(renewed()))?;
+        }
+        self.space.retire_pickups().await?;
+        if self.space.own_entries_with_keys().await?.is_empty() {
+            self.replace_exposed_pickup(&renewed(), None)?;
+        }
+        Ok(())
+    }
+
+    fn replace_exposed_pickup(&self, old: &Secret, new: Option<Secret>) -> Result<()> {
         self.home().update(|file| {
-            // The passphrase may have changed again meanwhile.
             let memo = file.memos.entry(self.slot).or_default();
-            memo.exposed_pickup.take_if(|exposed| *exposed == seed);
+            // The passphrase may have changed again meanwhile.
+            if memo.exposed_pickup.as_ref() == Some(old) {
+                memo.exposed_pickup = new;
+            }
         })
     }
 

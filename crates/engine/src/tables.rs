@@ -164,6 +164,8 @@ pub enum Table {
     Wishes = 0x6c,
     /// 0: nothing. A finding, the hash of one of this device's own logins: nothing, once it is made.
     Login = 0x6d,
+    /// Name of a pickup's forward: nothing, if this disk has made that pickup or moved from it.
+    Forwarded = 0x6e,
     /// Store: how far this admin has seen that it holds the logs, grants and uploads.
     SeenOn = 0x6f,
     /// A byte that names a part, then that part's key: what is known of vaults.

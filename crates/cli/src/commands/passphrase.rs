@@ -1,5 +1,6 @@
 use anyhow::{Result, ensure};
 use cranny_device::Slot;
+use cranny_engine::EarlierPickups;
 use futures::future::join_all;
 use serde_json::json;
 
@@ -60,6 +61,9 @@ async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
         failure.hint("`cranny run` or `cranny sync` finishes that once every store answers.")
     };
     let session = cx.open(slot).await.map_err(unfinished)?;
+    if session.space.can_pickups_return().map_err(|error| Failure::from(&error))? {
+        super::travel::warn_of(EarlierPickups::Restorable, cx);
+    }
     // A change of keys that is under way must end first, and may need this device.
     let retired = tokio::select! {
         retired = cx.retry(|| session.retire_old_copies()) => retired,

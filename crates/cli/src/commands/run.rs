@@ -31,6 +31,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
     if Latch::any_is_set(cx.device().home().dir()) {
         cx.device().lock().await;
+        // The lock has taken the passphrase from one process, and a service hands it to each new one.
+        if let Some(purge) = &cx.shared().purge
+            && std::env::var_os("CRANNY_PASSPHRASE").is_some()
+        {
+            return purge.carry_out().await;
+        }
     } else if cx.is_locked() && can_ask {
         cx.unlock().await?;
     }
@@ -168,7 +174,8 @@ impl Log<'_> {
             }
             FileEvent::Resumed => ("resumed", None),
             FileEvent::OverwritesHeld => {
-                let why = "Files were emptied, cut short or turned into noise. See `cranny deletions`.";
+                let why =
+                    "Files were emptied, cut short or turned into noise. See `cranny deletions`.";
                 return self.line(label, "overwrites-held", None, Some(why.to_owned()));
             }
             FileEvent::DeletionsHeld(files) => {

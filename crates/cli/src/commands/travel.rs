@@ -168,9 +168,19 @@ pub async fn other_entries(
     session: &Session,
     cx: &Context,
 ) -> Result<Option<(String, String)>, Failure> {
-    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
-    let ids = Vec::from_iter(entries.iter().map(DeviceId::to_string)).join(" ");
+    let list = |ids: &[DeviceId]| Vec::from_iter(ids.iter().map(DeviceId::to_string)).join(" ");
     let folder = words::path(session.root());
+    let namesakes = cx.retry(|| session.space.namesakes_with_keys()).await?;
+    // Only its user knows whether that is another computer.
+    if !namesakes.is_empty() {
+        cx.warn(format!(
+            "{folder} lists another device with this one's names. If that was this one before `cranny init`, \
+             backups from then STILL OPEN it, until an admin runs `cranny revoke {}`.",
+            list(&namesakes)
+        ));
+    }
+    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
+    let ids = list(&entries);
     let why = format!("older backups of this device may still open {folder}, by an earlier entry");
     Ok((!entries.is_empty()).then(|| (why, format!("`cranny revoke {ids}` on an admin ends that"))))
 }
@@ -323,6 +333,9 @@ pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
         EarlierPickups::Destroyed => {}
         EarlierPickups::Unrecorded => cx.warn(
             "  No store took word that this device has left, so restoring a store's backup could bring its keys back. Revoke it from another device.",
+        ),
+        EarlierPickups::Restorable => cx.warn(
+            "  Its stores can bring back deleted objects, so the store key in an older backup of this device can STILL OPEN the space. If one may be in other hands, revoke this device and cancel that key.",
         ),
         EarlierPickups::LeftToRevoker => cx.warn(
             "  This device is being revoked. Older backups of it may open the space until that revocation says `cut off`.",

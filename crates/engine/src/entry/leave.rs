@@ -2,15 +2,15 @@
 
 use cranny_format::{
     DeviceId,
-    enrolment::Role,
-    keys::{DeviceKeys, Secret},
+    enrolment::{Profile, Role},
+    keys::DeviceKeys,
     pickup::{Anchor, Ticket, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
-    reach::{Reach, forward_stores},
+    reach::Reach,
     state::State,
     tasks::{concurrently, try_concurrently},
 };
@@ -37,6 +37,8 @@ pub enum EarlierPickups {
     /// They are destroyed, but the log did not take word of it. If a store's backup brings any pickup of
     /// this device's back, nothing but a revocation destroys it again.
     Unrecorded,
+    /// They are deleted like the last, but from stores that can bring deleted objects back.
+    Restorable,
     /// A revocation has shut the database that lists them, and its cut-off destroys them.
     LeftToRevoker,
     /// The last was gone already, and only it opens the database that lists them. Nothing but a
@@ -60,7 +62,7 @@ impl Space {
             return Ok(Some(Hindrance::Lender));
         }
         self.reach.restate_anchor()?;
-        let (_, mut tickets) = self.tickets(self.me)?;
+        let mut tickets = self.unretired_tickets(self.me)?;
         tickets.push(self.reach.anchor().ok_or(Error::Closed)?.ticket);
         tickets.sort_by(|a, b| a.homes.cmp(&b.homes));
         tickets.dedup_by(|a, b| a.homes == b.homes);
@@ -79,12 +81,28 @@ impl Space {
     /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only
     /// a revocation ends that.
     pub async fn own_entries_with_keys(&self) -> Result<Vec<DeviceId>> {
-        let devices = self.devices();
-        let tag = devices.iter().find(|it| it.id == self.me).map(|it| it.profile.tag);
+        self.others_with_keys(|own, other| own.tag == other.tag).await
+    }
+
+    /// The same for other devices of this one's names, which it may have been before it started anew.
+    pub async fn namesakes_with_keys(&self) -> Result<Vec<DeviceId>> {
+        self.others_with_keys(|own, other| {
+            own.tag != other.tag && (&own.device, &own.member) == (&other.device, &other.member)
+        })
+        .await
+    }
+
+    async fn others_with_keys(
+        &self,
+        is_meant: fn(&Profile, &Profile) -> bool,
+    ) -> Result<Vec<DeviceId>> {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.devices().into_iter().partition(|it| it.id == self.me);
         let mut entries = Vec::new();
-        for entry in devices.iter().filter(|it| Some(it.profile.tag) == tag && !it.revoked) {
-            if entry.id != self.me && !self.has_left(entry.id).await? {
-                entries.push(entry.id);
+        for other in others.iter().filter(|it| !it.revoked) {
+            let is_meant = own.iter().any(|own| is_meant(&own.profile, &other.profile));
+            if is_meant && !self.has_left(other.id).await? {
+                entries.push(other.id);
             }
         }
         Ok(entries)
@@ -148,8 +166,12 @@ impl Space {
                         // A store that is full must keep nobody's keys on a disk.
                         earlier = EarlierPickups::Unrecorded;
                     }
+                    let can_return = space.can_pickups_return();
                     space.close().await;
                     destroyed?;
+                    if can_return? {
+                        earlier = EarlierPickups::Restorable;
+                    }
                     record()?;
                 }
                 Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
@@ -180,47 +202,44 @@ impl Space {
         }
     }
 
-    /// Makes every copy of this device's disk from before now worthless, given the seed of the ticket
-    /// that the last such copy holds. If this fails, call it again.
-    pub async fn retire_pickups(&self, exposed: &Secret) -> Result<()> {
+    /// Moves to a pickup that no copy of this device's disk from before now names, or is forwarded to.
+    pub async fn renew_pickup(&self) -> Result<()> {
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
-        let present = || self.reach.anchor().ok_or(Error::Closed);
-        if present()?.ticket.seed == *exposed {
-            // While an older epoch is open, a revoker could miss the announcement.
-            let confidants =
-                self.with(|state| state.standing.is_settled().then(|| state.revoked_confidants()));
-            let waiting = Error::Waiting("an admin's `cranny run` must finish changing the keys");
-            self.move_pickup(present()?, confidants.ok_or(waiting)?, false).await?;
-        } else {
-            self.destroy_forwards_to(&present()?.ticket).await?;
-        }
-        self.destroy_earlier_pickups(&present()?.ticket).await?;
-        self.retire_tickets(Some(&present()?.ticket)).await?;
+        // While an older epoch is open, a revoker could miss the announcement.
+        let confidants =
+            self.with(|state| state.standing.is_settled().then(|| state.revoked_confidants()));
+        let waiting = Error::Waiting("an admin's `cranny run` must finish changing the keys");
+        let present = self.reach.anchor().ok_or(Error::Closed)?;
+        self.move_pickup(present, confidants.ok_or(waiting)?, false).await
+    }
+
+    /// Makes every copy of this device's disk from before [`Self::renew_pickup`] worthless. If this
+    /// fails, call it again.
+    pub async fn retire_pickups(&self) -> Result<()> {
+        self.catch_up_once().await?;
+        let _alone = self.pickup_turn.lock().await;
+        let present = self.reach.anchor().ok_or(Error::Closed)?.ticket;
+        self.destroy_earlier_pickups(&present).await?;
+        self.retire_tickets(Some(&present)).await?;
         self.clock().sleep(self.staleness()).await;
         Ok(())
     }
 
     async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {
         let (_, tickets) = self.tickets(self.me)?;
+        let unretired = self.unretired_tickets(self.me)?;
         let earlier = tickets.iter().filter(|ticket| ticket.seed != present.seed);
         // One whose store is out must not keep the others whole, since there may be no next try.
         let deletions = earlier.map(async |ticket| {
             let forward =
                 self.reach.delete_all(&ticket.homes, ticket.forward_name(), Traffic::Control);
             // One that stays leads only to a pickup that is destroyed too.
-            tokio::join!(biased; self.reach.delete_shares(ticket), forward).0
+            let (deleted, _) = tokio::join!(biased; self.reach.delete_shares(ticket), forward);
+            // A retired one is gone already, unless a backup has brought it back, which admins sweep.
+            if unretired.contains(ticket) { deleted } else { Ok(()) }
         });
         concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
-    }
-
-    /// Deletes every copy of any forward that could lead an earlier disk straight to this pickup.
-    async fn destroy_forwards_to(&self, present: &Ticket) -> Result<()> {
-        for ticket in self.tickets(self.me)?.1.iter().filter(|it| it.seed != present.seed) {
-            let stores = forward_stores(&ticket.homes, &present.homes);
-            self.reach.delete_all(&stores, ticket.forward_name(), Traffic::Control).await?;
-        }
-        Ok(())
     }
 
     /// Whether no disk can open the space as a device that is still in the roster, as after a journey.

@@ -280,6 +280,7 @@ impl Space {
         let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;
         let anchor =
             make_pickup(&self.reach, self.space, self.keys.root(), &homes, lease, true).await?;
+        self.note_forwarded([&old.ticket, &anchor.ticket])?;
         let owner = self.with(|state| state.local.member_key.clone());
         let ticket =
             SealedTicket::in_epoch(&anchor.ticket, self.me, &top, &owner, &mut self.rng())?;

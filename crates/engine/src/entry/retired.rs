@@ -7,11 +7,18 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId, StoreId,
+    epoch::StoreState,
     manifest::Fact,
-    pickup::{SealedTicket, Ticket, write_quorum},
+    pickup::{SealedTicket, Ticket, read_quorum, write_quorum},
 };
 
-use crate::{Error, Result, Space, Traffic, state::State, tasks::try_concurrently, upkeep::Next};
+use crate::{
+    Error, Result, Space, Traffic,
+    state::State,
+    tables::{self, Table},
+    tasks::try_concurrently,
+    upkeep::Next,
+};
 
 const REQUESTS_AT_ONCE: usize = 64;
 /// How soon a former home that is out is asked again.
@@ -71,9 +78,45 @@ impl Space {
         if !has_moved || !self.is_caught_up() || !self.with(has_several) {
             return Ok(Vec::new());
         }
-        let mut tickets = self.unretired_tickets(self.me)?;
-        tickets.retain(|ticket| ticket.homes != *homes);
-        Ok(tickets)
+        let mut outgrown = Vec::new();
+        for ticket in self.unretired_tickets(self.me)? {
+            if ticket.homes != *homes && !self.is_only_way_in(&ticket)? {
+                outgrown.push(ticket);
+            }
+        }
+        Ok(outgrown)
+    }
+
+    /// Whether a backup may need this pickup itself, since a released program left it with no forward.
+    fn is_only_way_in(&self, ticket: &Ticket) -> Result<bool> {
+        let top = self.top();
+        let in_use = ticket.homes.iter().filter(|home| top.stratum.stores.contains(home));
+        Ok(in_use.count() >= read_quorum(ticket.homes.len())
+            && !tables::any(&*self.db, &Table::Forwarded.key(ticket.forward_name()))?)
+    }
+
+    /// Notes pickups that this disk will not leave without a forward, unless no backup is to open.
+    pub(super) fn note_forwarded(&self, tickets: [&Ticket; 2]) -> Result<()> {
+        self.update(|_, update| {
+            for ticket in tickets {
+                update.tx.put(Table::Forwarded.key(ticket.forward_name()), &());
+            }
+            Ok(())
+        })
+    }
+
+    /// Whether enough shares of a pickup that this device has had were on stores that can undelete.
+    pub fn can_pickups_return(&self) -> Result<bool> {
+        let undeletes = |home: &&StoreId| {
+            self.reach.spec(**home).is_some_and(|spec| {
+                let login = self.with(|state| state.strong_login(self.me, &spec));
+                spec.state != StoreState::Destroyed
+                    && (spec.can_undelete || login.is_some_and(|it| it.can_undelete))
+            })
+        };
+        Ok(self.tickets(self.me)?.1.iter().any(|ticket| {
+            ticket.homes.iter().filter(undeletes).count() >= read_quorum(ticket.homes.len())
+        }))
     }
 
     /// Whether enough of a pickup's stores seem to be up to destroy it.

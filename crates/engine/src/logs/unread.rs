@@ -5,11 +5,12 @@
 //! revocation reads those logs on from where the archive says that they end.
 
 use cranny_format::{
-    DeviceId,
+    DeviceId, StoreId,
     enrolment::Role,
     epoch::{EpochId, Stratum},
     manifest::{LogEntry, Vector},
 };
+use futures::FutureExt;
 
 use crate::{
     Result, Space, Traffic,
@@ -19,6 +20,7 @@ use crate::{
     tasks::try_concurrently,
 };
 
+const EPOCHS_AT_ONCE: usize = 16;
 const LOGS_AT_ONCE: usize = 256;
 /// Logs are archived long before they are this long, and a thief must not keep an admin reading.
 const ENTRIES_MAX: u64 = 10_000;
@@ -52,26 +54,33 @@ impl Space {
         if epochs.is_empty() {
             return Ok(());
         }
-        let mut logs = Vec::new();
-        for stratum in epochs.iter().map(|epoch| self.stratum(*epoch)) {
-            let key = Table::ClosedLogs.key(stratum.id);
-            let known: Vector = tables::get(&*self.db, &key)?.unwrap_or_default();
-            // One that is closed out already must not get a word in this way.
-            let authors = self.with(|state| {
-                Vec::from_iter(
-                    state.roster.devices.keys().copied().filter(|id| !state.is_gone(*id)),
-                )
-            });
-            let from = |id| known.get(&id).copied().unwrap_or(0);
-            logs.extend(authors.into_iter().map(|id| (stratum.clone(), id, from(id))));
-        }
-        let reads =
-            logs.into_iter().map(|(it, id, from)| async move { self.read_on(&it, id, from).await });
-        try_concurrently(LOGS_AT_ONCE, reads).await?;
+        let reads = epochs.iter().map(|epoch| async move {
+            let stratum = self.stratum(*epoch);
+            self.read_beyond_closing(&stratum, &stratum.homes).boxed().await
+        });
+        try_concurrently(EPOCHS_AT_ONCE, reads).await?;
         self.update(|state, update| {
             state.doubts.edit(update, |doubts| doubts.drained.extend(epochs));
             state.release_waiting(update)
         })
+    }
+
+    /// Reads on in each log of a closed epoch, on these of its homes, from where the archive has it end.
+    pub(crate) async fn read_beyond_closing(
+        &self,
+        stratum: &Stratum,
+        homes: &[StoreId],
+    ) -> Result<()> {
+        let key = Table::ClosedLogs.key(stratum.id);
+        let known: Vector = tables::get(&*self.db, &key)?.unwrap_or_default();
+        // One that is closed out already must not get a word in this way.
+        let authors = self.with(|state| {
+            Vec::from_iter(state.roster.devices.keys().copied().filter(|id| !state.is_gone(*id)))
+        });
+        let reads = authors.into_iter().map(|author| {
+            self.read_on_homes(stratum, homes, author, known.get(&author).copied().unwrap_or(0))
+        });
+        try_concurrently(LOGS_AT_ONCE, reads).await.map(drop)
     }
 
     pub(crate) async fn read_on(
@@ -80,7 +89,17 @@ impl Space {
         device: DeviceId,
         from: u64,
     ) -> Result<()> {
-        let homes = self.reach.existing(&stratum.homes);
+        self.read_on_homes(stratum, &stratum.homes, device, from).await
+    }
+
+    async fn read_on_homes(
+        &self,
+        stratum: &Stratum,
+        homes: &[StoreId],
+        device: DeviceId,
+        from: u64,
+    ) -> Result<()> {
+        let homes = self.reach.existing(homes);
         let author = self.with(|state| state.identity(device)).filter(|_| !homes.is_empty());
         let Some(author) = author else { return Ok(()) };
         for position in from..from.saturating_add(ENTRIES_MAX) {

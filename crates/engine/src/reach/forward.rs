@@ -2,7 +2,7 @@
 //!
 //! A forward holds the new anchor under the old one's key, and no share. So a cut-off need not reach it.
 
-use cranny_format::{StoreId, limits::FORWARD_BYTES_MAX, pickup::Anchor};
+use cranny_format::{limits::FORWARD_BYTES_MAX, pickup::Anchor};
 
 use super::{Cover, Need, Reach};
 use crate::{Result, Traffic};
@@ -42,7 +42,9 @@ impl Reach {
 
     /// Leaves the way from `old` to `new` on the stores that both use.
     pub async fn put_forward(&self, old: &Anchor, new: &Anchor) -> Result<()> {
-        let stores = forward_stores(&old.ticket.homes, &new.ticket.homes);
+        let stores = Vec::from_iter(
+            old.ticket.homes.iter().copied().filter(|it| new.ticket.homes.contains(it)),
+        );
         if stores.is_empty() {
             return Ok(());
         }
@@ -51,9 +53,4 @@ impl Reach {
         let cover = Cover::READ_LEASE;
         self.put_until(&cover, &stores, place.name, sealed, stores.len()).await.map(drop)
     }
-}
-
-/// The stores that may hold a forward from a pickup on `old` to one on `new`.
-pub(crate) fn forward_stores(old: &[StoreId], new: &[StoreId]) -> Vec<StoreId> {
-    old.iter().copied().filter(|store| new.contains(store)).collect()
 }

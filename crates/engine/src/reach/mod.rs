@@ -33,7 +33,6 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 pub use self::thrift::Urgency;
 pub(crate) use self::{
     cover::Cover,
-    forward::forward_stores,
     quorum::{Found, Rest},
     survey::Need,
 };

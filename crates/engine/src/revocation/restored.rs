@@ -8,6 +8,7 @@ use cranny_format::{
     manifest::Job,
     pickup::read_quorum,
 };
+use futures::FutureExt;
 
 use super::pieces::piece_of;
 use crate::{
@@ -209,6 +210,11 @@ impl Space {
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
+        // To a device that slept since the backup, this epoch may have seemed the newest.
+        if stratum.homes.contains(&store) {
+            self.read_beyond_closing(stratum, &[store]).boxed().await?;
+            self.update(State::release_waiting)?;
+        }
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
         loop {
