@@ -1,0 +1,13 @@
+# A copy of a device had the content freed that its twin was saving
+
+**Found by.** The tester of the core under load, a model, with copies of devices running beside their originals. The README named it, with no test.
+
+**How it showed.** The original called a new file saved. Everyone listed it, and no store had its content.
+
+**Cause.** A running device holds a spare reservation, of which a copy of its disk knows only the record. The copy takes it for a
+crashed upload and releases it, and an admin's compaction deletes the blob that the original has just put there. The original's
+manifest then lands, and counts as saved. This is read from the code and from the control, not from a trace.
+
+**Fix.** None yet.
+
+**Tests.** In `tests/cases`: `awake-copy-frees-what-its-twin-is-saving`.
