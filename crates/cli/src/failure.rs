@@ -1,6 +1,6 @@
 //! How a command ends when it has not finished: an exit status, a cause and a next step.
 
-use std::{env, fmt, process::ExitCode};
+use std::{env, fmt};
 
 use cranny_device::Error as DeviceError;
 use cranny_engine::{Error as EngineError, StoreErrorKind};
@@ -72,14 +72,14 @@ impl Failure {
     }
 
     /// Prints it and gives the exit status.
-    pub fn report(&self) -> ExitCode {
+    pub fn report(&self) -> u8 {
         let lead = if self.kind == Kind::Unfinished { "Not finished" } else { "Error" };
         let shown = |text| words::without_logins(text, env::args_os());
         terminal::tell(&format!("{lead}: {}", words::sentence(&words::safe(shown(&self.message)))));
         if let Some(hint) = &self.hint {
             terminal::tell(&format!("Hint: {}", shown(hint)));
         }
-        ExitCode::from(self.kind as u8)
+        self.kind as u8
     }
 
     /// The one of several failures that should decide the exit status, if there is any.

@@ -85,5 +85,5 @@ fn main() -> ExitCode {
         Command::Standalone(command) => command.run(&globals).map_err(Failure::from),
         Command::Hosted(command) => relay::attend(&globals, &command),
     };
-    outcome.map_or_else(|failure| failure.report(), |()| ExitCode::SUCCESS)
+    outcome.map_or_else(|failure| failure.report().into(), |()| ExitCode::SUCCESS)
 }

@@ -8,6 +8,7 @@ mod allocator;
 pub mod clock;
 pub mod directory;
 pub mod files;
+pub mod front;
 pub mod memory;
 pub mod mounts;
 pub mod process;

@@ -4,7 +4,7 @@
 
 use std::{process::exit, sync::Arc, time::Duration};
 
-use cranny_platform::process;
+use cranny_platform::{front, process};
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{commands::Manner, failure::Failure};
@@ -31,8 +31,8 @@ impl Purge {
             this.asked.notified().await;
             this.failure.send_replace(Some(match manner {
                 Manner::Daemon => {
-                    let error = process::restart(|next| next.env_remove("CRANNY_PASSPHRASE"));
-                    Failure::error(format!("cannot start afresh after locking: {error}"))
+                    front::ask_for_restart();
+                    start_afresh()
                 }
                 _ => locked_meanwhile(),
             }));
@@ -54,6 +54,12 @@ impl Purge {
         let failure = failure.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         failure.unwrap_or_else(locked_meanwhile)
     }
+}
+
+/// Runs the same command line in this process's place, and returns only if that fails.
+pub fn start_afresh() -> Failure {
+    let error = process::restart(|next| next.env_remove("CRANNY_PASSPHRASE"));
+    Failure::error(format!("cannot start afresh after locking: {error}"))
 }
 
 /// How a command ends that began before a lock.

@@ -26,7 +26,7 @@ use crate::{
     commands::{Command, Hosted},
     context::Context,
     failure::{Failure, Kind},
-    terminal, when,
+    when,
 };
 
 /// The size of the pipe to the host's own client.
@@ -130,8 +130,8 @@ impl Host {
     }
 
     /// Serves everyone until no command is left that needs this very process, and then sends the
-    /// others on to the next host.
-    pub async fn see_guests_out(&mut self) {
+    /// others on to the next host. `on_staying` is called if that takes a while.
+    pub async fn see_guests_out(&mut self, on_staying: impl FnOnce()) {
         self.own.shutdown().await;
         let shut = async || {
             let shut_if_free = |door: &mut Door| {
@@ -143,9 +143,7 @@ impl Host {
             }
         };
         if timeout(STAYING_NOTICE, shut()).await.is_err() {
-            terminal::tell(
-                "This command has ended. Its process stays until another that runs inside it has too.",
-            );
+            on_staying();
             shut().await;
         }
     }

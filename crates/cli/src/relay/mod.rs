@@ -3,7 +3,8 @@
 //! The first process to lock a home becomes its [host](host::Host), and serves later commands over
 //! a private socket. Its own command is a [client](client::Client) like any other, so there is one
 //! code path with or without `cranny run`. When a host's own command ends, the long commands that
-//! it was serving start over, and one of them becomes the host.
+//! it was serving start over, and one of them becomes the host. It stays for those that cannot start
+//! over, so a command with `--timeout` has a [front] that can exit without it.
 
 mod client;
 mod ending;
@@ -14,7 +15,7 @@ mod stall;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use cranny_device::{Device, Error, Options, SystemRuntime};
-use cranny_platform::{memory, process, socket};
+use cranny_platform::{front, memory, process, socket};
 use cranny_store::Connector;
 use tokio::sync::Notify;
 
@@ -29,10 +30,14 @@ use crate::{
     commands::{Hosted, Manner},
     failure::Failure,
     latch::Latch,
+    terminal,
 };
 
 /// The wait while a host is starting or leaving.
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
+
+/// How long the front may take to pass a signal on.
+const SIGNAL_ECHO: Duration = Duration::from_millis(500);
 
 /// Enough threads to hash and encrypt at a fast link's speed come from the blocking pool. These only
 /// shuffle requests, and each costs an idle device memory.
@@ -46,6 +51,13 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
     let manner = command.manner();
     let vigil = Vigil { is_urgent: command.is_urgent(), has_deadline: globals.timeout.is_some() };
     let home = globals.home()?;
+    if globals.timeout.is_some() {
+        // The front has the command line and the environment.
+        memory::guard().map_err(Failure::error)?;
+        if front::split().map_err(Failure::error)? == front::Side::Restart {
+            return Err(ending::start_afresh());
+        }
+    }
     let swap = memory::guard().map_err(Failure::error)?;
     process::raise_file_limit();
     let threads = std::thread::available_parallelism().map_or(2, usize::from);
@@ -80,7 +92,7 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
             // Stopping is a courtesy: everything is safe against a crash at any point. But this
             // command's time limit is not its guests'.
             let leave = async {
-                host.see_guests_out().await;
+                host.see_guests_out(|| stay_behind(&outcome)).await;
                 tokio::select! {
                     () = host.stop() => {}
                     () = limit => {}
@@ -90,7 +102,7 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
                 biased;
                 _ = purge.ended() => {}
                 () = leave => {}
-                () = process::stop_requested().map_err(Failure::error)? => {}
+                stop = stop_requested_again() => stop.map_err(Failure::error)?,
             }
         }
         outcome
@@ -98,6 +110,25 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
     // A prompt that nobody answered still blocks its thread.
     runtime.shutdown_background();
     outcome
+}
+
+/// Ends the command for its caller if it can, while the process stays for its guests.
+fn stay_behind(outcome: &Result<(), Failure>) {
+    if !front::is_there() {
+        return terminal::tell(
+            "This command has ended. Its process stays until another that runs inside it has too.",
+        );
+    }
+    front::release(outcome.as_ref().map_or_else(|failure| failure.report(), |()| 0));
+}
+
+/// A signal to the whole process group comes a second time by way of the front.
+async fn stop_requested_again() -> std::io::Result<()> {
+    if front::is_there() {
+        tokio::time::sleep(SIGNAL_ECHO).await;
+    }
+    process::stop_requested()?.await;
+    Ok(())
 }
 
 /// Finds or becomes the host, as often as it takes.
