@@ -9,15 +9,22 @@ one off.
 **Cause.** `recover` in engine/src/entry/recover.rs puts a pickup and its records before it fetches anything, and
 `try_kit` only reads.
 
-**Fix.** The wrong answer is fixed: `--check` puts 256 kB on a quorum of the homes and deletes it, and both commands say
-to raise the quota. Entering with no room at all is open. The kit cannot make room, since the history period runs from when
-it learns of a version, and the lost device's view holds the garbage back. Fetching files without becoming a device would
-be a new mode, and was not tried.
+**Fix.** `--check` puts 256 kB on a quorum of the homes and deletes it. `recover` makes room (entry/room.rs): it deletes one copy
+of blobs whose three it has just read, until each home takes 256 kB, and notes them for the new device to make again.
+
+| other way | catch |
+|---|---|
+| Delete garbage. | The history period runs from when a device learns of a version, and the lost device's view holds it back. |
+| Keep an object in reserve on each home. | It helps no space that is full already, and every space pays for it. Not built. |
+| Fetch files without becoming a device. | A new mode, which could not compact. |
 
 A first trial of 32 kB passed stores on which a recovery, which put 53 kB in a space of one device, then stopped.
 
-**Cost.** `--check` now writes. A space of many devices may need more than it tries.
-It can leave one such object on a home that is slower than 3 s.
+**Cost.** `--check` writes, can leave one such object on a home that is slower than 3 s, and fails on full stores even where a recovery
+could make room. Up to 64 MiB of each home's blobs have two copies until there is room again. If the recovery fails all the
+same, they stay so until an admin's `check --repair`.
 
-**Tests.** The case `kit-check-passes-full-stores`, which failed before the fix, and `kit-cannot-enter-full-stores`, which
-now asks for the files and is expected to fail.
+**Still open.** One or two stores hold no copy that a save could do without, and nor does a space with hardly any content.
+
+**Tests.** The cases `kit-check-passes-full-stores`, `kit-cannot-enter-full-stores` and `kit-empties-full-stores`.
+`kit-cannot-enter-a-lone-full-store` is expected to fail.

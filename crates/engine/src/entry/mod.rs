@@ -9,6 +9,7 @@ mod parity;
 mod pickup;
 mod recover;
 mod retired;
+mod room;
 mod sponsor;
 
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};

@@ -3,10 +3,8 @@
 //! The kit is an admin with no pickup. It reads the space as a device that has slept since the
 //! founding would, then issues an epoch that lets a new device in.
 
-use std::time::Duration;
-
 use cranny_format::{
-    Name, StoreId,
+    Name,
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
     epoch::{Epoch, EpochId, StoreSpec, StoreState},
@@ -22,7 +20,7 @@ use super::{
 use crate::{
     Env, Error, Result, Space, Traffic,
     logs::{Lead, walk},
-    reach::{Cover, Need, Reach},
+    reach::{Need, Reach},
     state::{State, authority::Branch, local::Local, standing::FORKED},
     upgrade,
 };
@@ -32,11 +30,6 @@ const READINGS_MAX: usize = 3;
 
 /// The most rotations that follow up the kit's first. A stolen admin could branch off after each.
 const FOLLOW_UPS_MAX: usize = 3;
-
-/// Room enough for the records of a recovery in a small space.
-const TRIAL_BYTES: usize = 256 << 10;
-/// How long a trial waits for a home that the quorum did without.
-const TIDYING_TIME: Duration = Duration::from_secs(3);
 
 impl Space {
     /// Where the recovery kit can start from now, whatever has become of older grants and stores.
@@ -77,7 +70,7 @@ impl Space {
         let Some(newest) = newest else { return Ok(()) };
         reach.introduce(&newest.stores);
         weigh_homes(&reach, &newest).await?;
-        try_put(&reach, &newest.stratum.homes).await
+        reach.try_put(&newest.stratum.homes).await
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
@@ -127,12 +120,13 @@ impl Space {
         let homes = reach.existing(&top.stratum.homes).into_iter();
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
-        let anchor = make_pickup(&reach, space, keys.root(), &homes, lease, false).await?;
+        let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease, false);
+        let anchor = as_kit.with_room(pickup).await?;
 
         let root =
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
         let knew_everyone = as_kit.with(State::knows_everyone);
-        as_kit.let_in(&root).await?;
+        as_kit.with_room(|| as_kit.let_in(&root)).await?;
         // The chain may have grown meanwhile.
         let knew_everyone = knew_everyone && as_kit.with(State::knows_everyone);
         // The pickup shows meanwhile.
@@ -224,17 +218,6 @@ async fn weigh_homes(reach: &Reach, newest: &Epoch) -> Result<()> {
     let need = if write_quorum(homes.len()) < homes.len() { Need::Quorum } else { Need::All };
     let nothing = Name::random(&mut reach.runtime().rng());
     reach.find(homes, nothing, need, Traffic::Control, |_| Some(())).await.map(drop)
-}
-
-/// Puts a meaningless object on a write quorum of `homes`, and deletes it again.
-async fn try_put(reach: &Reach, homes: &[StoreId]) -> Result<()> {
-    let (name, bytes) = (Name::random(&mut reach.runtime().rng()), vec![0; TRIAL_BYTES].into());
-    let outcome = match reach.put_quorum(&Cover::READ_LEASE, homes, name, bytes).await {
-        Ok(rest) => Ok(reach.runtime().timeout(TIDYING_TIME, rest.landed()).await),
-        Err(error) => Err(error),
-    };
-    reach.runtime().timeout(TIDYING_TIME, reach.delete_all(homes, name, Traffic::Control)).await;
-    outcome.map(drop)
 }
 
 /// What a kit's grants lead to.

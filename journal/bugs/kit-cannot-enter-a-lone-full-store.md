@@ -1,0 +1,12 @@
+# kit-cannot-enter-a-lone-full-store
+
+**Found by.** The model that fixed [kit-cannot-enter-full-stores](kit-cannot-enter-full-stores.md), as what that fix leaves.
+
+**How it showed.** With its only store at its quota, `recover` exits 75 and restores nothing.
+
+**Cause.** A recovery must put about 53 kB, and makes room only from third copies.
+
+**Fix.** It is open. Whatever else the kit could delete there is the last copy of something that it cannot prove to be garbage. An
+object that each space keeps in reserve would help from then on, and was not built.
+
+**Tests.** The case `kit-cannot-enter-a-lone-full-store`, which is expected to fail.
