@@ -13,5 +13,5 @@ went on reading the logs, so it could delete any device's pickup for ever.
 A revocation changes no key, since a revoked device reads no later ticket. An admin that demotes itself draws the
 new key and so knows it, but it cannot close that epoch, and the admin that takes over draws another.
 
-The demoted admin still knows the tickets in use, so each device moves its pickup at its next sync. Links are not
-ended: that would punish their holders, and the demoted admin can read those documents anyway.
+The demoted admin still knows the tickets in use, so each device moves its pickup at its next sync. Other people's
+links end, since their tickets sign what the holders see.

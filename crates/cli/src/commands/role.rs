@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cranny_device::Target;
+use cranny_engine::LinkStage;
 use cranny_format::enrolment::Role;
 use serde_json::json;
 
@@ -65,6 +66,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let failure = Failure::error("that would leave the space with no admin");
         return Err(failure.hint("Make another device an admin first.").into());
     }
+    let open_links =
+        || session.space.links().iter().filter(|it| it.stage == LinkStage::Open).count();
+    let were_open = open_links();
     let is_planned = |id| session.space.planned_role(id).is_some();
     for device in devices.iter().filter(|device| device.role != role || is_planned(device.id)) {
         session.space.set_role(device.id, role)?;
@@ -74,6 +78,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         true => failure.hint(REMEMBERED),
         false => failure,
     })?;
+    if let ended @ 1.. = were_open.saturating_sub(open_links()) {
+        let links = words::count(ended, "link");
+        cx.warn(format!(
+            "This ends {links} whose keys a demoted admin knew. Share again what is still needed."
+        ));
+    }
     for device in
         session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))
     {

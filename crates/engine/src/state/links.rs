@@ -98,10 +98,13 @@ impl LinkRow {
 }
 
 impl State {
-    /// How far a link has come. One that a revoked device could know is ending, with no need for
-    /// anyone to say so.
+    /// How far a link has come. One that a revoked device or a demoted admin could know is ending, with
+    /// no need for anyone to say so.
     pub fn link_stage(&self, row: &LinkRow) -> LinkStage {
-        let exposed = || self.standing.revoked.iter().any(|device| self.could_know(*device, row));
+        let exposed = || {
+            self.standing.revoked.iter().any(|device| self.could_know(*device, row))
+                || self.is_known_to_demoted(row)
+        };
         match row.stage {
             LinkStage::Open if row.shared.is_none() || exposed() => LinkStage::Ending,
             LinkStage::Ended if row.unswept || self.doubts_end(row) => LinkStage::Ending,
@@ -144,6 +147,20 @@ impl State {
                 .all
                 .values()
                 .any(|row| self.could_know(device, row) && self.link_stage(row) != LinkStage::Ended)
+    }
+
+    /// Whether a link is from before the last demotion, and some demoted admin is not its sharer's.
+    fn is_known_to_demoted(&self, row: &LinkRow) -> bool {
+        let (Some(warden), Some((sharer, shared))) = (&self.standing.top.warden, &row.shared)
+        else {
+            return false;
+        };
+        let is_demoted =
+            |id: DeviceId| self.role(id) < Role::Admin && self.ever_was(id, Role::Admin);
+        !shared.ticket.readers().contains(&warden.identity.id())
+            && self
+                .active()
+                .any(|id| self.roster.owner(id) != self.roster.owner(*sharer) && is_demoted(id))
     }
 
     fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {

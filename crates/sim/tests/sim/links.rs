@@ -157,6 +157,11 @@ fn a_link_outlasts_the_revocation_of_a_device_that_could_not_know_it() {
 fn a_revocation_ends_the_links_that_the_lost_device_could_know_before_done() {
     for kind in ["the sharer", "another of the sharer's", "an admin", "a former admin"] {
         with_link(async |scene| {
+            let (names, store) = (scene.names(), 3);
+            let refusal =
+                scene.world.rule(Action::Fail(cranny_engine::StoreErrorKind::Refused), move |r| {
+                    (r.store, r.verb) == (store, Verb::Delete) && names.contains(&r.name)
+                });
             let lost = match kind {
                 "the sharer" => scene.sharer.clone(),
                 "another of the sharer's" => {
@@ -171,11 +176,6 @@ fn a_revocation_ends_the_links_that_the_lost_device_could_know_before_done() {
                     scene.colleague.clone()
                 }
             };
-            let (names, store) = (scene.names(), 3);
-            let refusal =
-                scene.world.rule(Action::Fail(cranny_engine::StoreErrorKind::Refused), move |r| {
-                    (r.store, r.verb) == (store, Verb::Delete) && names.contains(&r.name)
-                });
             scene.admin.revoke(&lost).await.unwrap();
             scene.world.sleep(3 * A_WHILE).await;
             assert_eq!(scene.admin.stage(&lost), Some(Stage::CutOff), "{kind}");
