@@ -7,8 +7,8 @@
 **Cause.** `Session::sync` passes on the error of `tend_vault`, whose moves into the vault need every store. The steps after it are
 skipped too.
 
-**Fix.** None yet.
+**Fix.** A `sync` goes on when the vault's upkeep meets a store that is out.
 
-**Cost.** None yet.
+**Cost.** Files wait outside the vault until a `sync` with every store up.
 
-**Tests.** The case `lenders-sync-fails-with-one-store-out`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

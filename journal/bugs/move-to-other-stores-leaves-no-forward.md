@@ -7,8 +7,8 @@ longer hold its keys, though the old store was still running.
 
 **Cause.** `forward_stores` takes only the stores that both pickups use, and the old pickup is destroyed even if there is none.
 
-**Fix.** None yet.
+**Fix.** With no store in common, the forward goes on the old homes that answer.
 
-**Cost.** None yet.
+**Cost.** One small object for each such device stays on a removed store. The backup opens only while that store runs.
 
-**Tests.** The case `move-to-other-stores-leaves-no-forward`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

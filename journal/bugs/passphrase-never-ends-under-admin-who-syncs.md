@@ -8,8 +8,9 @@
 **Cause.** `retire_pickups` waits until no older epoch is open. An admin's `sync` leaves up to three open, and cannot know that a
 member is waiting.
 
-**Fix.** None yet.
+**Fix.** An admin's `sync` closes every older epoch, unless a store is out and the rotation moves nothing. Pickups then move at
+each device's next `sync`.
 
-**Cost.** None yet.
+**Cost.** An admin's `sync` or command after any change of keys also closes the older epoch, which takes a drain.
 
-**Tests.** The case `passphrase-never-ends-under-admin-who-syncs`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -7,8 +7,8 @@ before the change then said that the stores no longer hold its keys.
 
 **Cause.** No check or refill copies a forward, though admins know its name.
 
-**Fix.** None yet.
+**Fix.** Whatever mends a home's shares also copies its forwards from the other homes.
 
-**Cost.** None yet.
+**Cost.** Up to three gets for each pickup of a device that has had several, at each repair or refill of a home.
 
-**Tests.** The case `repairs-lose-the-forward`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -8,8 +8,9 @@ a second home went out, the member's device could not open the space.
 **Cause.** A pickup moves only while no older epoch is open. An admin's `sync` closes those for `has_former_homes`, which leaves
 out destroyed stores. `PickupLeftBehind` has the same gap.
 
-**Fix.** None yet.
+**Fix.** An admin's `sync` closes every older epoch, unless a store is out and the rotation moves nothing. Pickups then move at
+each device's next `sync`.
 
-**Cost.** None yet.
+**Cost.** An admin's `sync` or command after any change of keys also closes the older epoch, which takes a drain.
 
-**Tests.** The case `synced-device-keeps-share-on-destroyed-store`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -150,7 +150,11 @@ impl Session {
         self.space.replenish().await?;
         self.save_lost_files().await?;
         self.space.publish_view().await?;
-        self.space.tend_vault().await?;
+        // Filling the vault needs every store, which the sync does not. A recall shows as a pending revocation.
+        match self.space.tend_vault().await {
+            Err(cranny_engine::Error::Unavailable { .. }) => {}
+            tended => tended?,
+        }
         // This needs every home store, which the sync does not. `status` says while it is owed.
         let _ = self.retire_old_copies().await;
         self.remember_files(status.files)?;

@@ -23,14 +23,21 @@ impl Space {
     /// Replaces the shares that a home store has lost of the devices that are in, and counts them.
     /// They will take its "not found" at its word again, so the caller has refilled it.
     pub(crate) async fn mend_shares(&self, store: StoreId) -> Result<u64> {
-        let mut lost = Vec::new();
+        let (mut lost, mut forwarded) = (Vec::new(), Vec::new());
         for device in self.with(|state| Vec::from_iter(state.active())) {
             let place = |ticket: Ticket| {
                 Some((ticket.homes.iter().position(|home| *home == store)?, ticket))
             };
             // Earlier pickups serve a disk that is restored from a backup.
             lost.extend(self.unretired_tickets(device)?.into_iter().filter_map(place));
+            let (_, tickets) = self.tickets(device)?;
+            if tickets.len() > 1 {
+                forwarded.extend(tickets.into_iter().filter(|it| it.homes.contains(&store)));
+            }
         }
+        let homes = self.reach.existing(&self.top().stratum.homes);
+        let forwards = forwarded.iter().map(|it| self.reach.mend_forward(it, store, &homes));
+        try_concurrently(PICKUPS_AT_ONCE, forwards).await?;
         let mends = lost.iter().map(|(index, ticket)| self.mend_share(ticket, *index));
         Ok(try_concurrently(PICKUPS_AT_ONCE, mends).await?.into_iter().map(u64::from).sum())
     }

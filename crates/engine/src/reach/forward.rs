@@ -2,7 +2,11 @@
 //!
 //! A forward holds the new anchor under the old one's key, and no share. So a cut-off need not reach it.
 
-use cranny_format::{limits::FORWARD_BYTES_MAX, pickup::Anchor};
+use cranny_format::{
+    StoreId,
+    limits::FORWARD_BYTES_MAX,
+    pickup::{Anchor, Ticket},
+};
 
 use super::{Cover, Need, Reach};
 use crate::{Result, Traffic};
@@ -40,17 +44,42 @@ impl Reach {
         }
     }
 
-    /// Leaves the way from `old` to `new` on the stores that both use.
+    /// Leaves the way from `old` to `new` on the stores that both use, or else on the old ones that answer.
     pub async fn put_forward(&self, old: &Anchor, new: &Anchor) -> Result<()> {
-        let stores = Vec::from_iter(
-            old.ticket.homes.iter().copied().filter(|it| new.ticket.homes.contains(it)),
-        );
-        if stores.is_empty() {
-            return Ok(());
-        }
         let place = old.ticket.forward(&old.unwrap_key);
         let sealed = place.seal(new, &mut self.runtime().rng());
-        let cover = Cover::READ_LEASE;
-        self.put_until(&cover, &stores, place.name, sealed, stores.len()).await.map(drop)
+        let put = async |stores: &[StoreId]| {
+            self.put_until(&Cover::READ_LEASE, stores, place.name, sealed, stores.len()).await
+        };
+        let (shared, mut left): (Vec<_>, Vec<_>) =
+            old.ticket.homes.iter().partition(|store| new.ticket.homes.contains(store));
+        if !shared.is_empty() {
+            return put(&shared).await.map(drop);
+        }
+        // A former home may be off for good, and then no backup finds its way in any case.
+        left = self.existing(&left);
+        if !left.is_empty() {
+            let _ = put(&left).await;
+        }
+        Ok(())
+    }
+
+    /// Copies a pickup's forward to one of its homes, if that lacks it and one of `sources` has it.
+    pub async fn mend_forward(
+        &self,
+        ticket: &Ticket,
+        store: StoreId,
+        sources: &[StoreId],
+    ) -> Result<()> {
+        let name = ticket.forward_name();
+        if self.holds(store, name, Traffic::Move).await? {
+            return Ok(());
+        }
+        for source in ticket.homes.iter().filter(|it| **it != store && sources.contains(it)) {
+            if let Some(sealed) = self.get(*source, name, FORWARD_BYTES_MAX, Traffic::Move).await? {
+                return self.put(&Cover::READ_LEASE, store, name, sealed, Traffic::Move).await;
+            }
+        }
+        Ok(())
     }
 }

@@ -294,6 +294,8 @@ impl Space {
     }
 
     fn owes_work(&self) -> Result<bool> {
+        let stores = self.reach.existing(&self.top().stratum.stores);
+        let are_all_up = stores.iter().all(|store| self.reach.trouble(*store).is_none());
         let as_admin = |state: &State| {
             let job_due = || {
                 state
@@ -302,8 +304,10 @@ impl Space {
                     .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
             };
             let is_first = state.admin_rank() == 0;
-            // A rotation that moves nothing can stay open: it only costs readers a second log.
-            let urgent = state.owes_move()
+            // No pickup moves while an older epoch is open, and nobody knows who is waiting to move one.
+            // So only an outage lets a rotation that moves nothing stay open.
+            let urgent = are_all_up
+                || state.owes_move()
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
                 || state.has_former_homes()
