@@ -177,8 +177,8 @@ impl Roster {
     /// The entries of one device, with those that wait for an admin.
     pub fn with_tag(&self, tag: DeviceTag) -> impl Iterator<Item = DeviceId> {
         let seated = self.devices.iter().filter(move |(_, it)| it.profile.tag == tag);
-        let waiting = self.applicants.values().filter(move |it| it.tag == tag);
-        seated.map(|(id, _)| *id).chain(waiting.map(|it| it.device))
+        let waiting = self.sponsored().filter(move |(_, it)| it.tag == tag);
+        seated.map(|(id, _)| *id).chain(waiting.map(|(_, it)| it.device))
     }
 
     /// Who let whom in.

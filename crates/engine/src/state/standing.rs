@@ -106,7 +106,14 @@ impl Standing {
             true => Lineage::default(),
             false => roster.lineage(),
         };
-        let (asked, descendants) = roster.count_requests(&family, (epochs, &top.stratum), &gone);
+        let (mut asked, descendants) =
+            roster.count_requests(&family, (epochs, &top.stratum), &gone);
+        // No rotation could carry out a request that names the kit, or a device that is neither in the
+        // chain nor asking to be. The keys would never be clean.
+        let is_chain_whole = !authority.is_forked && authority.former.is_none();
+        let is_known =
+            |id: &DeviceId| chain.devices().contains_key(id) || roster.owner(*id).is_some();
+        asked.retain(|id, _| *id != top.settings.kit.0.id() && (is_known(id) || !is_chain_whole));
         let revoked = &(&family.put_out_by_records(&revocations) | &family.put_out(&asked)) | &gone;
         accumulate(&mut revocations, &asked);
         Self {

@@ -55,7 +55,12 @@ pub(super) fn load(db: &Arc<dyn Db>) -> Result<Applicants> {
 impl super::Roster {
     /// A device that waits for an admin, with the hash of its papers.
     pub fn applicant(&self, device: DeviceId) -> Option<(Hash, &Applicant)> {
-        self.applicants.iter().find(|(_, it)| it.device == device).map(|(hash, it)| (*hash, it))
+        self.sponsored().find(|(_, it)| it.device == device)
+    }
+
+    /// The papers that ask for entry. Anyone can publish others, under any identity and tag.
+    pub(super) fn sponsored(&self) -> impl Iterator<Item = (Hash, &Applicant)> {
+        self.applicants.iter().filter(|(_, it)| it.sponsor.is_some()).map(|(hash, it)| (*hash, it))
     }
 }
 
@@ -84,7 +89,7 @@ impl State {
             update.tx.put(Table::Application.key(hash), papers);
             self.roster.applicants.insert(hash, applicant);
         }
-        if is_new {
+        if is_new && sponsor.is_some() {
             self.extend_revocation(update, &applicant);
         }
         self.seat(update, hash)

@@ -3,7 +3,7 @@
 use cranny_engine::Stage;
 use cranny_format::{chain::Change, enrolment::Role, manifest::Fact};
 
-use super::{Forger, Plot, Rogue, is_revoked, keys, readable, revoke_stolen, theft};
+use super::{Forger, Plot, Rogue, is_revoked, keys, readable, revoke_stolen, spare_keys, theft};
 use crate::script::{epoch, revoke, secs, sees, team, until};
 
 #[test]
@@ -110,5 +110,47 @@ fn since_now_does_not_drift_while_the_revoker_is_off() {
         admin.machine().set_online(true);
         admin.reach(&stolen, Stage::Done).await;
         assert_eq!(admin.stage(&accomplice), Some(Stage::Done));
+    });
+}
+
+#[test]
+fn a_request_to_revoke_the_kit_or_nobody_stops_nothing() {
+    for names_the_kit in [true, false] {
+        theft(async |cluster| {
+            let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            let kit = forger.chain.epoch.settings.kit.0.id();
+            let (before, target) =
+                (epoch(&admin), if names_the_kit { kit } else { spare_keys().id() });
+            forger.append(vec![Fact::Revoke([(target, [].into())].into())], Vec::new()).await;
+            admin.insist(async |space| space.refresh().await).await.unwrap();
+            cluster.world().sleep(secs(60)).await;
+            assert_eq!((epoch(&admin), admin.space().status().warnings), (before, Vec::new()));
+            revoke_stolen(&admin, &stolen).await;
+            admin.write("after", "a new source").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn papers_with_a_revoked_devices_tag_and_no_sponsor_are_no_entry_to_revoke() {
+    theft(async |cluster| {
+        let (admin, [stolen, first]) = team(cluster, [Role::Writer, Role::Writer]).await;
+        revoke(&admin, &first).await;
+        stolen.write("plan", "").await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let mut papers =
+            forger.enrolment(&first, &admin, keys(&first).identity().pairing, Role::Writer);
+        let mut devices = admin.space().devices().into_iter();
+        papers.profile = devices.find(|it| it.id == first.id()).unwrap().profile;
+        papers.epoch = forger.chain.epoch.ancestors[0].id;
+        let stranger = papers.identity.id();
+        forger.append(vec![Fact::Papers(papers.into())], Vec::new()).await;
+        admin.sync().await.unwrap();
+        assert_eq!(admin.space().revocation(stranger), None);
+        revoke_stolen(&admin, &stolen).await;
+        assert_eq!(admin.stage(&first), Some(Stage::Done));
+        admin.write("after", "a new source").await.unwrap();
     });
 }
