@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId,
+    enrolment::Role,
     epoch::{Epoch, EpochId, StoreSpec, StoreState, Stratum, StrongCredential},
 };
 use serde::{Deserialize, Serialize};
@@ -37,10 +38,22 @@ impl State {
     }
 
     /// The strong credentials that only a revoked admin has said to be harmless.
+    ///
+    /// A member that did not ask for that revocation can clear only those that it can test. It leaves the
+    /// others to the admin that finished the move, who has tried the stores and heard its user.
     pub fn credentials_in_doubt(&self) -> impl Iterator<Item = &StrongCredential> {
         let doubted =
             self.doubts.eased.iter().filter(|it| !it.by.is_disjoint(&self.standing.revoked));
-        doubted.flat_map(|eased| &eased.credentials)
+        doubted.flat_map(|eased| {
+            let mut lost = eased.by.intersection(&self.standing.revoked);
+            let is_left = self.role(self.me) < Role::Admin
+                && lost.all(|id| !self.local.intents.contains_key(id) && self.is_locked_out(*id));
+            let is_testable = |it: &StrongCredential| {
+                let in_use = self.standing.stores.get(&it.store).map(|store| &store.credential);
+                !it.secret.is_empty() && in_use != Some(&it.secret)
+            };
+            eased.credentials.iter().filter(move |it| !is_left || is_testable(it))
+        })
     }
 
     /// Remembers what a new epoch has eased. One of this admin's own has put right all that it doubted.

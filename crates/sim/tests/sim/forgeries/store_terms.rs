@@ -5,10 +5,10 @@ use std::time::Duration;
 use cranny_engine::Stage;
 use cranny_format::{
     enrolment::Role,
-    epoch::{Epoch, StoreSpec},
+    epoch::{Epoch, StoreSpec, StrongCredential},
 };
 
-use super::{Forger, Plot, readable, revoke_stolen, theft};
+use super::{Forger, Plot, address, readable, revoke_stolen, rng, theft};
 use crate::script::{STALENESS, secs, team};
 
 fn staleness<'a>(bound: Duration) -> Plot<'a> {
@@ -79,4 +79,32 @@ fn a_credential_that_it_calls_harmless_still_holds_done_back() {
             admin.reach(&stolen, Stage::Done).await;
         });
     }
+}
+
+#[test]
+fn a_login_that_it_made_up_holds_a_member_back_no_longer_than_the_admin() {
+    theft(async |cluster| {
+        let (admin, [stolen, member]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let (mut forger, store) =
+            (Forger::steal(cluster, &stolen).await, cluster.store(2).spec().id);
+        let made_up = StrongCredential {
+            store,
+            secret: String::new(),
+            can_undelete: true,
+            denied: [].into(),
+        };
+        for listed in [vec![made_up], Vec::new()] {
+            let number = forger.chain.next_number(stolen.id());
+            forger.issue(&admin, Plot::terms(|it| it.strong_credentials = listed)).await;
+            forger.chain.grant(cluster, (&forger.keys, number), &address(&member), &mut rng());
+            member.insist(async |space| space.refresh().await).await.unwrap();
+        }
+        admin.revoke(&stolen).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!([&admin, &member].map(|it| it.stage(&stolen)), [Some(Stage::Pending); 2]);
+        let lost = stolen.id();
+        admin.insist(async |space| space.confirm_cancelled(store, lost).await).await.unwrap();
+        admin.reach(&stolen, Stage::Done).await;
+        member.reach(&stolen, Stage::Done).await;
+    });
 }
