@@ -19,7 +19,7 @@ use crate::{
         uploads::{self, UploadRow},
     },
     tables::Table,
-    tasks::concurrently,
+    tasks::{concurrently, try_concurrently},
     upkeep::{litter::OldCopies, replenish::Shortfall},
 };
 
@@ -97,26 +97,35 @@ impl Space {
 
     /// Copies these blobs out of an epoch that is being swept, and returns those that it cannot read.
     async fn rescue_from(&self, old: &Stratum, blobs: Vec<BlobId>) -> Result<Vec<BlobId>> {
-        let mut missing = Vec::new();
         let mut uploads = BTreeMap::<UploadId, Vec<BlobId>>::new();
         blobs.into_iter().for_each(|blob| uploads.entry(blob.upload).or_default().push(blob));
-        for (id, mut blobs) in uploads {
-            let row = self.upload_row(id)?;
-            blobs.retain(|blob| row.is_kept(blob.index));
-            if row.vaulted().is_none() {
-                let unfound = self.rescue_and_discard(id).await?;
-                missing.extend(blobs.into_iter().filter(|blob| unfound.contains(blob)));
-                continue;
-            }
-            // It becomes common again, until a lender vaults it anew.
-            for blob in blobs {
-                match self.read_first(vec![old.id], &row, blob, Traffic::Move).await? {
-                    Some((_, plain)) => {
-                        self.make_way_out_of_vault(&row)?;
-                        self.copy_blob(blob, plain, Some(old.id)).await?;
-                    }
-                    None => missing.push(blob),
+        // Each that is lost takes S for every epoch that it could have moved to.
+        let rescues = uploads.into_iter().map(|(id, blobs)| self.rescue_some_of(old, id, blobs));
+        Ok(try_concurrently(BLOBS_AT_ONCE, rescues).await?.concat())
+    }
+
+    /// The same for one upload.
+    async fn rescue_some_of(
+        &self,
+        old: &Stratum,
+        id: UploadId,
+        mut blobs: Vec<BlobId>,
+    ) -> Result<Vec<BlobId>> {
+        let row = self.upload_row(id)?;
+        blobs.retain(|blob| row.is_kept(blob.index));
+        if row.vaulted().is_none() {
+            let unfound = self.rescue_and_discard(id).await?;
+            return Ok(blobs.into_iter().filter(|blob| unfound.contains(blob)).collect());
+        }
+        // It becomes common again, until a lender vaults it anew.
+        let mut missing = Vec::new();
+        for blob in blobs {
+            match self.read_first(vec![old.id], &row, blob, Traffic::Move).await? {
+                Some((_, plain)) => {
+                    self.make_way_out_of_vault(&row)?;
+                    self.copy_blob(blob, plain, Some(old.id)).await?;
                 }
+                None => missing.push(blob),
             }
         }
         Ok(missing)
