@@ -25,9 +25,7 @@ pub(crate) enum Wait {
     Rotation,
     StartJob,
     TakeOver,
-    /// For the papers of a device that the chain has admitted.
     Omissions,
-    Papers,
     Volunteer,
 }
 

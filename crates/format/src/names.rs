@@ -105,6 +105,11 @@ impl PairSecret {
     pub fn report(&self, from: DeviceId, to: DeviceId) -> Place {
         Place::derive(&self.0, "report", &(from, to))
     }
+
+    /// Where an admin tells another that it cannot read a `closing`, or else whose papers it lacks.
+    pub fn lacks(&self, from: DeviceId, to: DeviceId, closing: Option<crate::Hash>) -> Place {
+        Place::derive(&self.0, "lacks", &(from, to, closing))
+    }
 }
 
 impl Ticket {

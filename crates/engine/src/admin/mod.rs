@@ -2,6 +2,7 @@
 
 mod ballots;
 mod changes;
+mod lacks;
 mod last_look;
 mod mail;
 mod publish;
@@ -53,6 +54,7 @@ pub(crate) struct Admin {
     passed_on: Mutex<BTreeSet<Hash>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
+    lacks: lacks::Lacks,
 }
 
 impl Admin {

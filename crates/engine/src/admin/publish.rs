@@ -2,7 +2,7 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
@@ -22,12 +22,9 @@ use crate::{
     state::{State, authority::Branch, roster::Papers},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
-    waits::Wait,
 };
 
 const GRANTS_AT_ONCE: usize = 256;
-/// How long the last admin waits for papers that a thief may have erased.
-const PAPERS_PATIENCE: Duration = Duration::from_secs(300);
 
 const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
 
@@ -92,12 +89,15 @@ impl Space {
         if granted >= number && !again {
             return Ok(());
         }
-        let is_whole = self.with(State::knows_everyone) || self.gives_up_on_papers(&epoch);
+        let is_whole = match self.with(State::knows_everyone) {
+            true => Ok(true),
+            false => Box::pin(self.gives_up_on_papers()).await,
+        };
         self.put_grants(&epoch, (granted + 1).min(number)..=number, true).await?;
-        match is_whole {
+        match is_whole? {
             true => self.note_granted(number),
             false => Err(Error::Waiting(
-                "an admin has let in a device whose keys are in no store; revoke that admin if it is lost",
+                "an admin has let in a device whose keys are in no store; bring every admin's device online, or revoke those that are lost",
             )),
         }
     }
@@ -138,15 +138,6 @@ impl Space {
             Some(signed.open(self.space, &issuer).ok()?.offer.key)
         };
         Ok(self.reach.find(homes, name, need, Traffic::Control, open).await?.values)
-    }
-
-    /// Whether papers have long been missing, and no admin is left that could bring them back. Waiting
-    /// would leave their thief in for good. Their device stops saving once its epoch is empty.
-    fn gives_up_on_papers(&self, epoch: &Epoch) -> bool {
-        let has_help = |state: &State| {
-            state.acting_admins().any(|id| id != self.me && state.roster.devices.contains_key(&id))
-        };
-        self.waited(Wait::Papers, epoch.id()) > PAPERS_PATIENCE && !self.with(has_help)
     }
 
     /// Puts the commit of a chain's newest epoch, for as long as nothing follows that or rivals it.

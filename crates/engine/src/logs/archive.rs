@@ -63,8 +63,12 @@ impl Space {
             // Pages that make no sense are as good as gone, and must not stop a reader for ever.
             let read =
                 read.map_err(|it| if let Error::Format(_) = it { Error::Missing } else { it });
+            let mut is_lost = false;
             if matches!(read, Err(Error::Missing)) {
                 self.take_in_admin_logs().await?;
+                if !surpassed && self.with(|state| state.archive.unread.contains_key(&hash)) {
+                    is_lost = Box::pin(self.is_lost_to_all_admins(hash)).await?;
+                }
             }
             if read.is_ok() {
                 unreadable.clear();
@@ -82,8 +86,8 @@ impl Space {
                 Err(Error::Missing) if state.has_archived(&closing) => {
                     state.give_up_closing(update, hash, &closing)
                 }
-                // No admin is left that would replace it. Waiting would leave the thief in for good.
-                Err(Error::Missing) if state.is_last_admin() || state.is_astray(closing.below) => {
+                // No admin could replace it. Waiting would leave the thief in for good.
+                Err(Error::Missing) if is_lost || state.is_astray(closing.below) => {
                     update.rare.push("a destroyed archive was given up");
                     state.give_up_closing(update, hash, &closing)
                 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{State, Update, store_terms::Eased};
 use crate::{
-    Db, Error, Result,
+    Db, Obstacle, Result,
     tables::{self, Table},
 };
 
@@ -184,8 +184,6 @@ impl State {
     /// appointed it can withhold. A closing or a finished move would say that they are cut off.
     pub fn check_can_cut(&self, devices: impl IntoIterator<Item = DeviceId>) -> Result<()> {
         let mut known = devices.into_iter().filter(|id| self.roster.devices.contains_key(id));
-        known.all(|device| self.can_cut(device)).then_some(()).ok_or(Error::Waiting(
-            "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`",
-        ))
+        known.all(|device| self.can_cut(device)).then_some(()).ok_or(Obstacle::NoWardenKey.error())
     }
 }

@@ -203,18 +203,6 @@ impl State {
         self.me == self.authority.own.chain.chain().founding().kit
     }
 
-    /// Whether this device is an admin, and every other is revoked or is to be at its user's request.
-    /// One that it has never heard of, and so cannot revoke, counts only while no admin is to go.
-    pub fn is_last_admin(&self) -> bool {
-        let intents = &self.local.intents;
-        let any_lost =
-            self.standing.top.admins.iter().any(|admin| intents.contains_key(&admin.id()));
-        let stays = |admin: &DeviceId| {
-            !intents.contains_key(admin) && (!any_lost || self.roster.devices.contains_key(admin))
-        };
-        self.acting_admins().filter(stays).eq([self.me])
-    }
-
     /// Whether an epoch lies on a branch that this device does not follow.
     pub fn is_astray(&self, epoch: EpochId) -> bool {
         self.standing.shunned.contains(&epoch)

@@ -52,7 +52,6 @@ impl Cluster {
                 }
                 Err(_) => {
                     if self.world().now() + SETTLE_TIME_MAX / 2 >= deadline {
-                        self.leave_one_admin().await;
                         self.heed_lone_call_for_kit();
                     }
                 }

@@ -140,38 +140,16 @@ impl Cluster {
                 space.set_store(spec)?;
             }
         }
+        let spaces = Vec::from_iter(self.nodes().iter().filter_map(Node::try_space));
         for device in space.devices().into_iter().filter(|device| device.revoked) {
-            for Outstanding { credential, .. } in space.outstanding_credentials(device.id) {
+            let asked = spaces.iter().flat_map(|it| it.outstanding_credentials(device.id));
+            for Outstanding { credential, .. } in asked {
                 let store = real(credential.store);
                 let store = store.filter(|it| it.spec().credential != credential.secret);
                 store.inspect(|store| store.cancel_credential(&credential.secret));
             }
         }
         Ok(())
-    }
-
-    /// If a vandal has destroyed an archive that none of the admins has read, does as one of them
-    /// asks, and revokes the others.
-    pub(super) async fn leave_one_admin(&self) {
-        let asks = |space: &Space| {
-            space.status().warnings.contains(&Warning::Obstacle(Obstacle::ArchiveUnreadable))
-        };
-        let staying = self.nodes().into_iter().filter(|node| !node.is_leaving());
-        let open: Vec<_> = staying.filter_map(|node| Some((node.try_space()?, node))).collect();
-        let asker =
-            open.iter().find(|(space, _)| asks(space) && space.status().role == Role::Admin);
-        let Some((space, admin)) = asker else { return };
-        let mut others = space.devices();
-        others.retain(|it| it.role == Role::Admin && !it.revoked && it.id != space.device());
-        let others: Vec<_> = others.iter().map(|it| it.id).collect();
-        let has_read = |(it, _): &(Space, Node)| {
-            others.contains(&it.device()) && it.is_caught_up() && !asks(it)
-        };
-        if self.history().harmful_strikes().next().is_some() && !open.iter().any(has_read) {
-            self.history().count("limit: no admin had read a destroyed archive");
-            // A failure shows in the next round.
-            drop(admin.revoke_ids(&others, NOW).await);
-        }
     }
 
     /// The devices that users asked to revoke, and those that can no longer run.
@@ -199,7 +177,10 @@ fn asks_for_kit(node: &Node) -> bool {
             warning,
             Warning::Feud(_)
                 | Warning::Obstacle(
-                    Obstacle::NoAdmin | Obstacle::UpgraderUnknown | Obstacle::OwnHistoryLost
+                    Obstacle::NoAdmin
+                        | Obstacle::UpgraderUnknown
+                        | Obstacle::OwnHistoryLost
+                        | Obstacle::NoWardenKey
                 )
         )
     };

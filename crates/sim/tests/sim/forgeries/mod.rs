@@ -7,6 +7,7 @@ mod epochs;
 mod links;
 mod moves;
 mod pairing_keys;
+mod papers;
 mod requests;
 mod sleepers;
 mod store_terms;

@@ -1,14 +1,14 @@
 //! A demoted admin cannot lock devices out, and the admins that follow can still cut them off.
 
-use cranny_engine::Stage;
+use cranny_engine::{Obstacle, Stage, Warning};
 use cranny_format::{
     enrolment::Role::{Admin, Writer},
     warden::Warden,
 };
 use cranny_sim::{Cluster, Node};
 
-use super::{Forger, Plot, keys, rng, spare_keys, theft};
-use crate::script::{anchor, is_stored, secs, shares, team};
+use super::{Forger, Plot, address, keys, rng, spare_keys, theft};
+use crate::script::{anchor, is_stored, secs, shares, team, until};
 
 /// Long enough for a change of keys, and for every pickup to move after it.
 const A_WHILE: std::time::Duration = secs(180);
@@ -82,4 +82,29 @@ fn a_key_whose_secret_a_thief_withholds_hides_no_pickup_from_the_admins() {
             cut_off(cluster, &founder, lost).await;
         }
     });
+}
+
+#[test]
+fn an_admin_that_a_thief_gave_no_key_gets_it_from_another_admin_or_the_kit() {
+    for by_kit in [false, true] {
+        theft(async |cluster| {
+            let (founder, [stolen, heir]) = team(cluster, [Admin, Writer]).await;
+            founder.machine().set_online(false);
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            forger.chain.introduce(keys(&heir).identity());
+            forger.issue(&heir, Plot::record(|it| it.roles = [(heir.id(), Admin)].into())).await;
+            forger.chain.grant(cluster, (&forger.keys, 1), &address(&founder), &mut rng());
+            heir.revoke(&stolen).await.unwrap();
+            let asks = Warning::Obstacle(Obstacle::NoWardenKey);
+            until(cluster, "it asks", || heir.space().status().warnings.contains(&asks)).await;
+            assert_eq!(heir.stage(&stolen), Some(Stage::Pending));
+            match by_kit {
+                true => drop(cluster.recover().opened().await.unwrap()),
+                false => founder.machine().set_online(true),
+            }
+            heir.reach(&stolen, Stage::Done).await;
+            assert!(!shares(&stolen).into_iter().any(|share| is_stored(cluster, share)));
+            assert!(!heir.space().status().warnings.contains(&asks));
+        });
+    }
 }

@@ -126,7 +126,7 @@ fn an_admin_that_gives_a_closing_up_asks_for_what_it_held_though_no_manifest_wai
 }
 
 #[test]
-fn limit_two_admins_that_lack_a_destroyed_archive_wait_until_one_is_revoked() {
+fn admins_that_all_lack_a_destroyed_archive_go_on_without_it() {
     play(setup(), async |cluster| {
         let (founder, [second, laptop, other]) = team(cluster, [Admin, Admin, Writer]).await;
         [&founder, &second].into_iter().for_each(Node::crash);
@@ -139,11 +139,16 @@ fn limit_two_admins_that_lack_a_destroyed_archive_wait_until_one_is_revoked() {
             laptop.tamper(put.name, None).await;
         }
         cluster.world().sleep(2 * STALENESS).await;
-        [&founder, &second].into_iter().for_each(Node::start);
+        founder.start();
         founder.opened().await.unwrap();
         founder.revoke(&laptop).await.unwrap();
-        cluster.settle().await;
-        assert!(took(cluster, "limit: no admin had read a destroyed archive"));
-        assert_eq!(founder.stage(&laptop), Some(Stage::Done));
+        cluster.world().sleep(secs(600)).await;
+        assert!(!founder.space().is_caught_up(), "the second may have the archive");
+        second.start();
+        founder.reach(&laptop, Stage::Done).await;
+        for admin in [&founder, &second] {
+            admin.write(&admin.to_string(), "").await.unwrap();
+            sees(cluster, &other, &admin.to_string()).await;
+        }
     });
 }
