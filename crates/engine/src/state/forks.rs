@@ -13,7 +13,7 @@ use std::{
 use cranny_format::{
     DeviceId, DocId, Hash, VersionId,
     checkpoint::{Closing, Head, Layer, Page, Record},
-    manifest::{Fact, Vector},
+    manifest::{Fact, Manifest, Vector},
 };
 
 use super::{
@@ -196,7 +196,10 @@ impl State {
         let sure_from = chain.forked.max(chain.archived).saturating_add(1);
         let closer_has = |row: ManifestRow| {
             let carrier = self.sound_carrier(&row);
-            carrier.is_some_and(|(carrier, sequence)| sequence <= closed(carrier))
+            carrier.is_some_and(|(carrier, sequence)| {
+                let is_believed = |it: Manifest| self.all_believe((carrier, row.epoch), &it);
+                sequence <= closed(carrier) && row.signed.unverified().is_ok_and(is_believed)
+            })
         };
         let waiting = self.chains.waiting.iter().filter(|(author, ..)| *author == device);
         let waiting: BTreeSet<_> = waiting.map(|id| Table::Manifest.key(*id)).collect();

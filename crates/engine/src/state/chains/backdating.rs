@@ -5,7 +5,7 @@
 //! closed, such a manifest keeps only what a writer could say, which can be undone.
 
 use cranny_format::{
-    Hash,
+    DeviceId, Hash,
     chain::Change,
     enrolment::Role,
     epoch::EpochId,
@@ -90,6 +90,21 @@ impl State {
         }
     }
 
+    /// Whether every reader takes a manifest from this carrier in this epoch, whatever it has read before.
+    ///
+    /// A former writer could edit on through a read-only accomplice, until the keys have left it out.
+    pub(in crate::state) fn all_believe(
+        &self,
+        (carrier, epoch): (DeviceId, EpochId),
+        carried: &Manifest,
+    ) -> bool {
+        let stratum = self.epochs.strata.get(&epoch);
+        let role = stratum.and_then(|it| self.roster.role(carrier, it));
+        carrier != carried.author && role >= Some(Role::Writer)
+            || stratum.is_some_and(|it| it.excluded.contains(&carried.author))
+            || self.roster.devices.contains_key(&carried.author) && self.is_allowed(carried, epoch)
+    }
+
     /// Whether a manifest may be taken in from `carrier`'s entry.
     pub(super) fn may_carry(
         &self,
@@ -98,11 +113,8 @@ impl State {
         (carried, hash): (&Manifest, Hash),
     ) -> Result<bool> {
         let key = Table::Manifest.key((carried.author, carried.sequence, hash));
-        let by_a_writer = carrier.author != carried.author
-            && self.role_in(carrier, carrier.epoch) >= Role::Writer;
-        if by_a_writer
+        if self.all_believe((carrier.author, carrier.epoch), carried)
             || !self.roster.devices.contains_key(&carried.author)
-            || self.is_allowed(carried, carrier.epoch)
             || update.tx.get::<ManifestRow>(&key)?.is_some()
         {
             return Ok(true);

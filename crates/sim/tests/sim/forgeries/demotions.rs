@@ -2,6 +2,7 @@
 
 use cranny_engine::VersionRef;
 use cranny_format::{
+    VersionId,
     document::{UploadId, Version},
     enrolment::Role,
     epoch::EpochId,
@@ -9,7 +10,7 @@ use cranny_format::{
 };
 use cranny_sim::{Cluster, Node};
 
-use super::{Forger, last_upload, revoke_stolen, spare_keys, theft};
+use super::{Forger, last_upload, revoke_stolen, rng, spare_keys, theft};
 use crate::script::{agree, epoch, revoke, secs, team};
 
 struct Scene<'a> {
@@ -130,4 +131,55 @@ fn a_device_that_has_written_as_a_reader_cannot_delete_a_document() {
         scene.backdate(Fact::Version(deletion)).await;
         assert!(scene.admin.entry("plan").is_some());
     });
+}
+
+#[test]
+fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked() {
+    for (closes_between, reuses_numbers) in [(false, false), (true, false), (true, true)] {
+        theft(async |cluster| {
+            let (admin, [demoted, reader, other]) =
+                team(cluster, [Role::Writer, Role::ReadOnly, Role::Writer]).await;
+            let (live, before) = (admin.write("plan", "a source").await.unwrap(), epoch(&admin));
+            demoted.sync().await.unwrap();
+            reader.crash();
+            admin.space().set_role(demoted.id(), Role::ReadOnly).unwrap();
+            demoted.crash();
+            cluster.world().sleep(secs(120)).await;
+            demoted.start_idle();
+            demoted.opened().await.unwrap();
+            demoted.insist(async |space| space.read_saved().await).await.unwrap();
+            let mut forger = Forger::steal(cluster, &demoted).await;
+            let start = forger.next.clone();
+
+            // The admin is shown that it owes nothing, and the reader a deletion from before.
+            for _ in 0..if reuses_numbers { 2 } else { 1 } {
+                forger.append(Vec::new(), Vec::new()).await;
+            }
+            admin.sync().await.unwrap();
+            admin.crash();
+            forger.next = start;
+            let id = VersionId::drawn_by(demoted.id(), &mut rng());
+            let deletion =
+                Version { doc: live.doc, id, parents: vec![live.id], generation: 9, node: None };
+            let backdated =
+                forger.sign(|it| (it.epoch, it.facts) = (before, vec![Fact::Version(deletion)]));
+            forger.append(Vec::new(), vec![backdated]).await;
+            reader.start();
+            reader.opened().await.unwrap();
+            reader.sync().await.unwrap();
+            assert!(reader.entry("plan").is_none());
+
+            admin.start();
+            admin.opened().await.unwrap();
+            if closes_between {
+                admin.space().set_role(other.id(), Role::ReadOnly).unwrap();
+                cluster.world().sleep(secs(120)).await;
+                assert!(admin.entry("plan").is_some(), "a reader's word would void the demotion");
+            }
+            revoke_stolen(&admin, &demoted).await;
+            cluster.world().sleep(secs(120)).await;
+            assert_eq!(admin.space().heads(), reader.space().heads());
+            assert_eq!(admin.entry("plan").is_some(), reader.entry("plan").is_some());
+        });
+    }
 }

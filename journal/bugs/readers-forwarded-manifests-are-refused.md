@@ -1,0 +1,19 @@
+# What a read-only device forwarded of a demoted thief was refused
+
+**Found by.** The simulator, against a thief (`thief` 880220 at `8e70558`).
+
+**How it showed.** A stolen, demoted writer signed two manifests under one number. A read-only device was shown the side that dates an
+edit back, and the admin the side that owes nothing. They showed different files for good, also after the revocation.
+
+**Cause.** Whether a backdated manifest counts depends on what was read before, so a reader that took it forwards it. But only a writer's
+forwarding overrode that, or a demoted thief could edit on through a read-only accomplice. The forwarder then forgot it.
+
+**Fix.** Any carrier is believed in an epoch that leaves the author out, as it always was for a revoked writer that had not been demoted. A device keeps such a manifest,
+and forwards it after each closing, until it has been carried in a way that all believe. One function says that for both.
+
+**What is left.** Until its author is revoked, the read-only device differs from the others.
+
+**Cost.** A thief with a revoked former writer's keys and an unrevoked read-only device can pass edits off as that writer's
+([carried records](stolen-writer-carries-revoked-records.md)). Earlier releases still refuse these manifests, and get them from the next archive.
+
+**Tests.** `what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked`. The stock program signs no such manifest.
