@@ -17,4 +17,4 @@ of the uploads and pickups that only it knows. One on an earlier release says no
 
 **Cost.** A new small object, put only in this state. It holds hashes, and stays in the stores like a report.
 
-**Tests.** `admins_that_all_lack_a_destroyed_archive_go_on_without_it`, which was a `limit_` test, and the two in `forgeries/papers.rs`.
+**Tests.** The case of this name, `admins_that_all_lack_a_destroyed_archive_go_on_without_it`, which was a `limit_` test, and the two in `forgeries/papers.rs`.

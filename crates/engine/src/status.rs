@@ -24,7 +24,7 @@ use crate::{
 /// Every device sees a saved write within this long.
 pub(crate) const PROMISE: Duration = Duration::from_secs(30);
 /// A gap that any running device can fill is filled well within this.
-const GAP_PATIENCE_SECONDS: u64 = 300;
+pub(crate) const GAP_PATIENCE_SECONDS: u64 = 300;
 /// Each costs a signature check, and the status must stay quick.
 const GAPS_EXAMINED_MAX: usize = 64;
 

@@ -77,8 +77,6 @@ pub enum Obstacle {
     ArchiveUnreadable,
     /// This admin cannot stop every device of format 1 from writing.
     UpgraderUnknown,
-    /// The last admin's disk is a backup, and the stores have lost some of what it wrote since.
-    OwnHistoryLost,
     /// Whoever made this device an admin kept the warden key from it.
     NoWardenKey,
     /// Some content is vaulted, and no lender answers.
@@ -104,9 +102,6 @@ impl Obstacle {
             Self::KeysUnchanged => "an admin's device must come online to change the keys",
             Self::ArchiveUnreadable => {
                 "the space's archive is not readable yet; an admin that has read it can mend it with `cranny check --repair`, or else bring every admin's device online, and revoke those that are lost"
-            }
-            Self::OwnHistoryLost => {
-                "this device was restored from a backup, and the stores have lost some of what it saved since; run `cranny recover` with the recovery kit, and revoke this device from there"
             }
             Self::NoWardenKey => {
                 "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`"

@@ -43,7 +43,9 @@ impl Space {
             }
             state.wish_store(update, spec);
             Ok(())
-        })
+        })?;
+        self.writer.note_quiet_by(self.now() + self.staleness());
+        Ok(())
     }
 
     /// The descriptions of stores that wait for a rotation.

@@ -52,11 +52,6 @@ impl State {
         self.acting_admins().filter(|id| *id != self.me && stays(id)).collect()
     }
 
-    /// Whether this device is an admin, and no other is to stay one.
-    pub fn is_last_admin(&self) -> bool {
-        self.is_acting_admin() && self.fellow_admins().is_empty()
-    }
-
     /// The devices that are in, by the hash of their papers.
     fn admitted(&self) -> impl Iterator<Item = (Hash, DeviceId)> {
         let devices = self.authority.roster().devices().iter();

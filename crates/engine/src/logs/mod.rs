@@ -3,6 +3,7 @@
 pub(crate) mod abandoned;
 mod archive;
 mod audit;
+mod bridge;
 mod forgotten;
 mod forward;
 mod grants;

@@ -11,7 +11,7 @@ use crate::tasks::SingleFlight;
 /// The writer of this device's own log.
 pub(crate) struct Writer {
     /// When a put from before this run must have become visible.
-    quiet_at: Duration,
+    quiet_at: Mutex<Duration>,
     /// Whether this device has read its own log to the end.
     pub(super) knows_own_log: Mutex<bool>,
     /// The sequence of this run's first manifest, once it has one. It is 0 if no run came before.
@@ -26,6 +26,8 @@ pub(crate) struct Writer {
     pub(super) claimed_at: tokio::sync::Mutex<Option<Duration>>,
     /// Held while this device stops for its twin.
     pub(super) yielding: tokio::sync::Mutex<()>,
+    /// Held while it fills a gap in its own chain.
+    pub(super) bridging: tokio::sync::Mutex<()>,
     /// When the stores last had the log with no gap at its end.
     pub(super) whole_at: Mutex<Option<Duration>>,
     /// Whether they were found to have lost some of it.
@@ -39,7 +41,7 @@ impl Writer {
             Default::default();
         let (knows_own_log, first_sequence) = (fresh.into(), fresh.then_some(0).into());
         Self {
-            quiet_at,
+            quiet_at: quiet_at.into(),
             knows_own_log,
             first_sequence,
             putting,
@@ -47,13 +49,20 @@ impl Writer {
             looked_behind: None.into(),
             claimed_at,
             yielding,
+            bridging: Default::default(),
             whole_at,
             stores_went_back,
         }
     }
 
     pub fn quiet_at(&self) -> Duration {
-        self.quiet_at
+        *self.quiet_at.lock()
+    }
+
+    /// Takes a lower staleness bound into account, by which all has become visible at this moment.
+    pub fn note_quiet_by(&self, moment: Duration) {
+        let mut quiet_at = self.quiet_at.lock();
+        *quiet_at = moment.min(*quiet_at);
     }
 
     pub fn knows_own_log(&self) -> bool {

@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::{abandoned::ABANDONED, audit::Unaudited, unheard::is_claim};
 use crate::{
-    Error, Obstacle, Result, Safeguard, Space, Warning,
+    Error, Result, Safeguard, Space,
     reach::Need,
     state::{State, Update, chains::Verified, standing::FORKED, vaults::doubt_vaulting},
     tables::{self, Table},
@@ -152,19 +152,13 @@ impl Space {
                 Ok(())
             })?;
         }
-        let has_gap =
-            |state: &State| state.chains.waiting.iter().any(|(author, ..)| *author == self.me);
+        let has_gap = |state: &State| state.beyond_own_gap().next().is_some();
         if self.with(has_gap) {
             self.catch_up().await?;
         }
         if self.with(has_gap) {
-            // No other admin may be left whose closing would carry it over the gap.
-            let is_for_good = self.with(State::is_last_admin)
-                && self.status().warnings.contains(&Warning::LostHistory);
-            return Err(match is_for_good {
-                true => Obstacle::OwnHistoryLost.error(),
-                false => Error::Waiting("this device's own history is not all visible yet"),
-            });
+            Box::pin(self.bridge_own_gap()).await?;
+            return Box::pin(self.settle()).await;
         }
         *self.writer.knows_own_log.lock() = true;
         Ok(())
@@ -187,6 +181,11 @@ impl Space {
             return Ok(());
         }
         self.settle().await?;
+        self.put_outbox().await
+    }
+
+    /// [`Self::flush`], for a caller that knows where its log ends.
+    pub(super) async fn put_outbox(&self) -> Result<()> {
         let goal = self.with(|state| state.chains.get(self.me).head.sequence);
         let _alone = self.writer.putting.lock().await;
         while self.with(|state| state.chains.saved) < goal {

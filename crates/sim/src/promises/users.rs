@@ -177,10 +177,7 @@ fn asks_for_kit(node: &Node) -> bool {
             warning,
             Warning::Feud(_)
                 | Warning::Obstacle(
-                    Obstacle::NoAdmin
-                        | Obstacle::UpgraderUnknown
-                        | Obstacle::OwnHistoryLost
-                        | Obstacle::NoWardenKey
+                    Obstacle::NoAdmin | Obstacle::UpgraderUnknown | Obstacle::NoWardenKey
                 )
         )
     };

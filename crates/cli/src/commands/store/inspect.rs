@@ -51,7 +51,10 @@ async fn check_space(
     cx: &Context,
 ) -> Result<Vec<Failure>> {
     let session = cx.session(folder).await?;
-    cx.catch_up(&session).await?;
+    // Catching up waits out the present bound, which a stolen admin may have raised to days.
+    if staleness.is_none_or(|it| it >= session.staleness()) {
+        cx.catch_up(&session).await?;
+    }
     cx.look_around(&session).await?;
     let own = cx.device().own_credentials()?;
     let mut stores = session.space.stores();

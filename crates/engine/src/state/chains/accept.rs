@@ -98,7 +98,7 @@ impl State {
         loop {
             let mut released = false;
             for id in self.chains.waiting.clone() {
-                if !self.is_due(id.0, id.1) {
+                if !self.is_due(id.0, id.1, Trust::Carried(None)) {
                     continue;
                 }
                 self.chains.waiting.remove(&id);
@@ -142,7 +142,7 @@ impl State {
         let row =
             ManifestRow { signed: signed.clone(), epoch, seen_at: update.wall, late, carrier };
         update.tx.put(key, &row);
-        if self.is_due(id.0, id.1) {
+        if self.is_due(id.0, id.1, trust) {
             return self.link(update, &row, manifest, trust);
         }
         self.chains.waiting.insert(id);
@@ -150,9 +150,14 @@ impl State {
         Ok(())
     }
 
-    fn is_due(&self, author: DeviceId, sequence: u64) -> bool {
-        self.roster.devices.contains_key(&author)
-            && sequence <= self.chains.get(author).head.sequence + 1
+    fn is_due(&self, author: DeviceId, sequence: u64, trust: Trust) -> bool {
+        let head = self.chains.get(author).head.sequence;
+        // It would take the place of a queued one, whose position in the log would then stay empty.
+        let overtakes_bridge = author == self.me
+            && trust != Trust::Mine
+            && (head + 1..=self.chains.bridged).contains(&sequence)
+            && self.chains.saved < head;
+        self.roster.devices.contains_key(&author) && sequence <= head + 1 && !overtakes_bridge
     }
 
     /// Adds a manifest to its author's chain and applies its facts.
@@ -225,6 +230,7 @@ impl State {
     ) {
         if update.settled
             && update.first_sequence != Some(sequence)
+            && sequence > self.chains.bridged
             && !self.may_be_recalled(update, written)
         {
             return self.edit_local(update, |local| local.cloned = true);

@@ -28,6 +28,9 @@ use crate::{
 /// Names one manifest. A clone can give two of them the same author and sequence.
 pub(crate) type ManifestId = (DeviceId, u64, Hash);
 
+/// The key of [`Chains::bridged`] among the rows of [`Table::Saved`].
+const BRIDGED: &str = "bridged";
+
 /// The chains and logs of all devices.
 #[derive(Default)]
 pub(crate) struct Chains {
@@ -41,6 +44,8 @@ pub(crate) struct Chains {
     /// What `saved` was when manifests that this disk never wrote overtook its queued ones. Those may
     /// be on the other side of a fork, and so in no store until they are carried.
     stranded_after: Option<u64>,
+    /// Up to where this device has filled gaps in its own chain. Its forgotten manifests may still turn up.
+    bridged: u64,
     /// Whether a closing has been read since this device last looked for manifests that it missed.
     pub unchecked: bool,
     /// Log positions to read again, to find the other side of a fork.
@@ -88,6 +93,7 @@ impl Chains {
             waiting: tables::values(db, Table::Waiting.key(())).collect::<Result<_>>()?,
             saved: tables::get(&**db, &Table::Saved.key(()))?.unwrap_or(0),
             stranded_after: tables::get(&**db, &Table::Saved.key(true))?,
+            bridged: tables::get(&**db, &Table::Saved.key(BRIDGED))?.unwrap_or(0),
             unchecked: true,
             ..Self::default()
         };
@@ -162,6 +168,11 @@ impl Chains {
         }
         self.saved = self.saved.max(sequence);
         tx.put(Table::Saved.key(()), &self.saved);
+    }
+
+    pub fn note_bridge(&mut self, tx: &mut Tx, up_to: u64) {
+        self.bridged = self.bridged.max(up_to);
+        tx.put(Table::Saved.key(BRIDGED), &self.bridged);
     }
 
     /// How much of this device's chain it may call saved.

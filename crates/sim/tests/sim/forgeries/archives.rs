@@ -1,6 +1,6 @@
 //! What a stolen admin keeps out of the archive is put back.
 
-use cranny_engine::{Obstacle, Stage, VersionRef, Warning};
+use cranny_engine::{Stage, VersionRef};
 use cranny_format::{
     DocId, Name, VersionId,
     checkpoint::{Closing, Head},
@@ -14,7 +14,7 @@ use cranny_sim::{Action, Cluster, Node, Setup, Verb, simulate};
 use super::{Forger, Plot, address, last, readable, revoke_stolen, rng, spare_keys, theft};
 use crate::script::{
     STALENESS, agree, epoch, epoch_key, is_content, is_move, is_stored, log_end, log_of, lose, on,
-    play, secs, sees, setup, team, until,
+    play, revoke, secs, sees, setup, team, until,
 };
 
 /// Has the thief close the epoch with the claim that its pages hold all of a writer's log. It has none.
@@ -227,7 +227,7 @@ fn the_kit_grants_to_a_device_whose_papers_turn_up_only_after_its_rotation() {
 }
 
 #[test]
-fn a_restored_last_admin_whose_later_entries_a_thief_erased_asks_for_the_kit() {
+fn a_restored_last_admin_goes_on_past_its_entries_that_a_thief_erased() {
     play(setup(), async |cluster| {
         let (admin, [stolen]) = team(cluster, [Writer]).await;
         stolen.steal_keys();
@@ -244,8 +244,12 @@ fn a_restored_last_admin_whose_later_entries_a_thief_erased_asks_for_the_kit() {
         admin.restore(backup);
         admin.start();
         admin.opened().await.unwrap();
-        let asks = Warning::Obstacle(Obstacle::OwnHistoryLost);
-        until(cluster, "it asks", || admin.space().status().warnings.contains(&asks)).await;
+        sees(cluster, &admin, "plan").await;
+        revoke(&admin, &stolen).await;
+        admin.write("later", "").await.unwrap();
+        let joiner = cluster.join(&admin, Writer).await;
+        sees(cluster, &joiner, "plan").await;
+        sees(cluster, &joiner, "later").await;
     });
 }
 
