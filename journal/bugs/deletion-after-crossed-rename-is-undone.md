@@ -8,6 +8,6 @@ back on every device under its own name. One that he renamed stayed under both n
 **Cause.** The job that gives the stray version a document of its own does not wait for the path's unsaved change. If it has not
 entered the chain when the deletion is planned, 0.7 s later, the deletion supersedes only the stray, and the offshoot stays live.
 
-**Fix.** None yet.
+**Fix.** That of the like case: the deletion waits for the parting's turn to end, and then supersedes the offshoot.
 
 **Tests.** In `tests/cases`: `deletion-after-crossed-rename-is-undone`.

@@ -9,6 +9,7 @@ A second `sync` fetched the file.
 **Cause.** The round fetches `plan/monday` while it saves `plan`, so the edited file is still in the way. That is kept as a skip,
 and nothing looks at the path again when the file takes its conflict name. `pull::tie` joins the two only if both are pulls.
 
-**Fix.** None yet.
+**Fix.** A round holds a fetch back while a file in the place of one of its folders is still in work, and the path comes up again
+when that work ends. So only what really stays in the way is reported.
 
 **Tests.** In `tests/cases`: `folder-that-meets-an-edit-is-called-blocked`.

@@ -69,8 +69,8 @@ impl Merges {
     }
 
     /// Notes that these versions were merged as far as they can be.
-    pub fn note_tried(&mut self, doc: DocId, live: &[&Revision]) {
-        self.tried.insert(doc, ids(live));
+    pub fn note_tried(&mut self, doc: DocId, live: Vec<VersionId>) {
+        self.tried.insert(doc, live);
         self.patience.remove(&doc);
         self.early_copies.remove(&doc);
     }
@@ -223,6 +223,6 @@ fn flag_survivor(
     Ok(())
 }
 
-fn ids(versions: &[&Revision]) -> Vec<VersionId> {
+pub fn ids(versions: &[&Revision]) -> Vec<VersionId> {
     versions.iter().map(|one| one.version.id).collect()
 }

@@ -26,6 +26,7 @@ use crate::{
     job::Meter,
     state::State,
     tally,
+    turns::Turns,
     watch::Watching,
     workers::offload,
 };
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub news: Arc<Mutex<UnboundedReceiver<cranny_engine::Event>>>,
     /// Tells waiting callers that the state has changed.
     pub wake: Notify,
+    pub turns: Turns,
     pub meter: Meter,
     pub next_intent: AtomicU64,
     /// When the folder was opened, in nanoseconds. It tells this opening from earlier ones.
@@ -110,6 +112,7 @@ impl Folder {
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             aging: Mutex::default(),
             home_made_ns: OnceLock::new(),
+            turns: Turns::default(),
             meter: Meter::counting(),
             index,
             space,

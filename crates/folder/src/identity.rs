@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use cranny_engine::{Change, LinkStage, Revision, Target, VersionRef};
+use cranny_engine::{Change, LinkStage, Outcome, Revision, Target, VersionRef};
 use cranny_format::{DocId, DocPath};
 
 use crate::{
     Folder, Result, content, disk::Tree, folder::Shared, index::Record, push::Outgoing, sides,
+    turns::Purpose,
 };
 
 impl Shared {
@@ -62,18 +63,26 @@ impl Shared {
         Ok(if is_free { strays } else { Vec::new() })
     }
 
-    /// Makes each of these file versions the start of its own document. No content moves.
-    pub async fn part(&self, tree: &Arc<Tree>, strays: &[&Revision]) -> Result<()> {
+    /// The changes that make each of these file versions the start of its own document.
+    pub async fn partings(&self, tree: &Arc<Tree>, strays: &[&Revision]) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (one, source) in strays.iter().zip(content::sources(self, tree, strays).await?) {
             let Some((path, file)) = one.path.clone().zip(one.file) else { continue };
             let target = Target::File { path, attributes: file.attributes, source: source? };
             changes.push(Change { base: vec![one.version.offshoot(), one.version], target });
         }
-        for outcome in self.save_unrecorded(changes).await? {
-            outcome?;
+        Ok(changes)
+    }
+
+    /// Saves those of the [`Self::partings`] whose versions are still live. No content moves.
+    pub async fn part(&self, partings: Vec<Change>) -> Result<Vec<Outcome>> {
+        let _turn = self.turns.take(Purpose::Part, &partings).await;
+        let mut due = Vec::new();
+        for parting in partings {
+            let stray = self.space.revision(parting.base[1])?;
+            due.extend(stray.is_some_and(|it| it.live).then_some(parting));
         }
-        Ok(())
+        self.save_in_turn(due).await
     }
 
     /// If a document has an open link, the path that it follows as far as that is known.
@@ -100,7 +109,11 @@ impl Folder {
             _ => sides.into_values().flatten().collect(),
         };
         let _driver = self.0.driver();
-        self.0.part(&Arc::new(self.0.open_tree()?), &strays).await?;
-        self.settle().await
+        let partings = self.0.partings(&Arc::new(self.0.open_tree()?), &strays).await?;
+        let wanted = partings.len();
+        let parted = self.0.part(partings).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+        self.settle().await?;
+        // A version that has replaced one of them still shares the document.
+        if parted.len() < wanted { Box::pin(self.set_apart(path)).await } else { Ok(()) }
     }
 }

@@ -28,10 +28,15 @@ use crate::{
 /// never keeps a smaller one waiting, and saves that cannot finish keep no file from arriving.
 const RUNNING_MAX: [usize; 3] = [8, 4, 4];
 
+/// How many jobs share a round's merges. Each saves its part in few manifests.
+pub const RESOLVERS_MAX: usize = RUNNING_MAX[0];
+
 /// The jobs that share places.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Lane {
     is_incoming: bool,
+    /// No change of the user's waits behind merges.
+    is_resolving: bool,
     /// Which of [`RUNNING_MAX`] applies.
     weight: usize,
 }
@@ -55,8 +60,8 @@ pub enum Work {
     Hash(DocPath, Stamp),
     /// Finds out whether a file is what a broken-off restore has left.
     Compare(Comparison),
-    /// Merges a document's concurrent versions, if they can be merged.
-    Resolve(DocId),
+    /// Merges documents' concurrent versions, if they can be merged.
+    Resolve(Vec<DocId>),
 }
 
 /// What a job or a round did.
@@ -83,9 +88,9 @@ pub struct Report {
 }
 
 impl Work {
-    /// The document that it merges, if it does.
-    pub fn merged(&self) -> Option<DocId> {
-        if let Self::Resolve(doc) = self { Some(*doc) } else { None }
+    /// The documents that it merges.
+    pub fn merged(&self) -> Vec<DocId> {
+        if let Self::Resolve(docs) = self { docs.clone() } else { Vec::new() }
     }
 }
 
@@ -117,13 +122,13 @@ impl Report {
 impl Job {
     pub async fn run(self, shared: &Arc<Shared>) -> Report {
         let Self { tree, work, mut claimed, loans, .. } = self;
-        let resolved = Vec::from_iter(work.merged());
+        let resolved = work.merged();
         let done = match work {
             Work::Push(changes) => push::run(shared, tree, changes).await,
             Work::Pull(changes) => pull::run(shared, tree, changes).await,
             Work::Hash(path, stamp) => hash(shared, tree, path, stamp).await,
             Work::Compare(comparison) => comparison.run(shared, tree).await,
-            Work::Resolve(doc) => resolve::run(shared, tree, doc).await,
+            Work::Resolve(docs) => resolve::run(shared, tree, docs).await,
         };
         let mut report = done.unwrap_or_else(|error| {
             let mut report = Report::default();
@@ -145,7 +150,8 @@ impl Job {
             ..=JOB_BYTES_MAX => 1,
             _ => 2,
         };
-        Lane { is_incoming: matches!(self.work, Work::Pull(_)), weight }
+        let is_resolving = matches!(self.work, Work::Resolve(_));
+        Lane { is_incoming: matches!(self.work, Work::Pull(_)), is_resolving, weight }
     }
 
     /// How many files it transfers.

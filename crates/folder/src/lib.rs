@@ -73,6 +73,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod travel;
+mod turns;
 mod vanished;
 mod vetting;
 mod watch;

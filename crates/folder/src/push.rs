@@ -16,6 +16,7 @@ use crate::{
     knots,
     overruling::{OVERRULED, Planned},
     plan::Step,
+    turns::Purpose,
     workers::offload,
 };
 
@@ -139,7 +140,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
         .iter()
         .zip(&sources)
         .map(|(one, it)| shared.tell_apart(one, one.change(&tree, it.clone())));
-    let changes = changes.collect::<Result<_>>()?;
+    let changes: Vec<_> = changes.collect::<Result<_>>()?;
+    let _turn = shared.turns.take(Purpose::Change, &changes).await;
 
     let mut remembered: Option<(Vec<Outcome>, Vec<Edit>)> = None;
     let remember = |outcomes: &[Outcome]| {
@@ -227,6 +229,15 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
 impl Shared {
     /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
     pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+        let _turn = self.turns.take(Purpose::Change, &changes).await;
+        self.save_in_turn(changes).await
+    }
+
+    /// The same for a caller that has taken its turn.
+    pub async fn save_in_turn(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut is_in_chain = false;
         let remember = |_: &[Outcome]| {
             is_in_chain = true;

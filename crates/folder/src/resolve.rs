@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use cranny_engine::{Change, Revision, Source, Target};
-use cranny_format::DocId;
+use cranny_format::{DocId, DocPath, VersionId};
 
 use crate::{
     Error, Event, Item, Result, content,
     disk::Tree,
+    disputes,
     folder::Shared,
     job::Report,
+    limits::SMALL_FILE_BYTES_MAX,
     merge::{self, Content, Merged, Unread},
     workers::offload,
 };
@@ -17,38 +19,103 @@ use crate::{
 /// The most text that one merge reads.
 const READ_BYTES_MAX: usize = 64 << 20;
 
-/// Merges a document if that can be done cleanly, or parts it if it has become two files. The paths
+/// What settles some documents, and is not saved yet.
+#[derive(Default)]
+struct Pending {
+    /// Merges with their paths, and deletions of merges that came too late.
+    merges: Vec<(Change, Option<DocPath>)>,
+    partings: Vec<Change>,
+    /// The live versions that were tried.
+    tried: Vec<(DocId, Vec<VersionId>)>,
+}
+
+/// Merges each document if that can be done cleanly, or parts it if it has become two files. The paths
 /// that waited for it are looked at again either way, and then show the outcome or the conflict.
-pub async fn run(shared: &Shared, tree: Arc<Tree>, doc: DocId) -> Result<Report> {
-    let (history, now) = (Arc::new(shared.space.history(doc)?), shared.runtime.wall().as_secs());
-    let belated = merge::belated(&history, shared.device);
-    if !belated.is_empty() {
-        shared.save_unrecorded(vec![Change { base: belated, target: Target::Deleted }]).await?;
-        return Ok(Report::default());
+pub async fn run(shared: &Shared, tree: Arc<Tree>, docs: Vec<DocId>) -> Result<Report> {
+    let (mut pending, mut report) = (Pending::default(), Report::default());
+    for doc in docs {
+        // One whose content cannot be had must not keep the others from being settled.
+        if let Err(error) = pending.add(shared, &tree, doc).await {
+            report.fail([], error);
+        }
+        if pending.bytes() > SMALL_FILE_BYTES_MAX {
+            std::mem::take(&mut pending).save(shared, &mut report).await?;
+        }
     }
-    let live = merge::contenders(&history, shared.device, now);
-    let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else {
-        return Ok(Report::default());
-    };
-    let strays = shared.own_strays(&history)?;
-    // A merge would take one of a database's files away from the other.
-    let has_log = live.iter().any(|one| shared.is_in_database(one.version) != Ok(false));
-    let planned = match has_log || !strays.is_empty() && shared.shows_conflict(doc, &live) {
-        true => Ok(None),
-        false => plan(shared, &tree, doc, &history, now).await,
-    };
-    let published = match planned {
-        Ok(Some(merged)) => publish(shared, &tree, merged).await.map(Some),
-        Ok(None) if !strays.is_empty() => shared.part(&tree, &strays).await.map(|()| None),
-        other => other.map(|_| None),
-    };
-    let merged = match published {
-        Err(error) if error.is_transient() || error.is_fatal() => return Err(error),
-        // Keeping both sides is always right.
-        published => published.ok().flatten(),
-    };
-    shared.state.lock().merges.note_tried(doc, &live);
-    Ok(Report { events: Vec::from_iter(merged.map(Event::Merged)), ..Report::default() })
+    pending.save(shared, &mut report).await?;
+    Ok(report)
+}
+
+impl Pending {
+    async fn add(&mut self, shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<()> {
+        let history = Arc::new(shared.space.history(doc)?);
+        let now = shared.runtime.wall().as_secs();
+        let belated = merge::belated(&history, shared.device);
+        if !belated.is_empty() {
+            self.merges.push((Change { base: belated, target: Target::Deleted }, None));
+            return Ok(());
+        }
+        let live = merge::contenders(&history, shared.device, now);
+        let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else { return Ok(()) };
+        let strays = shared.own_strays(&history)?;
+        // A merge would take one of a database's files away from the other.
+        let has_log = live.iter().any(|one| shared.is_in_database(one.version) != Ok(false));
+        let planned = match has_log || !strays.is_empty() && shared.shows_conflict(doc, &live) {
+            true => Ok(None),
+            false => plan(shared, tree, doc, &history, now).await,
+        };
+        match or_both_sides(planned)? {
+            Some(Some(merged)) => {
+                let path = Some(merged.path.clone());
+                let change = or_both_sides(change(shared, tree, merged).await)?;
+                self.merges.extend(change.map(|change| (change, path)));
+            }
+            Some(None) => {
+                let partings = or_both_sides(shared.partings(tree, &strays).await)?;
+                self.partings.extend(partings.into_iter().flatten());
+            }
+            None => {}
+        }
+        self.tried.push((doc, disputes::ids(&live)));
+        Ok(())
+    }
+
+    fn bytes(&self) -> u64 {
+        let size = |change: &Change| match &change.target {
+            Target::File { source, .. } => source.size(),
+            _ => 0,
+        };
+        self.merges.iter().map(|(change, _)| change).chain(&self.partings).map(size).sum()
+    }
+
+    async fn save(self, shared: &Shared, report: &mut Report) -> Result<()> {
+        let (changes, paths): (Vec<_>, Vec<_>) = self.merges.into_iter().unzip();
+        let merged = match paths.contains(&None) {
+            true => shared.save_unrecorded(changes).await?,
+            false => or_both_sides(shared.save_unrecorded(changes).await)?.unwrap_or_default(),
+        };
+        for (outcome, path) in merged.into_iter().zip(paths) {
+            if let Some((written, path)) = or_both_sides(outcome.map_err(Error::from))?.zip(path) {
+                let (version, file) = (written.version, written.file);
+                let item = Item { path, version, file, deleted: false, renamed_from: None };
+                report.events.push(Event::Merged(item));
+            }
+        }
+        for outcome in or_both_sides(shared.part(self.partings).await)?.into_iter().flatten() {
+            or_both_sides(outcome.map_err(Error::from))?;
+        }
+        let merges = &mut shared.state.lock().merges;
+        self.tried.into_iter().for_each(|(doc, live)| merges.note_tried(doc, live));
+        Ok(())
+    }
+}
+
+/// Drops a failure that another try would not mend. Keeping both sides is always right.
+fn or_both_sides<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_transient() || error.is_fatal() => Err(error),
+        result => Ok(result.ok()),
+    }
 }
 
 async fn plan(
@@ -85,16 +152,13 @@ async fn plan(
     Ok(None)
 }
 
-async fn publish(shared: &Shared, tree: &Arc<Tree>, merged: Merged) -> Result<Item> {
+async fn change(shared: &Shared, tree: &Arc<Tree>, merged: Merged) -> Result<Change> {
     let Merged { base, path, attributes, content } = merged;
     let source = match content {
         Content::Text(text) => Arc::new(text.as_bytes().to_vec()),
         Content::Of(version) => content::sources(shared, tree, &[&version]).await?.remove(0)?,
     };
-    let change = Change { base, target: Target::File { path: path.clone(), attributes, source } };
-    let written = shared.save_unrecorded(vec![change]).await?.remove(0)?;
-    let (version, file) = (written.version, written.file);
-    Ok(Item { path, version, file, deleted: false, renamed_from: None })
+    Ok(Change { base, target: Target::File { path, attributes, source } })
 }
 
 async fn read(shared: &Shared, source: Arc<dyn Source>) -> Result<Vec<u8>> {

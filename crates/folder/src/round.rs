@@ -15,7 +15,7 @@ use crate::{
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
     index::Record,
-    job::{Job, Report, Work},
+    job::{Job, RESOLVERS_MAX, Report, Work},
     knots,
     limits::ROUND_PATHS_MAX,
     loans::Loan,
@@ -69,7 +69,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let Round { claimed, mut report, mut jobs, .. } = round;
     if let Err(error) = done {
         report = Report {
-            resolved: jobs.iter().filter_map(|job| job.work.merged()).collect(),
+            resolved: jobs.iter().flat_map(|job| job.work.merged()).collect(),
             claimed: jobs.drain(..).flat_map(|job| job.claimed).collect(),
             ..Report::default()
         };
@@ -299,7 +299,10 @@ impl Round<'_> {
         }
         let (mut pulls, merges) =
             disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
-        merges.into_iter().for_each(|doc| self.hand_over(Work::Resolve(doc), vec![], vec![], 0));
+        for docs in merges.chunks(merges.len().div_ceil(RESOLVERS_MAX).max(1)) {
+            self.hand_over(Work::Resolve(docs.to_vec()), vec![], vec![], 0);
+        }
+        self.postpone_obstructed(&mut pulls);
         // Nothing waits for these, and they come up again with their holders.
         for case in doubles::take_doubles(self.examiner.tree, &mut pulls, |case| &**case) {
             let arrivals = &mut self.shared.state.lock().arrivals;
@@ -335,6 +338,31 @@ impl Round<'_> {
                 None => arrivals.end(path),
             }
         }
+    }
+
+    /// Takes out the fetches that need a folder where a file is, if other work may yet move that.
+    fn postpone_obstructed(&mut self, pulls: &mut Vec<Box<Case>>) {
+        let pulled: HashSet<_> = pulls.iter().map(|case| case.path.clone()).collect();
+        pulls.retain(|case| {
+            let is_in_the_way = |above: &DocPath| {
+                let is_in_work = {
+                    let state = self.shared.state.lock();
+                    // A file that this round has only looked at stays where it is.
+                    state.is_in_work(above)
+                        && (!self.claimed.contains(above)
+                            || state.queued.contains_key(above)
+                            || self.report.again.contains(above))
+                };
+                is_in_work
+                    && !pulled.contains(above)
+                    && matches!(self.examiner.tree.look(above), Local::File(_))
+            };
+            let mut above = ancestors(&case.path).filter(|_| case.step == Step::Fetch);
+            let Some(file) = above.find(is_in_the_way) else { return true };
+            self.shared.state.lock().obstructed.entry(file).or_default().insert(case.path.clone());
+            self.report.troubles.push((case.path.clone(), WaitReason::Replacement.into()));
+            false
+        });
     }
 
     /// Takes out the changes that depend on an arrival which they are not paired with.

@@ -72,6 +72,8 @@ pub struct State {
     pub arrivals: Arrivals,
     /// The saves that wait for their repository's objects.
     pub behind_objects: BTreeSet<DocPath>,
+    /// For each file that is still in work, the fetches that need a folder in its place.
+    pub obstructed: BTreeMap<DocPath, BTreeSet<DocPath>>,
     /// The folders in which each intent is changing names, and which it may leave empty for a moment.
     pub unsettled_folders: HashMap<u64, BTreeSet<DocPath>>,
     pub adoption: Adoption,
@@ -163,6 +165,7 @@ impl State {
             stored_brakes: Default::default(),
             arrivals: Arrivals::default(),
             behind_objects: BTreeSet::new(),
+            obstructed: BTreeMap::new(),
             unsettled_folders: HashMap::new(),
             adoption: Adoption::default(),
             is_mended: false,
@@ -255,11 +258,10 @@ impl State {
     pub fn finish(&mut self, mut report: Report, now: Duration) {
         for doc in std::mem::take(&mut report.resolved) {
             let waited = self.merges.end(doc);
-            if let Some((paths, _)) = &mut report.failed {
-                paths.extend(waited.paths);
-                continue;
+            match &mut report.failed {
+                Some((paths, _)) => paths.extend(waited.paths),
+                None => report.again.extend(waited.paths),
             }
-            report.again.extend(waited.paths);
             if waited.has_news {
                 self.disputed.entry(doc).or_default();
             }
@@ -343,6 +345,12 @@ impl State {
                 self.wishes.remove(path);
             }
         }
+        for (file, paths) in std::mem::take(&mut self.obstructed) {
+            match self.is_in_work(&file) {
+                true => drop(self.obstructed.insert(file, paths)),
+                false => self.queue.mark(paths),
+            }
+        }
         self.queue.mark(self.vanished.take_waiting());
         if self.queue.waiting() == 0 {
             self.queue.mark(self.arrivals.take_due());
@@ -365,6 +373,11 @@ impl State {
         let due =
             self.retries().map(|retry| retry.deadline.is_some_and(is_due).then(|| retry.take()));
         due.into_iter().flatten().for_each(|paths| self.queue.mark(paths));
+    }
+
+    /// Whether a path has an unsaved change, or is about to be looked at or worked on.
+    pub fn is_in_work(&self, path: &DocPath) -> bool {
+        self.queue.contains(path) || self.queued.contains_key(path)
     }
 
     /// Whether nothing is under way or ready to start.
